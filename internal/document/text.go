@@ -1,0 +1,83 @@
+// Package document encodes a document's title and body. A router compresses them once, and they
+// stay compressed in the log, the store and snapshots.
+package document
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// MaxTextBytes limits the length of a title plus its body.
+const MaxTextBytes = 8 << 20
+
+const digestBytes = 16
+
+var errMalformedText = errors.New("stored text has a malformed title length")
+
+var getEncoder = sync.OnceValue(func() *zstd.Encoder {
+	// The log and the store have their own checksums.
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithSingleSegment(true), zstd.WithWindowSize(256<<10))
+	if err != nil {
+		panic(err)
+	}
+	return encoder
+})
+
+var getDecoder = sync.OnceValue(func() *zstd.Decoder {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxTextBytes))
+	if err != nil {
+		panic(err)
+	}
+	return decoder
+})
+
+// EncodeContent builds a content register value. The title stays uncompressed, so that a hit
+// without a snippet needs no decompression:
+//
+//	uvarint title length | title | zstd frame of the body (empty for an empty body)
+func EncodeContent(title, body, attributes []byte) *pb.Content {
+	text := make([]byte, 0, binary.MaxVarintLen32+len(title)+len(body)/2+32)
+	text = append(binary.AppendUvarint(text, uint64(len(title))), title...)
+	digest := sha256.New()
+	digest.Write(text)
+	digest.Write(body)
+	if len(body) > 0 {
+		text = getEncoder().EncodeAll(body, text)
+	}
+	return &pb.Content{
+		Text:       text,
+		TextBytes:  uint32(len(title) + len(body)),
+		TextDigest: digest.Sum(nil)[:digestBytes],
+		Attributes: attributes,
+	}
+}
+
+// DecodeTitle returns the title of an encoded text, as a subslice, and the compressed body.
+func DecodeTitle(text []byte) (title, compressedBody []byte, err error) {
+	length, start := binary.Uvarint(text)
+	if start <= 0 || length > uint64(len(text)-start) {
+		return nil, nil, errMalformedText
+	}
+	return text[start : start+int(length)], text[start+int(length):], nil
+}
+
+// DecodeText returns the title of an encoded text, as a subslice, and its body, appended to
+// bodyBuffer.
+func DecodeText(text, bodyBuffer []byte) (title, body []byte, err error) {
+	title, compressedBody, err := DecodeTitle(text)
+	if err != nil || len(compressedBody) == 0 {
+		return title, bodyBuffer, err
+	}
+	if body, err = getDecoder().DecodeAll(compressedBody, bodyBuffer); err != nil {
+		return nil, nil, fmt.Errorf("decompress stored body: %w", err)
+	}
+	return title, body, nil
+}

@@ -1,0 +1,29 @@
+// Package fault is the seam through which tests disturb a real process. Without the build tag
+// "faults", every function is the identity or a constant, so no fault is reachable.
+package fault
+
+// Bug names a deliberate defect that proves that a check can fail.
+type Bug string
+
+// Defects that the history checker must detect.
+const (
+	SkipReadBarrier       Bug = "skip-read-barrier"
+	AcknowledgeBeforeSync Bug = "acknowledge-before-sync"
+	VoteFromOldDisk       Bug = "vote-from-old-disk"
+	ForgetTombstones      Bug = "forget-tombstones"
+	ApplyOlderVersions    Bug = "apply-older-versions"
+	IgnoreMemberRemovals  Bug = "ignore-member-removals"
+	HideStaleness         Bug = "hide-staleness"
+	MixGenerations        Bug = "mix-generations"
+	SkipGate              Bug = "skip-gate"
+	AcknowledgeRouteEarly Bug = "acknowledge-route-early"
+	DelayRollback         Bug = "delay-rollback"
+)
+
+// Defects that the gate must detect. The first three affect generations that are not active.
+const (
+	StallScan         Bug = "stall-scan"
+	StallReplay       Bug = "stall-replay"
+	OmitDocuments     Bug = "omit-documents"
+	IgnoreCatalogACLs Bug = "ignore-catalog-acls"
+)

@@ -1,0 +1,13 @@
+#!/usr/bin/env bash
+# Regenerates internal/pb from proto/*.proto. Requires protoc (Debian: protobuf-compiler).
+set -euo pipefail
+cd "$(dirname "$0")/.."
+module=$(go list -m)
+protoc --proto_path=proto \
+  --plugin=protoc-gen-go="$(go tool -n protoc-gen-go)" \
+  --plugin=protoc-gen-go-grpc="$(go tool -n protoc-gen-go-grpc)" \
+  --plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
+  --go_out=. --go_opt=module="$module" \
+  --go-grpc_out=. --go-grpc_opt=module="$module" \
+  --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+size+clone+equal \
+  proto/*.proto
