@@ -1,0 +1,195 @@
+// Package client is the Go client of the genswitch HTTP API.
+//
+// A Client spreads requests over its routers. Every request of the API is safe to repeat, so by
+// default it retries on the next router after a connection failure, a 429 or a 503.
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	defaultMaxAttempts = 8
+	initialBackoff     = 20 * time.Millisecond
+	maxBackoff         = 2 * time.Second
+	// defaultAttemptTimeout exceeds the 30 s within which a router answers a cutover or a rollback.
+	defaultAttemptTimeout = 60 * time.Second
+)
+
+// Client calls one cluster. It is safe for concurrent use.
+type Client struct {
+	urls           []string
+	authorization  string
+	httpClient     *http.Client
+	maxAttempts    int
+	attemptTimeout time.Duration
+	requestCount   atomic.Uint64
+}
+
+// Option configures a Client.
+type Option func(*Client)
+
+// WithHTTPClient replaces the default HTTP client.
+func WithHTTPClient(httpClient *http.Client) Option {
+	return func(c *Client) { c.httpClient = httpClient }
+}
+
+// WithMaxAttempts limits the attempts of one call. The default is 8.
+func WithMaxAttempts(count int) Option { return func(c *Client) { c.maxAttempts = max(count, 1) } }
+
+// WithoutRetries makes every call exactly one HTTP request.
+func WithoutRetries() Option { return WithMaxAttempts(1) }
+
+// WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s. The context of
+// a call limits all its attempts together.
+func WithAttemptTimeout(timeout time.Duration) Option {
+	return func(c *Client) { c.attemptTimeout = timeout }
+}
+
+// New returns a client of the routers at urls, such as "http://127.0.0.1:7700". It opens no
+// connection.
+func New(urls []string, token string, options ...Option) *Client {
+	c := &Client{authorization: "Bearer " + token, maxAttempts: defaultMaxAttempts, attemptTimeout: defaultAttemptTimeout}
+	for _, routerURL := range urls {
+		c.urls = append(c.urls, strings.TrimRight(routerURL, "/"))
+	}
+	for _, option := range options {
+		option(c)
+	}
+	if c.httpClient == nil {
+		c.httpClient = &http.Client{Transport: &http.Transport{
+			Proxy:               http.ProxyFromEnvironment,
+			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			MaxIdleConnsPerHost: 1024,
+			IdleConnTimeout:     time.Minute,
+			DisableCompression:  true,
+		}}
+	}
+	return c
+}
+
+// Close closes idle connections. The client remains usable.
+func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
+
+// request is one HTTP request without its router.
+type request struct {
+	method      string
+	path        string
+	contentType string
+	body        []byte
+}
+
+// callJSON sends input, unless it is nil, as JSON and decodes the response into a new Output.
+func callJSON[Output any](ctx context.Context, c *Client, method, path string, input any) (*Output, error) {
+	outgoing := request{method: method, path: path}
+	if input != nil {
+		var body bytes.Buffer
+		if err := newEncoder(&body).Encode(input); err != nil {
+			return nil, fmt.Errorf("encode request: %w", err)
+		}
+		outgoing.contentType, outgoing.body = "application/json", body.Bytes()
+	}
+	output := new(Output)
+	if err := c.sendWithRetries(ctx, outgoing, output); err != nil {
+		return nil, err
+	}
+	return output, nil
+}
+
+func newEncoder(w io.Writer) *json.Encoder {
+	encoder := json.NewEncoder(w)
+	encoder.SetEscapeHTML(false)
+	return encoder
+}
+
+// sendWithRetries never returns a 429 after an attempt whose outcome is unknown.
+func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output any) error {
+	if len(c.urls) == 0 {
+		return errors.New("client has no router URL")
+	}
+	firstRouter := c.requestCount.Add(1)
+	var unknownOutcome error
+	for attempt := 0; ; attempt++ {
+		routerURL := c.urls[(firstRouter+uint64(attempt))%uint64(len(c.urls))]
+		err := c.send(ctx, routerURL, outgoing, output)
+		var retryAfter time.Duration
+		if IsOutcomeUnknown(err) {
+			unknownOutcome = err
+		} else if HasCode(err, CodeOverloaded) {
+			retryAfter = getError(err).RetryAfter
+		} else {
+			return err
+		}
+		if attempt+1 >= c.maxAttempts || !waitBeforeRetry(ctx, attempt, retryAfter) {
+			if unknownOutcome != nil {
+				return unknownOutcome
+			}
+			return err
+		}
+	}
+}
+
+// waitBeforeRetry sleeps for retryAfter plus a jittered backoff. It returns false if ctx ends first.
+func waitBeforeRetry(ctx context.Context, attempt int, retryAfter time.Duration) bool {
+	backoff := min(initialBackoff<<min(attempt, 16), maxBackoff)
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(retryAfter + backoff/2 + rand.N(backoff/2)):
+		return true
+	}
+}
+
+func (c *Client) send(ctx context.Context, routerURL string, outgoing request, output any) error {
+	ctx, cancel := context.WithTimeout(ctx, c.attemptTimeout)
+	defer cancel()
+	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, routerURL+outgoing.path, bytes.NewReader(outgoing.body))
+	if err != nil {
+		return err
+	}
+	httpRequest.Header.Set("Authorization", c.authorization)
+	if outgoing.contentType != "" {
+		httpRequest.Header.Set("Content-Type", outgoing.contentType)
+	}
+	response, err := c.httpClient.Do(httpRequest)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	var body bytes.Buffer
+	body.Grow(int(min(max(response.ContentLength, 0), 1<<20)) + bytes.MinRead)
+	if _, err := body.ReadFrom(response.Body); err != nil {
+		return fmt.Errorf("read response of %s %s: %w", outgoing.method, outgoing.path, err)
+	}
+	if response.StatusCode >= http.StatusMultipleChoices {
+		return decodeError(response, body.Bytes())
+	}
+	if output == nil {
+		return nil
+	}
+	if err := json.Unmarshal(body.Bytes(), output); err != nil {
+		return fmt.Errorf("decode response of %s %s: %w", outgoing.method, outgoing.path, err)
+	}
+	return nil
+}
+
+// escapeSegment percent-encodes an identifier. The dots of "." and ".." are encoded too, since
+// intermediaries remove such path segments.
+func escapeSegment(identifier string) string {
+	if identifier == "." || identifier == ".." {
+		return strings.Repeat("%2E", len(identifier))
+	}
+	return url.PathEscape(identifier)
+}

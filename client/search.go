@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+	"net/http"
+)
+
+// The values of SearchRequest.Operator.
+const (
+	OperatorAnd = "and"
+	OperatorOr  = "or"
+)
+
+// Range is a value of SearchRequest.Filter. Its bounds are all numbers or all strings.
+type Range struct {
+	GT  any `json:"gt,omitempty"`
+	GTE any `json:"gte,omitempty"`
+	LT  any `json:"lt,omitempty"`
+	LTE any `json:"lte,omitempty"`
+}
+
+// SearchRequest is a query on behalf of one user. Query and User are required.
+type SearchRequest struct {
+	Query string `json:"query"`
+	// User is the ID without "user:".
+	User string `json:"user"`
+	// Operator defaults to OperatorAnd.
+	Operator string `json:"operator,omitempty"`
+	// Limit defaults to 10.
+	Limit int `json:"limit,omitempty"`
+	// Snippets defaults to true.
+	Snippets *bool `json:"snippets,omitempty"`
+	// Filter maps attribute names to a scalar (equals), a slice (any of) or a Range.
+	Filter map[string]any `json:"filter,omitempty"`
+	// Cursor is the NextCursor of the previous page of the same query.
+	Cursor string `json:"cursor,omitempty"`
+	// Generation defaults to the organization's active one.
+	Generation string `json:"generation,omitempty"`
+}
+
+// Hit is one matching document.
+type Hit struct {
+	ID      string  `json:"id"`
+	Version int64   `json:"version"`
+	Score   float64 `json:"score"`
+	Title   string  `json:"title"`
+	Snippet string  `json:"snippet,omitempty"`
+	// Highlights are byte ranges in Snippet, with exclusive ends.
+	Highlights [][2]int `json:"highlights,omitempty"`
+}
+
+// SearchResponse is a page of hits, all from one generation.
+type SearchResponse struct {
+	Generation string `json:"generation"`
+	// Stale means that recently written documents may be missing.
+	Stale bool `json:"stale"`
+	// NextCursor is empty on the last page.
+	NextCursor string `json:"next_cursor,omitempty"`
+	Hits       []Hit  `json:"hits"`
+}
+
+// Search runs a query in org.
+func (c *Client) Search(ctx context.Context, org string, query SearchRequest) (*SearchResponse, error) {
+	return callJSON[SearchResponse](ctx, c, http.MethodPost, formatOrgPath(org)+"/search", query)
+}
