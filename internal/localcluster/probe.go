@@ -1,0 +1,61 @@
+package localcluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	probeInterval     = 25 * time.Millisecond
+	probeTimeout      = 15 * time.Second
+	maxProbeBodyBytes = 1024
+)
+
+// probeClient ignores proxy settings and keeps no connection open.
+var probeClient = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
+
+// retryUntilSuccess calls attempt until it succeeds or ctx ends.
+func retryUntilSuccess(ctx context.Context, attempt func() error) error {
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%w (last attempt: %v)", context.Cause(ctx), err)
+		case <-time.After(probeInterval):
+		}
+	}
+}
+
+func probeURL(ctx context.Context, url, token string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := probeClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode == http.StatusOK {
+		return nil
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeBodyBytes)) // Only a diagnostic.
+	return fmt.Errorf("GET %s: %s: %s", url, response.Status, body)
+}
+
+func probeListener(ctx context.Context, address string) error {
+	var dialer net.Dialer
+	connection, err := dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
+}

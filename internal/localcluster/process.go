@@ -1,0 +1,272 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+// terminationTimeout is the time between SIGTERM and SIGKILL.
+const terminationTimeout = 5 * time.Second
+
+// Process is one node or router, across its restarts. Its fields are constant and its methods are
+// safe for concurrent use.
+type Process struct {
+	// Name is "node1", "router2" and so on.
+	Name    string
+	Address string
+	// Argv starts the process, with an absolute executable path and absolute directories.
+	Argv []string
+	// LogPath receives the standard output and error of every run.
+	LogPath string
+	// DataDirectory and MarkDirectory are empty for a router. Removing the MarkDirectory of a stopped
+	// node simulates a reboot of its machine.
+	DataDirectory string
+	MarkDirectory string
+	// FaultPath is set by Config.EnableFaults, and ProfileAddress by Config.EnableProfiling.
+	FaultPath      string
+	ProfileAddress string
+
+	environment []string
+	cpus        []int
+	onExit      func(*Process, error)
+
+	mutex sync.Mutex
+	// run is nil while the process is not running.
+	run *processRun
+	// finishedCPUTime is the CPU time of all runs that have exited.
+	finishedCPUTime time.Duration
+	// closed is set when the cluster stops, and prevents further runs.
+	closed bool
+}
+
+// processRun is one execution of a Process.
+type processRun struct {
+	handle *os.Process
+	exited chan struct{}
+	// exitRequested and paused are protected by Process.mutex.
+	exitRequested bool
+	paused        bool
+}
+
+// StartProcess runs argv outside any Cluster, with an empty environment, and appends its output to
+// logPath. onExit, if not nil, is called if it exits without Kill or Terminate.
+func StartProcess(argv []string, logPath string, onExit func(*Process, error)) (*Process, error) {
+	process := &Process{Name: filepath.Base(argv[0]), Argv: argv, LogPath: logPath, environment: []string{}, onExit: onExit}
+	return process, process.start()
+}
+
+// GetPID returns the operating system's process ID, or 0 if the process is not running.
+func (p *Process) GetPID() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.run == nil {
+		return 0
+	}
+	return p.run.handle.Pid
+}
+
+// IsRunning reports whether the process exists. A paused process does.
+func (p *Process) IsRunning() bool { return p.GetPID() != 0 }
+
+// Restart kills the process if it is running, and starts it again. It does not wait until the
+// process serves requests.
+func (p *Process) Restart() error {
+	if err := p.Kill(); err != nil {
+		return err
+	}
+	return p.start()
+}
+
+// Kill sends SIGKILL and waits for the exit. It does nothing if the process is not running.
+func (p *Process) Kill() error { return p.requestExit(syscall.SIGKILL) }
+
+// Terminate is like Kill, but first allows a graceful shutdown, also of a paused process.
+func (p *Process) Terminate() error { return p.requestExit(syscall.SIGTERM) }
+
+// Pause sends SIGSTOP.
+func (p *Process) Pause() error { return p.setPaused(true) }
+
+// Resume sends SIGCONT.
+func (p *Process) Resume() error { return p.setPaused(false) }
+
+// GetCPUTime returns the user and system time of all runs so far. It requires procfs.
+func (p *Process) GetCPUTime() (time.Duration, error) {
+	for {
+		p.mutex.Lock()
+		run, total := p.run, p.finishedCPUTime
+		p.mutex.Unlock()
+		if run == nil {
+			return total, nil
+		}
+		status, err := readProcessStatus(run.handle.Pid)
+		if err == nil {
+			return total + time.Duration(status.CPUTime()*float64(time.Second)), nil
+		}
+		if !errors.Is(run.handle.Signal(syscall.Signal(0)), os.ErrProcessDone) {
+			return 0, fmt.Errorf("read the CPU time of %s: %w", p.Name, err)
+		}
+		<-run.exited
+	}
+}
+
+// GetResidentBytes returns the resident set size, or 0 if the process is not running. It requires procfs.
+func (p *Process) GetResidentBytes() (int64, error) {
+	pid := p.GetPID()
+	if pid == 0 {
+		return 0, nil
+	}
+	status, err := readProcessStatus(pid)
+	return int64(status.ResidentMemory()), err
+}
+
+// ReadLogTail returns the last byteCount bytes of the log, or a description of why it is unreadable.
+func (p *Process) ReadLogTail(byteCount int64) string {
+	file, err := os.Open(p.LogPath)
+	if err != nil {
+		return err.Error()
+	}
+	defer func() { _ = file.Close() }()
+	size, err := file.Seek(0, io.SeekEnd)
+	if err != nil {
+		return err.Error()
+	}
+	tail, err := io.ReadAll(io.NewSectionReader(file, max(0, size-byteCount), byteCount))
+	if err != nil {
+		return err.Error()
+	}
+	return string(tail)
+}
+
+func readProcessStatus(pid int) (procfs.ProcStat, error) {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return procfs.ProcStat{}, err
+	}
+	return process.Stat()
+}
+
+func (p *Process) start() error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.closed {
+		return fmt.Errorf("start %s: the cluster is stopped", p.Name)
+	}
+	if p.run != nil {
+		return fmt.Errorf("start %s: already running with PID %d", p.Name, p.run.handle.Pid)
+	}
+	logFile, err := os.OpenFile(p.LogPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = logFile.Close() }() // The child has its own descriptor.
+
+	command := exec.Command(p.Argv[0], p.Argv[1:]...)
+	command.Env = p.environment
+	command.Stdout, command.Stderr = logFile, logFile
+	result, err := spawnCommand(command, p.cpus)
+	if err != nil {
+		return fmt.Errorf("start %s: %w", p.Name, err)
+	}
+	run := &processRun{handle: command.Process, exited: make(chan struct{})}
+	p.run = run
+	go func() {
+		err := <-result
+		p.recordExit(run, command.ProcessState, err)
+	}()
+	return nil
+}
+
+func (p *Process) recordExit(run *processRun, state *os.ProcessState, err error) {
+	p.mutex.Lock()
+	p.run = nil
+	if state != nil {
+		p.finishedCPUTime += state.UserTime() + state.SystemTime()
+	}
+	unexpected := !run.exitRequested
+	p.mutex.Unlock()
+	if unexpected && p.onExit != nil {
+		if err == nil {
+			err = errors.New("exit status 0")
+		}
+		p.onExit(p, err)
+	}
+	close(run.exited)
+}
+
+func (p *Process) setPaused(paused bool) error {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.run == nil {
+		return fmt.Errorf("signal %s: %w", p.Name, os.ErrProcessDone)
+	}
+	p.run.paused = paused
+	if paused {
+		return p.run.handle.Signal(syscall.SIGSTOP)
+	}
+	return p.run.handle.Signal(syscall.SIGCONT)
+}
+
+func (p *Process) requestExit(signal syscall.Signal) error {
+	p.mutex.Lock()
+	run := p.run
+	if run != nil {
+		run.exitRequested = true
+	}
+	p.mutex.Unlock()
+	if run == nil {
+		return nil
+	}
+	for _, signal := range []syscall.Signal{signal, syscall.SIGCONT} {
+		if err := run.handle.Signal(signal); err != nil && !errors.Is(err, os.ErrProcessDone) {
+			return fmt.Errorf("signal %s: %w", p.Name, err)
+		}
+	}
+	select {
+	case <-run.exited:
+		return nil
+	case <-time.After(terminationTimeout):
+		return p.Kill()
+	}
+}
+
+// stopPermanently ends the process with signal and prevents restarts.
+func (p *Process) stopPermanently(signal syscall.Signal) error {
+	p.mutex.Lock()
+	p.closed = true
+	p.mutex.Unlock()
+	return p.requestExit(signal)
+}
+
+// spawnCommand starts command so that it cannot outlive this process. The channel receives the
+// result of command.Wait.
+func spawnCommand(command *exec.Cmd, cpus []int) (<-chan error, error) {
+	command.SysProcAttr = newProcessAttributes()
+	started, result := make(chan error, 1), make(chan error, 1)
+	go func() {
+		// The parent-death signal and the affinity belong to the forking thread. It stays locked, so it
+		// lives as long as the child and is then discarded.
+		runtime.LockOSThread()
+		var err error
+		if len(cpus) > 0 {
+			err = setThreadAffinity(cpus)
+		}
+		if err == nil {
+			err = command.Start()
+		}
+		started <- err
+		if err == nil {
+			result <- command.Wait()
+		}
+	}()
+	return result, <-started
+}
