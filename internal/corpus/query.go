@@ -1,0 +1,63 @@
+package corpus
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// queryWindowBytes bounds the text that one query is drawn from, and so the size of a query.
+const queryWindowBytes = 1024
+
+// NewQueryText draws a non-empty query from the first revision of a document of org, so that query
+// terms have the distribution of the text. Of 100 queries, 80 are one to four words, 12 have a
+// phrase of two to four words, 6 exclude a word, and 2 are a pasted paragraph of up to 60 words.
+func NewQueryText(source Source, random *rand.Rand, org Org) string {
+	words := drawWords(source, random, org)
+	drawWord := func() string { return words[random.IntN(len(words))] }
+	drawRun := func(wordCount int) string {
+		wordCount = min(wordCount, len(words))
+		start := random.IntN(len(words) - wordCount + 1)
+		return strings.Join(words[start:start+wordCount], " ")
+	}
+	switch choice := random.IntN(100); {
+	case choice < 80:
+		queryWords := make([]string, [...]int{1, 1, 1, 2, 2, 2, 3, 4}[random.IntN(8)])
+		for i := range queryWords {
+			queryWords[i] = drawWord()
+		}
+		return strings.Join(queryWords, " ")
+	case choice < 88:
+		return `"` + drawRun(2+random.IntN(3)) + `"`
+	case choice < 92:
+		return drawWord() + ` "` + drawRun(2) + `"`
+	case choice < 98:
+		otherWords := drawWords(source, random, org)
+		return drawWord() + " -" + otherWords[random.IntN(len(otherWords))]
+	default:
+		return drawRun(20 + random.IntN(41))
+	}
+}
+
+// drawWords returns at least one word: consecutive words of a random document of org, without
+// the characters that are query syntax.
+func drawWords(source Source, random *rand.Rand, org Org) []string {
+	document := source.GetDocument(org.FirstDocument+random.IntN(org.DocumentCount), 0)
+	text := document.Body
+	if len(text) > queryWindowBytes {
+		text = text[random.IntN(len(text)-queryWindowBytes):][:queryWindowBytes]
+	} else {
+		text = document.Title + " " + text
+	}
+	words := strings.Fields(strings.ToValidUTF8(strings.ReplaceAll(text, `"`, " "), ""))
+	if len(words) > 2 && len(document.Body) > queryWindowBytes {
+		words = words[1 : len(words)-1] // The window may have cut these two.
+	}
+	for i, word := range words {
+		words[i] = strings.Trim(word, "-*>,.?:")
+	}
+	if words = slices.DeleteFunc(words, func(word string) bool { return word == "" }); len(words) == 0 {
+		return []string{document.ID}
+	}
+	return words
+}

@@ -1,0 +1,97 @@
+package corpus
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"strconv"
+)
+
+// Defaults of Config, which match the real-text corpus under benchmarks/realtext.
+const (
+	DefaultOrgCount  = 200
+	DefaultMeanBytes = 6700
+	DefaultSizeSigma = 1.0
+	DefaultMinBytes  = 40
+	DefaultMaxBytes  = 256 << 10
+)
+
+// Config describes a synthetic corpus. A zero field other than Seed and DocumentCount takes its
+// default.
+type Config struct {
+	Seed          uint64
+	DocumentCount int
+	// OrgCount is reduced to DocumentCount if it is greater. The size of the organization of rank
+	// r is proportional to 1/r, so the largest holds 17% of 200 organizations and 9% of 40,000.
+	OrgCount int
+	// MeanBytes and SizeSigma are the mean and the shape of the log-normal body size, which is
+	// then clamped to between MinBytes and MaxBytes.
+	MeanBytes int
+	SizeSigma float64
+	MinBytes  int
+	MaxBytes  int
+}
+
+type syntheticSource struct {
+	config Config
+	orgs   []Org
+}
+
+// NewSynthetic returns a Source that generates each document on demand, so its memory does not
+// depend on config.DocumentCount.
+func NewSynthetic(config Config) Source {
+	config.OrgCount = min(cmp.Or(config.OrgCount, DefaultOrgCount), config.DocumentCount)
+	config.MeanBytes = cmp.Or(config.MeanBytes, DefaultMeanBytes)
+	config.SizeSigma = cmp.Or(config.SizeSigma, DefaultSizeSigma)
+	config.MinBytes = cmp.Or(config.MinBytes, DefaultMinBytes)
+	config.MaxBytes = cmp.Or(config.MaxBytes, DefaultMaxBytes)
+	return &syntheticSource{config: config, orgs: buildZipfOrgs(config.OrgCount, config.DocumentCount)}
+}
+
+// buildZipfOrgs gives each organization one document and divides the others in proportion to
+// 1/rank. The remainder goes to the first ranks, which keeps the sizes non-increasing.
+func buildZipfOrgs(orgCount, documentCount int) []Org {
+	harmonicSum := 0.0
+	for rank := 1; rank <= orgCount; rank++ {
+		harmonicSum += 1 / float64(rank)
+	}
+	orgs := make([]Org, orgCount)
+	remainder := documentCount
+	for i := range orgs {
+		orgs[i].Name = fmt.Sprintf("org-%05d", i)
+		orgs[i].DocumentCount = 1 + int(float64(documentCount-orgCount)/(harmonicSum*float64(i+1)))
+		remainder -= orgs[i].DocumentCount
+	}
+	nextDocument := 0
+	for i := range orgs {
+		if i < remainder {
+			orgs[i].DocumentCount++
+		}
+		orgs[i].FirstDocument = nextDocument
+		nextDocument += orgs[i].DocumentCount
+	}
+	return orgs
+}
+
+func (s *syntheticSource) GetDocumentCount() int { return s.config.DocumentCount }
+
+func (s *syntheticSource) GetOrgs() []Org { return s.orgs }
+
+func (s *syntheticSource) GetID(index int) string { return "t-" + strconv.Itoa(index) }
+
+func (s *syntheticSource) GetDocument(index int, revision int) Document {
+	writer := acquireTextWriter(mixBits(s.config.Seed)+uint64(index), uint64(revision))
+	defer writer.release()
+	sigma := s.config.SizeSigma
+	bodyBytes := float64(s.config.MeanBytes) * math.Exp(sigma*writer.random.NormFloat64()-sigma*sigma/2)
+	title, body := writer.writeDocument(min(max(int(bodyBytes), s.config.MinBytes), s.config.MaxBytes))
+	return Document{Org: s.orgs[FindOrg(s.orgs, index)].Name, ID: s.GetID(index), Title: title, Body: body}
+}
+
+// mixBits is the SplitMix64 output function, a bijection.
+func mixBits(value uint64) uint64 {
+	value += 0x9e3779b97f4a7c15
+	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
+	value = (value ^ value>>27) * 0x94d049bb133111eb
+	return value ^ value>>31
+}

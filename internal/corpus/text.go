@@ -1,0 +1,186 @@
+package corpus
+
+import (
+	"math/rand/v2"
+	"strconv"
+	"sync"
+	"unicode/utf8"
+)
+
+// Cumulative thresholds, out of 256, for the next item of a sentence. Real documents repeat their
+// own terms and phrases; these shares set the compression ratio and the distinct terms per
+// document (journal/corpus.md).
+const (
+	functionWordThreshold   = 92
+	newWordThreshold        = 152
+	repeatedWordThreshold   = 204
+	repeatedPhraseThreshold = 249
+	identifierThreshold     = 253 // the rest are numbers
+)
+
+// span is a byte range of textWriter.text.
+type span struct{ start, end int32 }
+
+// textWriter generates the text of one document.
+type textWriter struct {
+	vocabulary *vocabulary
+	bits       rand.PCG
+	random     *rand.Rand // draws from bits
+	text       []byte
+	// contentWords are the content words and identifiers of text, in order.
+	contentWords []span
+}
+
+var textWriters = sync.Pool{New: func() any {
+	w := &textWriter{vocabulary: getVocabulary()}
+	w.random = rand.New(&w.bits)
+	return w
+}}
+
+func acquireTextWriter(documentSeed, revision uint64) *textWriter {
+	w := textWriters.Get().(*textWriter)
+	w.bits.Seed(mixBits(documentSeed), mixBits(revision))
+	w.text, w.contentWords = w.text[:0], w.contentWords[:0]
+	return w
+}
+
+func (w *textWriter) release() { textWriters.Put(w) }
+
+// writeDocument returns a title, and a body of bodyBytes bytes or up to 3 fewer.
+func (w *textWriter) writeDocument(bodyBytes int) (title, body string) {
+	w.writeSentence(3 + w.random.IntN(5))
+	titleEnd := len(w.text)
+	bodyEnd := titleEnd + bodyBytes
+	var previousParagraph span
+	for len(w.text) <= bodyEnd {
+		start := len(w.text)
+		switch choice := w.random.IntN(100); {
+		case choice < 5:
+			w.writeLog()
+		case choice < 10 && previousParagraph.end > 0:
+			w.writeQuotedReply(previousParagraph)
+		case choice == 10:
+			w.writeForeignParagraph()
+		default:
+			w.writeParagraph(bodyEnd)
+			previousParagraph = span{int32(start), int32(len(w.text))}
+		}
+		w.writeString("\n\n")
+	}
+	for !utf8.RuneStart(w.text[bodyEnd]) {
+		bodyEnd--
+	}
+	text := string(w.text[:bodyEnd])
+	return text[:titleEnd], text[titleEnd:]
+}
+
+func (w *textWriter) writeString(text string) { w.text = append(w.text, text...) }
+
+func (w *textWriter) writeNumber(number int) { w.text = strconv.AppendInt(w.text, int64(number), 10) }
+
+func (w *textWriter) capitalize(offset int) {
+	if letter := w.text[offset]; 'a' <= letter && letter <= 'z' {
+		w.text[offset] = letter - 'a' + 'A'
+	}
+}
+
+// writeParagraph stops early once the text is longer than textLimit.
+func (w *textWriter) writeParagraph(textLimit int) {
+	for remaining := w.random.IntN(5); ; remaining-- {
+		w.writeSentence(5 + w.random.IntN(14))
+		w.text = append(w.text, "......?:"[w.random.IntN(8)])
+		if remaining == 0 || len(w.text) > textLimit {
+			return
+		}
+		w.writeString(" ")
+	}
+}
+
+func (w *textWriter) writeSentence(itemCount int) {
+	start := len(w.text)
+	for i := range itemCount {
+		bits := w.bits.Uint64()
+		if i > 0 {
+			if bits>>8&15 == 0 {
+				w.writeString(",")
+			}
+			w.writeString(" ")
+		}
+		switch choice := bits & 255; {
+		case choice < functionWordThreshold:
+			w.writeString(functionWords[w.vocabulary.functionWordQuantiles[bits>>(64-functionWordQuantileBits)]])
+		case choice < newWordThreshold || len(w.contentWords) < 4:
+			w.writeNewWord()
+		case choice < repeatedWordThreshold:
+			w.repeatWords(1)
+		case choice < repeatedPhraseThreshold:
+			w.repeatWords(2 + int(bits>>12&1))
+		case choice < identifierThreshold:
+			w.writeIdentifier()
+		default:
+			w.writeNumber(w.random.IntN(4 << (bits >> 12 & 7)))
+		}
+	}
+	w.capitalize(start)
+}
+
+func (w *textWriter) drawStemRank() uint64 {
+	rank := uint64(w.vocabulary.stemQuantiles[w.bits.Uint64()>>(64-stemQuantileBits)])
+	if rank == headStemCount {
+		return getTailRank(1 - w.random.Float64())
+	}
+	return rank
+}
+
+// writeNewWord writes a content word. Three times in four it has the usual form of its stem.
+func (w *textWriter) writeNewWord() {
+	start, rank, bits := len(w.text), w.drawStemRank(), w.bits.Uint64()
+	if bits>>4&3 != 0 {
+		bits = mixBits(^rank)
+	}
+	w.text = appendSuffix(w.vocabulary.appendStem(w.text, rank), suffixes[bits&15])
+	w.recordContentWord(start)
+}
+
+func (w *textWriter) recordContentWord(start int) {
+	w.contentWords = append(w.contentWords, span{int32(start), int32(len(w.text))})
+}
+
+// repeatWords copies wordCount consecutive earlier content words with the text between them, or
+// only the first if they are far apart. It requires len(w.contentWords) >= wordCount.
+func (w *textWriter) repeatWords(wordCount int) {
+	const maxPhraseBytes = 48
+	first := w.random.IntN(len(w.contentWords) - wordCount + 1)
+	firstWord, end := w.contentWords[first], w.contentWords[first+wordCount-1].end
+	if end-firstWord.start > maxPhraseBytes {
+		end = firstWord.end
+	}
+	start := len(w.text)
+	w.text = append(w.text, w.text[firstWord.start:end]...)
+	w.contentWords = append(w.contentWords, span{int32(start), int32(start) + firstWord.end - firstWord.start})
+}
+
+// writeIdentifier writes a camelCase, snake_case or dotted name, sometimes with a final number.
+func (w *textWriter) writeIdentifier() {
+	start := len(w.text)
+	separator := [...]string{"", "_", ".", "_"}[w.random.IntN(4)]
+	for part := range 2 + w.random.IntN(4)/3 {
+		if part > 0 {
+			w.writeString(separator)
+		}
+		partStart := len(w.text)
+		if separator == "" {
+			// A camelCase name is one term, so its parts come from a short list.
+			w.writeString(commonStems[w.random.IntN(len(commonStems))])
+		} else {
+			w.text = w.vocabulary.appendStem(w.text, w.drawStemRank())
+		}
+		if part > 0 && separator == "" {
+			w.capitalize(partStart)
+		}
+	}
+	if w.random.IntN(16) == 0 {
+		w.writeNumber(w.random.IntN(4) + 1)
+	}
+	w.recordContentWord(start)
+}
