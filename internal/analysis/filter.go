@@ -1,0 +1,73 @@
+package analysis
+
+import (
+	"unicode"
+	"unicode/utf8"
+)
+
+const filterSplitIdentifiers = "split_identifiers"
+
+// A filter transforms p.tokens. Only tokens that touch in the text may affect each other: Analyzer depends on it.
+type filter struct {
+	apply func(p *pipeline)
+	// isStemmer marks filters that map each term to one term, and are slow enough for Analyzer to cache by term.
+	isStemmer bool
+}
+
+var filters = buildFilterTable()
+
+func buildFilterTable() map[string]filter {
+	table := map[string]filter{
+		"lowercase":            {apply: lowercaseTokens},
+		"fold_accents":         {apply: foldAccents},
+		filterSplitIdentifiers: {apply: splitIdentifiers},
+		"cjk_bigrams":          {apply: formBigrams},
+		"stop_english":         {apply: removeEnglishStopWords},
+	}
+	for language, stem := range stemmers {
+		table["stem_"+language] = filter{apply: func(p *pipeline) { stemTokens(p, stem) }, isStemmer: true}
+	}
+	return table
+}
+
+func getFilters(names []string) []filter {
+	chain := make([]filter, len(names))
+	for i, name := range names {
+		chain[i] = filters[name]
+	}
+	return chain
+}
+
+func lowercaseTokens(p *pipeline) {
+	for i, t := range p.tokens {
+		if t.combinedClasses&classLowercaseChanges == 0 {
+			continue
+		}
+		termStart := len(p.termBytes)
+		for index, r := range string(p.getTerm(t)) {
+			p.termBytes = utf8.AppendRune(p.termBytes, lowercaseRune(r))
+			p.attributeBytes(t, index)
+		}
+		p.replaceTerm(&p.tokens[i], termStart)
+	}
+}
+
+// lowercaseRune also maps the Greek final sigma to the medial one, since both have the same upper case.
+func lowercaseRune(r rune) rune {
+	if r == 'ς' {
+		return 'σ'
+	}
+	return unicode.ToLower(r)
+}
+
+// removeEnglishStopWords removes the 33 words of Lucene's default English list.
+func removeEnglishStopWords(p *pipeline) {
+	for i, t := range p.tokens {
+		switch string(p.getTerm(t)) {
+		case "a", "an", "and", "are", "as", "at", "be", "but", "by", "for", "if", "in", "into", "is", "it", "no", "not",
+			"of", "on", "or", "such", "that", "the", "their", "then", "there", "these", "they", "this", "to", "was",
+			"will", "with":
+			p.replaceTerm(&p.tokens[i], len(p.termBytes))
+		}
+	}
+}

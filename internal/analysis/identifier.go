@@ -1,0 +1,93 @@
+package analysis
+
+import "unicode/utf8"
+
+// splitIdentifiers replaces each token by its parts. A token with no letter or number is removed.
+func splitIdentifiers(p *pipeline) {
+	for _, t := range p.takeTokens() {
+		term, tokenCount := p.getTerm(t), len(p.tokens)
+		for start := 0; start < len(term); {
+			class, size := decodeRuneClass(term[start:])
+			if class&classAlphanumeric != 0 {
+				size, class = measurePart(term[start:], class, size)
+				p.tokens = append(p.tokens, p.sliceToken(t, start, start+size, class))
+			}
+			start += size
+		}
+		if len(p.tokens) == tokenCount {
+			p.tokens = append(p.tokens, p.sliceToken(t, 0, 0, 0))
+		}
+	}
+}
+
+// measurePart returns the byte count and the combined classes of the identifier part that begins term.
+// The first rune of term is alphanumeric, and has the class previous and the byte count end.
+func measurePart(term []byte, previous runeClass, end int) (int, runeClass) {
+	classes, partClasses := previous, previous
+	for offset := end; offset < len(term); {
+		r, size := utf8.DecodeRune(term[offset:])
+		class := getRuneClass(r)
+		offset += size
+		switch {
+		case class&classAlphanumeric != 0:
+			if isPartBoundary(previous, class, term[offset:]) {
+				return end, partClasses
+			}
+			previous = class
+		case class&classFormat != 0:
+			classes |= class
+			continue
+		case class&classMark != 0:
+		case isInnerPunctuation(previous, r, term[offset:]):
+			previous &= classDigit // Discarding the case keeps "O'Brien" and "l'Europe" whole.
+		default:
+			return end, partClasses
+		}
+		classes |= class
+		end, partClasses = offset, classes
+	}
+	return end, partClasses
+}
+
+// isPartBoundary reports whether a part ends between two alphanumeric runes. rest follows the second.
+func isPartBoundary(previous, current runeClass, rest []byte) bool {
+	switch {
+	case (previous^current)&classDigit != 0:
+		return true
+	case current&classUpper == 0:
+		return false
+	case previous&classUpper == 0:
+		return previous&classLower != 0
+	}
+	// The last capital of an acronym starts the next part (HTTPServer), unless a plural follows (URLs).
+	next, size := peekBaseRune(rest)
+	if next == 's' {
+		next, _ = peekBaseRune(rest[size:])
+	}
+	return getRuneClass(next)&classLower != 0
+}
+
+// isInnerPunctuation reports whether r belongs to a word (don't) or a number (3.14, 1,000). rest follows r.
+func isInnerPunctuation(previous runeClass, r rune, rest []byte) bool {
+	next, _ := decodeRuneClass(rest)
+	switch r {
+	case '\'', '’':
+		return previous&classDigit == 0 && next&classLetter != 0
+	case '.', ',':
+		return previous&next&classDigit != 0
+	default:
+		return false
+	}
+}
+
+// peekBaseRune returns the first rune of text that is not a mark and the offset of its end,
+// or utf8.RuneError if there is none.
+func peekBaseRune(text []byte) (rune, int) {
+	for offset := 0; ; {
+		r, size := utf8.DecodeRune(text[offset:])
+		offset += size
+		if getRuneClass(r)&classMark == 0 {
+			return r, offset
+		}
+	}
+}

@@ -1,0 +1,151 @@
+package analysis
+
+import (
+	"slices"
+	"unicode/utf8"
+
+	"github.com/blevesearch/snowballstem"
+)
+
+// MaxTermBytes is the length to which terms are cut, at a rune boundary.
+const MaxTermBytes = 255
+
+// Token is one occurrence of a term. Start and End are byte offsets in the analyzed text, and End is exclusive.
+// Within one text, Start never decreases and Position strictly increases.
+type Token struct {
+	Term     string `json:"term"`
+	Start    int    `json:"start"`
+	End      int    `json:"end"`
+	Position int    `json:"position"`
+}
+
+// Analyze returns the tokens of text, which must be shorter than 1 GiB. Invalid UTF-8 separates tokens, so every
+// term is valid UTF-8. Analyze keeps no state and is safe for concurrent use.
+func (s *Scheme) Analyze(text []byte) []Token {
+	var p pipeline
+	p.tokenizeText(tokenizers[s.Analyzer.Tokenizer], text)
+	p.applyFilters(getFilters(s.Analyzer.Filters))
+	tokens := make([]Token, 0, len(p.tokens))
+	for position, t := range p.tokens {
+		if term := cutTerm(p.getTerm(t)); len(term) > 0 {
+			tokens = append(tokens, Token{Term: string(term), Start: int(t.start), End: int(t.end), Position: position})
+		}
+	}
+	return tokens
+}
+
+func cutTerm(term []byte) []byte {
+	if len(term) <= MaxTermBytes {
+		return term
+	}
+	end := MaxTermBytes
+	for !utf8.RuneStart(term[end]) {
+		end--
+	}
+	return term[:end]
+}
+
+// pendingToken is a token between filters. Its position is its index in pipeline.tokens: a removed token stays
+// there with an empty term, which is what leaves a position gap.
+type pendingToken struct {
+	termStart, termEnd uint32    // Range in pipeline.termBytes.
+	start, end         uint32    // Range in the text.
+	combinedClasses    runeClass // Union over the term's runes, so that a filter can skip a term without decoding it.
+}
+
+// pipeline holds the tokens of one text while filters transform them. Its buffers are reused between texts.
+type pipeline struct {
+	tokens, spareTokens []pendingToken
+	// termBytes is the text, followed by every term that a filter rewrote.
+	termBytes []byte
+	textBytes uint32
+	// sourceOffsets[i] is the text offset of the character that produced termBytes[textBytes+i]. It keeps offsets
+	// exact when a filter splits a term whose length an earlier filter changed.
+	sourceOffsets []uint32
+
+	stemmerEnvironment snowballstem.Env
+}
+
+// tokenizeText replaces the content of p with the unfiltered tokens of text.
+func (p *pipeline) tokenizeText(tokenize tokenizer, text []byte) {
+	p.tokens, p.sourceOffsets = p.tokens[:0], p.sourceOffsets[:0]
+	p.termBytes, p.textBytes = append(p.termBytes[:0], text...), uint32(len(text))
+	if utf8.Valid(text) {
+		tokenize(p, 0, len(text))
+		return
+	}
+	runStart := 0
+	for offset := 0; offset < len(text); {
+		r, size := utf8.DecodeRune(text[offset:])
+		if r == utf8.RuneError && size == 1 {
+			tokenize(p, runStart, offset)
+			runStart = offset + 1
+		}
+		offset += size
+	}
+	tokenize(p, runStart, len(text))
+}
+
+func (p *pipeline) applyFilters(chain []filter) {
+	for _, f := range chain {
+		f.apply(p)
+	}
+}
+
+// addToken appends the bytes from start to end of the text as a token.
+func (p *pipeline) addToken(start, end int, classes runeClass) {
+	p.tokens = append(p.tokens, pendingToken{uint32(start), uint32(end), uint32(start), uint32(end), classes})
+}
+
+// takeTokens empties p.tokens and returns its previous content, which is valid until the next call.
+func (p *pipeline) takeTokens() []pendingToken {
+	p.tokens, p.spareTokens = p.spareTokens[:0], p.tokens
+	return p.spareTokens
+}
+
+func (p *pipeline) getTerm(t pendingToken) []byte { return p.termBytes[t.termStart:t.termEnd] }
+
+// getSourceOffset returns the text offset that corresponds to the rune boundary at index in the term of t.
+func (p *pipeline) getSourceOffset(t pendingToken, index int) uint32 {
+	switch offset := t.termStart + uint32(index); {
+	case index == 0:
+		return t.start
+	case offset >= t.termEnd:
+		return t.end
+	case offset < p.textBytes:
+		return offset
+	default:
+		return p.sourceOffsets[offset-p.textBytes]
+	}
+}
+
+// sliceToken returns the token for the bytes from start to end of the term of t.
+func (p *pipeline) sliceToken(t pendingToken, start, end int, classes runeClass) pendingToken {
+	return pendingToken{
+		t.termStart + uint32(start), t.termStart + uint32(end),
+		p.getSourceOffset(t, start), p.getSourceOffset(t, end), classes,
+	}
+}
+
+// attributeBytes records that all bytes appended to termBytes since the last call come from index in the term of t.
+func (p *pipeline) attributeBytes(t pendingToken, index int) {
+	offset := p.getSourceOffset(t, index)
+	for len(p.sourceOffsets) < len(p.termBytes)-int(p.textBytes) {
+		p.sourceOffsets = append(p.sourceOffsets, offset)
+	}
+}
+
+// copyTermPrefix appends the first byteCount bytes of the term of t to termBytes.
+func (p *pipeline) copyTermPrefix(t pendingToken, byteCount int) {
+	p.termBytes = append(p.termBytes, p.getTerm(t)[:byteCount]...)
+	p.sourceOffsets = slices.Grow(p.sourceOffsets, byteCount)
+	for i := range byteCount {
+		p.sourceOffsets = append(p.sourceOffsets, p.getSourceOffset(t, i))
+	}
+}
+
+// replaceTerm makes termBytes[termStart:] the term of t.
+func (p *pipeline) replaceTerm(t *pendingToken, termStart int) {
+	t.termStart, t.termEnd = uint32(termStart), uint32(len(p.termBytes))
+	t.combinedClasses = combineClasses(p.termBytes[termStart:])
+}

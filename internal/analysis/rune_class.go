@@ -1,0 +1,102 @@
+package analysis
+
+import (
+	"sync/atomic"
+	"unicode"
+	"unicode/utf8"
+)
+
+// runeClass is a set of the Unicode properties that tokenizers and filters test.
+// A rune has at most one of the first six.
+type runeClass uint16
+
+const (
+	classUpper runeClass = 1 << iota
+	classLower
+	classCaseless // A letter that is neither upper nor lower case.
+	classDigit    // Any number, not only a decimal digit.
+	classMark
+	classFormat // Invisible, such as a soft hyphen or a direction mark.
+	classConnector
+	classSpace
+	classCJK
+	classLowercaseChanges // The lowercase filter changes the rune.
+	classFoldChanges      // The fold_accents filter changes the rune, or may combine it with the previous one.
+
+	classLetter       = classUpper | classLower | classCaseless
+	classAlphanumeric = classLetter | classDigit
+)
+
+const classPageSize = 128
+
+// classPages caches computeRuneClass. A page is computed on first use and is immutable afterwards.
+var classPages [(unicode.MaxRune + 1) / classPageSize]atomic.Pointer[[classPageSize]runeClass]
+
+// decodeRuneClass returns the class and the byte count of the first rune of text, which is valid UTF-8.
+func decodeRuneClass(text []byte) (runeClass, int) {
+	r, size := utf8.DecodeRune(text)
+	return getRuneClass(r), size
+}
+
+func getRuneClass(r rune) runeClass {
+	page := classPages[uint32(r)/classPageSize].Load()
+	if page == nil {
+		page = computeClassPage(r / classPageSize)
+	}
+	return page[uint32(r)%classPageSize]
+}
+
+func computeClassPage(pageIndex rune) *[classPageSize]runeClass {
+	page := new([classPageSize]runeClass)
+	for i := range page {
+		page[i] = computeRuneClass(pageIndex*classPageSize + rune(i))
+	}
+	classPages[pageIndex].Store(page)
+	return page
+}
+
+func computeRuneClass(r rune) runeClass {
+	var class runeClass
+	switch {
+	case isMark(r):
+		class = classMark
+	case unicode.IsUpper(r) || unicode.IsTitle(r):
+		class = classUpper
+	case unicode.IsLower(r):
+		class = classLower
+	case unicode.IsLetter(r):
+		class = classCaseless
+	case unicode.IsNumber(r):
+		class = classDigit
+	case unicode.Is(unicode.Cf, r):
+		class = classFormat
+	case unicode.Is(unicode.Pc, r):
+		class = classConnector
+	case unicode.IsSpace(r):
+		class = classSpace
+	}
+	// The prolonged sound marks and the closing mark belong to no script.
+	if class&classAlphanumeric != 0 &&
+		(unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul) || r == 'ー' || r == 'ｰ' || r == '〆') {
+		class |= classCJK
+	}
+	if lowercaseRune(r) != r {
+		class |= classLowercaseChanges
+	}
+	if isChangedByFolding(r) {
+		class |= classFoldChanges
+	}
+	return class
+}
+
+// isMark reports whether r is a combining mark or a halfwidth kana voicing mark, which Unicode lists as a letter.
+func isMark(r rune) bool { return unicode.IsMark(r) || r == '\uff9e' || r == '\uff9f' }
+
+// combineClasses returns the union of the classes of the runes of text.
+func combineClasses(text []byte) runeClass {
+	var union runeClass
+	for _, r := range string(text) {
+		union |= getRuneClass(r)
+	}
+	return union
+}

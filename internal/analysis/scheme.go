@@ -1,0 +1,249 @@
+// Package analysis turns text into tokens and chunks as a Scheme prescribes.
+//
+// Scheme.Analyze defines the result. Analyzer computes the same result for bulk indexing, by caching the output of
+// the same tokenizers and filters. Indexes store that result, so any change to it requires a rebuild.
+package analysis
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// InitialSchemeJSON is the scheme of a new cluster's first generation.
+const InitialSchemeJSON = `{"analyzer":{"tokenizer":"simple","filters":["lowercase"]},` +
+	`"chunker":{"type":"document"},"scorer":{"type":"tfidf","title_boost":1}}`
+
+// BenchmarkSchemeJSON is the scheme that the benchmark and the demo rebuild to.
+const BenchmarkSchemeJSON = `{"analyzer":{"tokenizer":"unicode",` +
+	`"filters":["split_identifiers","lowercase","fold_accents","cjk_bigrams","stem_english"]},` +
+	`"chunker":{"type":"window","size":200,"overlap":40},"scorer":{"type":"bm25","k1":1.2,"b":0.75,"title_boost":2}}`
+
+// Values of ChunkerConfig.Type.
+const (
+	ChunkerDocument  = "document"
+	ChunkerParagraph = "paragraph"
+	ChunkerWindow    = "window"
+)
+
+// Values of ScorerConfig.Type.
+const (
+	ScorerBM25  = "bm25"
+	ScorerTFIDF = "tfidf"
+)
+
+const (
+	maxFilterCount = 16
+	maxWindowSize  = 1_000_000
+	// maxWindowsPerToken bounds the factor by which overlap multiplies the work per token.
+	maxWindowsPerToken = 32
+	maxK1              = 1000
+	maxTitleBoost      = 1000
+)
+
+// Scheme is the immutable configuration of a generation. Its methods require the values that ParseScheme accepts.
+type Scheme struct {
+	Analyzer AnalyzerConfig `json:"analyzer"`
+	Chunker  ChunkerConfig  `json:"chunker"`
+	Scorer   ScorerConfig   `json:"scorer"`
+}
+
+// AnalyzerConfig names a tokenizer and the filters that follow it, in order.
+type AnalyzerConfig struct {
+	Tokenizer string   `json:"tokenizer"`
+	Filters   []string `json:"filters"`
+}
+
+// ChunkerConfig selects how a body is cut. Size and Overlap count tokens, and are 0 unless Type is ChunkerWindow.
+type ChunkerConfig struct {
+	Type    string `json:"type"`
+	Size    int    `json:"size"`
+	Overlap int    `json:"overlap"`
+}
+
+// ScorerConfig selects the scoring formula. K1 and B are 0 unless Type is ScorerBM25.
+type ScorerConfig struct {
+	Type       string  `json:"type"`
+	K1         float64 `json:"k1"`
+	B          float64 `json:"b"`
+	TitleBoost float64 `json:"title_boost"`
+}
+
+// schemeJSON is the wire form of a Scheme. A nil pointer is an absent field.
+type schemeJSON struct {
+	Analyzer analyzerJSON `json:"analyzer"`
+	Chunker  *chunkerJSON `json:"chunker"`
+	Scorer   *scorerJSON  `json:"scorer"`
+}
+
+type analyzerJSON struct {
+	Tokenizer string   `json:"tokenizer"`
+	Filters   []string `json:"filters"`
+	StripHTML bool     `json:"strip_html,omitempty"`
+}
+
+type chunkerJSON struct {
+	Type    string `json:"type"`
+	Size    *int   `json:"size,omitempty"`
+	Overlap *int   `json:"overlap,omitempty"`
+}
+
+type scorerJSON struct {
+	Type       string   `json:"type"`
+	K1         *float64 `json:"k1,omitempty"`
+	B          *float64 `json:"b,omitempty"`
+	TitleBoost *float64 `json:"title_boost"`
+}
+
+// ParseScheme decodes and validates a scheme and fills in its defaults. Errors name the offending field.
+func ParseScheme(data []byte) (*Scheme, error) {
+	var wire schemeJSON
+	if err := decodeSchemeJSON(data, &wire); err != nil {
+		return nil, err
+	}
+	analyzer, err := parseAnalyzer(wire.Analyzer)
+	if err != nil {
+		return nil, err
+	}
+	chunker, err := parseChunker(getOrDefault(wire.Chunker, chunkerJSON{Type: ChunkerDocument}))
+	if err != nil {
+		return nil, err
+	}
+	scorer, err := parseScorer(getOrDefault(wire.Scorer, scorerJSON{Type: ScorerBM25}))
+	if err != nil {
+		return nil, err
+	}
+	return &Scheme{Analyzer: analyzer, Chunker: chunker, Scorer: scorer}, nil
+}
+
+// EncodeJSON returns the canonical form of s, with every default spelled out: equal schemes have equal bytes.
+func (s *Scheme) EncodeJSON() []byte {
+	wire := schemeJSON{
+		Analyzer: analyzerJSON{Tokenizer: s.Analyzer.Tokenizer, Filters: append([]string{}, s.Analyzer.Filters...)},
+		Chunker:  &chunkerJSON{Type: s.Chunker.Type},
+		Scorer:   &scorerJSON{Type: s.Scorer.Type, TitleBoost: &s.Scorer.TitleBoost},
+	}
+	if s.Chunker.Type == ChunkerWindow {
+		wire.Chunker.Size, wire.Chunker.Overlap = &s.Chunker.Size, &s.Chunker.Overlap
+	}
+	if s.Scorer.Type == ScorerBM25 {
+		wire.Scorer.K1, wire.Scorer.B = &s.Scorer.K1, &s.Scorer.B
+	}
+	data, err := json.Marshal(wire)
+	if err != nil {
+		panic(fmt.Sprintf("scheme %+v is not encodable: %v", *s, err))
+	}
+	return data
+}
+
+// MarshalJSON returns the result of EncodeJSON.
+func (s *Scheme) MarshalJSON() ([]byte, error) { return s.EncodeJSON(), nil }
+
+func decodeSchemeJSON(data []byte, wire *schemeJSON) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(wire)
+	var typeError *json.UnmarshalTypeError
+	switch {
+	case errors.Is(err, io.EOF):
+		return errors.New("scheme is required")
+	case errors.As(err, &typeError):
+		return fmt.Errorf("%s cannot be a JSON %s", strings.TrimSuffix("scheme."+typeError.Field, "."), typeError.Value)
+	case err != nil:
+		return fmt.Errorf("scheme: %s", strings.TrimPrefix(err.Error(), "json: "))
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return errors.New("scheme: unexpected data after the JSON object")
+	}
+	return nil
+}
+
+func parseAnalyzer(wire analyzerJSON) (AnalyzerConfig, error) {
+	config := AnalyzerConfig{Tokenizer: wire.Tokenizer, Filters: append([]string{}, wire.Filters...)}
+	if err := checkChoice("analyzer.tokenizer", wire.Tokenizer, slices.Sorted(maps.Keys(tokenizers))...); err != nil {
+		return config, err
+	}
+	if wire.StripHTML {
+		return config, errors.New("scheme.analyzer.strip_html is not supported")
+	}
+	if len(wire.Filters) > maxFilterCount {
+		return config, fmt.Errorf("scheme.analyzer.filters has %d entries, expected at most %d", len(wire.Filters), maxFilterCount)
+	}
+	filterNames := slices.Sorted(maps.Keys(filters))
+	for i, name := range wire.Filters {
+		if err := checkChoice(fmt.Sprintf("analyzer.filters[%d]", i), name, filterNames...); err != nil {
+			return config, err
+		}
+	}
+	return config, nil
+}
+
+func parseChunker(wire chunkerJSON) (ChunkerConfig, error) {
+	config := ChunkerConfig{Type: wire.Type}
+	if err := checkChoice("chunker.type", wire.Type, ChunkerDocument, ChunkerParagraph, ChunkerWindow); err != nil {
+		return config, err
+	}
+	if wire.Type != ChunkerWindow {
+		if wire.Size != nil || wire.Overlap != nil {
+			return config, fmt.Errorf("scheme.chunker.size and scheme.chunker.overlap do not apply to type %q", wire.Type)
+		}
+		return config, nil
+	}
+	config.Size, config.Overlap = getOrDefault(wire.Size, 200), getOrDefault(wire.Overlap, 0)
+	if err := checkRange("chunker.size", config.Size, 1, maxWindowSize); err != nil {
+		return config, err
+	}
+	minStride := (config.Size + maxWindowsPerToken - 1) / maxWindowsPerToken
+	return config, checkRange("chunker.overlap", config.Overlap, 0, config.Size-minStride)
+}
+
+func parseScorer(wire scorerJSON) (ScorerConfig, error) {
+	// max turns negative zero, which has its own JSON encoding, into zero.
+	var config ScorerConfig
+	if err := checkChoice("scorer.type", wire.Type, ScorerBM25, ScorerTFIDF); err != nil {
+		return config, err
+	}
+	titleBoost := getOrDefault(wire.TitleBoost, 1)
+	if err := checkRange("scorer.title_boost", titleBoost, 0, maxTitleBoost); err != nil {
+		return config, err
+	}
+	config = ScorerConfig{Type: wire.Type, TitleBoost: max(titleBoost, 0)}
+	if wire.Type != ScorerBM25 {
+		if wire.K1 != nil || wire.B != nil {
+			return config, fmt.Errorf("scheme.scorer.k1 and scheme.scorer.b do not apply to type %q", wire.Type)
+		}
+		return config, nil
+	}
+	k1, b := getOrDefault(wire.K1, 1.2), getOrDefault(wire.B, 0.75)
+	if err := checkRange("scorer.k1", k1, 0, maxK1); err != nil {
+		return config, err
+	}
+	config.K1, config.B = max(k1, 0), max(b, 0)
+	return config, checkRange("scorer.b", b, 0, 1)
+}
+
+func getOrDefault[T any](value *T, defaultValue T) T {
+	if value == nil {
+		return defaultValue
+	}
+	return *value
+}
+
+func checkChoice(field, value string, choices ...string) error {
+	if !slices.Contains(choices, value) {
+		return fmt.Errorf("scheme.%s is %.64q, expected one of: %s", field, value, strings.Join(choices, ", "))
+	}
+	return nil
+}
+
+func checkRange[T int | float64](field string, value, minimum, maximum T) error {
+	if value < minimum || value > maximum {
+		return fmt.Errorf("scheme.%s is %v, expected %v to %v", field, value, minimum, maximum)
+	}
+	return nil
+}

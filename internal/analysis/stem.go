@@ -1,0 +1,80 @@
+package analysis
+
+import (
+	"unicode/utf8"
+
+	"github.com/blevesearch/snowballstem"
+	"github.com/blevesearch/snowballstem/arabic"
+	"github.com/blevesearch/snowballstem/danish"
+	"github.com/blevesearch/snowballstem/dutch"
+	"github.com/blevesearch/snowballstem/english"
+	"github.com/blevesearch/snowballstem/finnish"
+	"github.com/blevesearch/snowballstem/french"
+	"github.com/blevesearch/snowballstem/german"
+	"github.com/blevesearch/snowballstem/hungarian"
+	"github.com/blevesearch/snowballstem/irish"
+	"github.com/blevesearch/snowballstem/italian"
+	"github.com/blevesearch/snowballstem/norwegian"
+	"github.com/blevesearch/snowballstem/porter"
+	"github.com/blevesearch/snowballstem/portuguese"
+	"github.com/blevesearch/snowballstem/romanian"
+	"github.com/blevesearch/snowballstem/russian"
+	"github.com/blevesearch/snowballstem/spanish"
+	"github.com/blevesearch/snowballstem/swedish"
+	"github.com/blevesearch/snowballstem/tamil"
+	"github.com/blevesearch/snowballstem/turkish"
+)
+
+type stemmer func(*snowballstem.Env) bool
+
+var stemmers = map[string]stemmer{
+	"arabic":     arabic.Stem,
+	"danish":     danish.Stem,
+	"dutch":      dutch.Stem,
+	"english":    english.Stem,
+	"finnish":    finnish.Stem,
+	"french":     french.Stem,
+	"german":     german.Stem,
+	"hungarian":  hungarian.Stem,
+	"irish":      irish.Stem,
+	"italian":    italian.Stem,
+	"norwegian":  norwegian.Stem,
+	"porter":     porter.Stem,
+	"portuguese": portuguese.Stem,
+	"romanian":   romanian.Stem,
+	"russian":    russian.Stem,
+	"spanish":    spanish.Stem,
+	"swedish":    swedish.Stem,
+	"tamil":      tamil.Stem,
+	"turkish":    turkish.Stem,
+}
+
+// stemTokens replaces each term by its stem. It cuts the term first, because the stemmers take quadratic time.
+// A term that the stemmer would erase, such as "'s", is kept.
+func stemTokens(p *pipeline, stem stemmer) {
+	environment := &p.stemmerEnvironment
+	for i, t := range p.tokens {
+		if t.combinedClasses&classLetter == 0 {
+			continue
+		}
+		term := p.getTerm(t)
+		environment.SetCurrent(string(cutTerm(term)))
+		stem(environment)
+		result := environment.Current()
+		if result == string(term) || result == "" || !utf8.ValidString(result) {
+			continue
+		}
+		sharedBytes := 0
+		for sharedBytes < min(len(term), len(result)) && term[sharedBytes] == result[sharedBytes] {
+			sharedBytes++
+		}
+		for sharedBytes < len(term) && !utf8.RuneStart(term[sharedBytes]) {
+			sharedBytes--
+		}
+		termStart := len(p.termBytes)
+		p.copyTermPrefix(t, sharedBytes)
+		p.termBytes = append(p.termBytes, result[sharedBytes:]...)
+		p.attributeBytes(t, sharedBytes)
+		p.replaceTerm(&p.tokens[i], termStart)
+	}
+}
