@@ -1,0 +1,181 @@
+package clustermap
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+const describeTimeout = time.Second
+
+// ReplicaState summarizes what a replica can do.
+type ReplicaState string
+
+// The states of a replica. Only leaders and followers count toward a majority.
+const (
+	ReplicaLeader      ReplicaState = "leader"
+	ReplicaFollower    ReplicaState = "follower"
+	ReplicaLeaderless  ReplicaState = "leaderless"
+	ReplicaLearner     ReplicaState = "learner"
+	ReplicaUnproven    ReplicaState = "unproven"
+	ReplicaMissing     ReplicaState = "missing"
+	ReplicaUnreachable ReplicaState = "unreachable"
+)
+
+// Status is the body of GET /v1/cluster.
+type Status struct {
+	// ControlLeader is an address, or empty.
+	ControlLeader string `json:"control_leader"`
+	MapVersion    uint64 `json:"map_version"`
+	// Healthy means that every node and every replica is.
+	Healthy    bool          `json:"healthy"`
+	Nodes      []NodeStatus  `json:"nodes"`
+	Control    GroupStatus   `json:"control"`
+	Partitions []GroupStatus `json:"partitions"`
+}
+
+// NodeStatus describes one member.
+type NodeStatus struct {
+	ID           string `json:"id"`
+	Address      string `json:"address"`
+	Healthy      bool   `json:"healthy"`
+	ReplicaCount int    `json:"replica_count"`
+	LeaderCount  int    `json:"leader_count"`
+}
+
+// GroupStatus describes a partition or the control group.
+type GroupStatus struct {
+	ID    keyspace.PartitionID `json:"id"`
+	Range string               `json:"range,omitempty"`
+	// Leader is an address, or empty.
+	Leader string `json:"leader"`
+	// Healthy means that there is a leader and that every replica is healthy.
+	Healthy  bool            `json:"healthy"`
+	Replicas []ReplicaStatus `json:"replicas"`
+}
+
+// ReplicaStatus describes one replica.
+type ReplicaStatus struct {
+	NodeID       string       `json:"node_id"`
+	Address      string       `json:"address"`
+	State        ReplicaState `json:"state"`
+	Healthy      bool         `json:"healthy"`
+	AppliedIndex uint64       `json:"applied_index"`
+	// AwaitedNodes are the voters that an unproven replica waits for: addresses, or the IDs of
+	// retired nodes.
+	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
+}
+
+// DescribeNode asks the node at address for its identity and the requested groups.
+func DescribeNode(ctx context.Context, pool *transport.Pool, address string, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
+	return transport.Call(ctx, pool, address, describeTimeout, pb.NewNodeClient,
+		func(ctx context.Context, client pb.NodeClient) (*pb.DescribeNodeResponse, error) {
+			return client.DescribeNode(ctx, request)
+		})
+}
+
+// Descriptions holds the groups of each node that answered under its expected identity.
+type Descriptions map[NodeID]map[keyspace.PartitionID]*pb.GroupInfo
+
+// DescribeNodes asks all members in parallel for all their groups. It takes about a second at most.
+func (m *Map) DescribeNodes(ctx context.Context, pool *transport.Pool) Descriptions {
+	descriptions := Descriptions{}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range m.Nodes {
+		calls.Go(func() {
+			response, err := DescribeNode(ctx, pool, node.Address, &pb.DescribeNodeRequest{AllGroups: true})
+			if err != nil || NodeID(response.Node.GetId()) != node.ID {
+				return
+			}
+			groups := map[keyspace.PartitionID]*pb.GroupInfo{}
+			for _, group := range response.Groups {
+				groups[keyspace.PartitionID(group.Id)] = group
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			descriptions[node.ID] = groups
+		})
+	}
+	calls.Wait()
+	return descriptions
+}
+
+// CollectStatus asks the nodes directly, so it works when it is needed most: without a control
+// majority. It takes about a second at most.
+func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *Status {
+	descriptions := m.DescribeNodes(ctx, pool)
+	status := &Status{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions)}
+	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy
+	replicaCounts, leaderCounts := map[NodeID]int{}, map[string]int{}
+	for _, partition := range m.Partitions {
+		group := m.summarizeGroup(partition, descriptions)
+		group.Range = partition.Range.String()
+		status.Partitions = append(status.Partitions, group)
+		status.Healthy = status.Healthy && group.Healthy
+		leaderCounts[group.Leader]++
+		for _, node := range partition.Replicas {
+			replicaCounts[node.ID]++
+		}
+	}
+	for _, node := range m.Nodes {
+		healthy := descriptions[node.ID] != nil
+		status.Healthy = status.Healthy && healthy
+		status.Nodes = append(status.Nodes, NodeStatus{node.ID.String(), node.Address, healthy, replicaCounts[node.ID], leaderCounts[node.Address]})
+	}
+	return status
+}
+
+func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions) GroupStatus {
+	status := GroupStatus{ID: group.ID, Healthy: true}
+	var leaderTerm uint64
+	for _, node := range group.Replicas {
+		info := descriptions[node.ID][group.ID]
+		replica := ReplicaStatus{NodeID: node.ID.String(), Address: node.Address, State: ReplicaUnreachable, AppliedIndex: info.GetAppliedIndex()}
+		if descriptions[node.ID] != nil {
+			replica.State = ClassifyReplica(node.ID, info)
+		}
+		replica.Healthy = replica.State == ReplicaLeader || replica.State == ReplicaFollower
+		for _, id := range info.GetAwaitedNodeIds() {
+			replica.AwaitedNodes = append(replica.AwaitedNodes, m.GetNodeName(NodeID(id)))
+		}
+		if replica.State == ReplicaLeader && info.Term >= leaderTerm {
+			status.Leader, leaderTerm = node.Address, info.Term
+		}
+		status.Healthy = status.Healthy && replica.Healthy
+		status.Replicas = append(status.Replicas, replica)
+	}
+	status.Healthy = status.Healthy && status.Leader != ""
+	return status
+}
+
+// ClassifyReplica returns the state of the replica that node id described as info, which may be nil.
+func ClassifyReplica(id NodeID, info *pb.GroupInfo) ReplicaState {
+	switch {
+	case info == nil:
+		return ReplicaMissing
+	case info.Unproven:
+		return ReplicaUnproven
+	case !slices.Contains(info.Voters, uint64(id)):
+		return ReplicaLearner
+	case info.LeaderNodeId == 0:
+		return ReplicaLeaderless
+	case NodeID(info.LeaderNodeId) == id:
+		return ReplicaLeader
+	default:
+		return ReplicaFollower
+	}
+}
+
+// GetNodeName returns the address of a member, or the ID of any other node.
+func (m *Map) GetNodeName(id NodeID) string {
+	if node, found := m.FindNode(id); found {
+		return node.Address
+	}
+	return id.String()
+}

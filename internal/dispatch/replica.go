@@ -1,0 +1,103 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const (
+	// earlyHedgeDelay is when a silent read is repeated elsewhere, if there is credit for it.
+	earlyHedgeDelay = 60 * time.Millisecond
+	// lateHedgeDelay is when it is repeated regardless.
+	lateHedgeDelay = 700 * time.Millisecond
+	// hedgeCost limits early hedges to one read in 20, so that they cannot multiply an overload.
+	hedgeCost      = 20
+	maxHedgeCredit = 100 * hedgeCost
+)
+
+// CallAnyReplica runs a read on the least loaded replica of a partition, with retries and hedging
+// on the others. The error is an *apierror.Error. It is Overloaded only if all replicas said so.
+func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID,
+	call func(context.Context, pb.DataClient) (Reply, error),
+) (Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if d.hedgeCredit.Load() < maxHedgeCredit {
+		d.hedgeCredit.Add(1)
+	}
+	attempts := attemptSet[Reply]{dispatcher: d, results: make(chan attemptResult[Reply], 1),
+		call: func(ctx context.Context, connection grpc.ClientConnInterface) (Reply, error) {
+			return call(ctx, pb.NewDataClient(connection))
+		}}
+	var (
+		none          Reply
+		lastErr       *apierror.Error
+		failed        []clustermap.Node // in this round over the replicas
+		overloadCount int               // in this round
+		retryDelay    = minRetryDelay
+		hedgeTime     time.Time
+	)
+	timer := time.NewTimer(earlyHedgeDelay)
+	defer timer.Stop()
+	for shouldStart := true; ; {
+		if shouldStart {
+			replicas, err := d.getReplicas(id)
+			if err != nil {
+				return none, err
+			}
+			if node, found := d.chooseNode(replicas, attempts.running, failed); found {
+				attempts.startAttempt(ctx, node)
+				hedgeTime = time.Now().Add(lateHedgeDelay)
+				timer.Reset(earlyHedgeDelay)
+			} else if overloadCount >= len(replicas) {
+				return none, lastErr
+			} else {
+				failed, overloadCount, hedgeTime = nil, 0, time.Time{}
+				timer.Reset(retryDelay)
+				retryDelay = min(2*retryDelay, maxRetryDelay)
+			}
+		}
+		select {
+		case result := <-attempts.results:
+			if result.err == nil {
+				for _, overtaken := range attempts.running[:slices.Index(attempts.running, result.node)] {
+					d.suspectNode(overtaken)
+				}
+				return result.reply, nil
+			}
+			switch result.err.Code {
+			case apierror.Overloaded:
+				overloadCount++
+			case apierror.Unavailable, apierror.ReplicaNotReady, apierror.NotLeader:
+			default:
+				return none, result.err
+			}
+			attempts.running = removeNode(attempts.running, result.node)
+			lastErr, failed, shouldStart = result.err, append(failed, result.node), true
+		case <-timer.C:
+			remaining := time.Until(hedgeTime)
+			if shouldStart = remaining <= 0 || d.spendHedgeCredit(); !shouldStart {
+				timer.Reset(remaining)
+			}
+		case <-ctx.Done():
+			return none, buildTimeoutError(id, lastErr)
+		}
+	}
+}
+
+// spendHedgeCredit may overdraw by one hedge for each concurrent caller.
+func (d *Dispatcher) spendHedgeCredit() bool {
+	if d.hedgeCredit.Load() < hedgeCost {
+		return false
+	}
+	d.hedgeCredit.Add(-hedgeCost)
+	return true
+}

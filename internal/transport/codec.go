@@ -1,0 +1,38 @@
+package transport
+
+import (
+	"fmt"
+
+	"google.golang.org/grpc/mem"
+)
+
+// message is implemented by every type of package pb.
+type message interface {
+	MarshalVT() ([]byte, error)
+	UnmarshalVT([]byte) error
+}
+
+// codec is the protobuf wire format through generated code instead of reflection.
+type codec struct{}
+
+func (codec) Name() string { return "proto" }
+
+func (codec) Marshal(value any) (mem.BufferSlice, error) {
+	typed, ok := value.(message)
+	if !ok {
+		return nil, fmt.Errorf("message type %T has no MarshalVT method", value)
+	}
+	encoded, err := typed.MarshalVT()
+	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+	typed, ok := value.(message)
+	if !ok {
+		return fmt.Errorf("message type %T has no UnmarshalVT method", value)
+	}
+	// UnmarshalVT copies every string and byte slice, so the buffer can be reused.
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return typed.UnmarshalVT(buffer.ReadOnlyData())
+}

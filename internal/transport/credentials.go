@@ -1,0 +1,140 @@
+// Package transport connects the processes of one cluster: gRPC over mutual TLS.
+package transport
+
+import (
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// The files of a credentials directory.
+const (
+	authorityFileName   = "ca.pem"
+	certificateFileName = "certificate.pem"
+	keyFileName         = "key.pem"
+	tokenFileName       = "admin-token"
+)
+
+// memberName is the name that every process presents and expects. Membership is proven by the
+// cluster's own certificate authority, so the credentials work for any advertised host name.
+const memberName = "member.genswitch.invalid"
+
+// Credentials are the secrets that all processes of one cluster share.
+type Credentials struct {
+	// AdminToken is the bearer token of the HTTP API.
+	AdminToken  string
+	authority   *x509.CertPool
+	certificate tls.Certificate
+}
+
+// CreateCredentials writes a new cluster's credentials to directory, with mode 0600. If directory
+// holds credentials already, it changes nothing and the error wraps fs.ErrExist.
+func CreateCredentials(directory string) error {
+	files, err := generateCredentialFiles()
+	if err != nil {
+		return fmt.Errorf("generate credentials: %w", err)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	for name := range files {
+		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
+			return fmt.Errorf("credentials directory %s: %s: %w", directory, name, fs.ErrExist)
+		}
+	}
+	for name, content := range files {
+		if err := writeSecretFile(filepath.Join(directory, name), content); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LoadCredentials reads what CreateCredentials wrote.
+func LoadCredentials(directory string) (*Credentials, error) {
+	certificate, err := tls.LoadX509KeyPair(filepath.Join(directory, certificateFileName), filepath.Join(directory, keyFileName))
+	if err != nil {
+		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
+	}
+	authority, authorityErr := os.ReadFile(filepath.Join(directory, authorityFileName))
+	token, tokenErr := os.ReadFile(filepath.Join(directory, tokenFileName))
+	if err := errors.Join(authorityErr, tokenErr); err != nil {
+		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
+	}
+	credentials := &Credentials{AdminToken: strings.TrimSpace(string(token)), authority: x509.NewCertPool(), certificate: certificate}
+	if !credentials.authority.AppendCertsFromPEM(authority) {
+		return nil, fmt.Errorf("load credentials from %s: %s holds no certificate", directory, authorityFileName)
+	}
+	if credentials.AdminToken == "" {
+		return nil, fmt.Errorf("load credentials from %s: %s is empty", directory, tokenFileName)
+	}
+	return credentials, nil
+}
+
+// buildTLSConfig returns the configuration of both clients and servers.
+func (c *Credentials) buildTLSConfig() *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{c.certificate},
+		ServerName:   memberName,
+		RootCAs:      c.authority,
+		ClientCAs:    c.authority,
+		ClientAuth:   tls.RequireAndVerifyClientCert,
+	}
+}
+
+// generateCredentialFiles returns the content of each file. The authority's key is discarded, so
+// no further certificate can be issued.
+func generateCredentialFiles() (map[string][]byte, error) {
+	authorityKey, authorityErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	memberKey, memberErr := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err := errors.Join(authorityErr, memberErr); err != nil {
+		return nil, err
+	}
+	// The validity period is wide so that a wrong clock cannot cut a node off.
+	notBefore, notAfter := time.Unix(0, 0), time.Now().AddDate(100, 0, 0)
+	authority := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: "genswitch cluster " + rand.Text()},
+		NotBefore: notBefore, NotAfter: notAfter,
+		IsCA: true, BasicConstraintsValid: true, KeyUsage: x509.KeyUsageCertSign,
+	}
+	member := &x509.Certificate{
+		Subject:   pkix.Name{CommonName: memberName},
+		DNSNames:  []string{memberName},
+		NotBefore: notBefore, NotAfter: notAfter,
+		KeyUsage:    x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
+	}
+	authorityDER, authorityErr := x509.CreateCertificate(rand.Reader, authority, authority, authorityKey.Public(), authorityKey)
+	memberDER, memberErr := x509.CreateCertificate(rand.Reader, member, authority, memberKey.Public(), authorityKey)
+	keyDER, keyErr := x509.MarshalPKCS8PrivateKey(memberKey)
+	if err := errors.Join(authorityErr, memberErr, keyErr); err != nil {
+		return nil, err
+	}
+	return map[string][]byte{
+		authorityFileName:   pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: authorityDER}),
+		certificateFileName: pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: memberDER}),
+		keyFileName:         pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}),
+		tokenFileName:       []byte(rand.Text() + "\n"),
+	}, nil
+}
+
+func writeSecretFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
+}

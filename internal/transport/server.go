@@ -1,0 +1,75 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime"
+	"runtime/debug"
+	"time"
+
+	"google.golang.org/grpc"
+	grpccredentials "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+)
+
+// MaxMessageBytes bounds one request or reply.
+const MaxMessageBytes = 64 << 20
+
+const (
+	streamWindowBytes     = 8 << 20
+	connectionWindowBytes = 32 << 20
+	// keepaliveInterval is the least that gRPC clients allow. Keepalives only free dead
+	// connections; package dispatch avoids a silent peer much sooner.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+	handshakeTimeout  = 3 * time.Second
+)
+
+// Listen listens on the TCP address. An address without a host, such as ":7710", means loopback.
+func Listen(address string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: %w", address, err)
+	}
+	if host == "" {
+		host = "127.0.0.1"
+	}
+	return net.Listen("tcp", net.JoinHostPort(host, port))
+}
+
+// NewServer returns a server that accepts only holders of credentials. A handler's panic fails its
+// request, not the process. Stop waits for running handlers.
+func NewServer(credentials *Credentials) *grpc.Server {
+	return grpc.NewServer(
+		grpc.Creds(grpccredentials.NewTLS(credentials.buildTLSConfig())),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.InitialWindowSize(streamWindowBytes),
+		grpc.InitialConnWindowSize(connectionWindowBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		// Workers keep their grown stacks. gRPC starts a goroutine when all of them are busy.
+		grpc.NumStreamWorkers(uint32(8*runtime.GOMAXPROCS(0))),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+			defer recoverPanic(info.FullMethod, &err)
+			return handler(ctx, request)
+		}),
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+			defer recoverPanic(info.FullMethod, &err)
+			return handler(server, stream)
+		}),
+	)
+}
+
+func recoverPanic(method string, err *error) {
+	if value := recover(); value != nil {
+		slog.Error("RPC handler panicked", "method", method, "panic", value, "stack", string(debug.Stack()))
+		*err = apierror.New(apierror.Unavailable, "the handler of %s panicked", method)
+	}
+}
