@@ -1,7 +1,24 @@
 package analysis
 
-// TermID identifies a term within one Analyzer until TrimCache resets it. IDs are dense and start at 0.
-type TermID uint32
+import (
+	"math"
+	"slices"
+)
+
+const (
+	// windowBytes is the amount of text that passes through each stage at a time, which keeps it in the L1 cache.
+	windowBytes = 4096
+	// maxRetainedWindowBytes bounds the scratch buffers that outlive a text with few separators.
+	maxRetainedWindowBytes = 64 << 10
+	// maxCachedPieceBytes excludes pieces that seldom repeat, such as CJK sentences and base64.
+	maxCachedPieceBytes = 40
+	// maxExpansionCount bounds Analyzer.expansions to 4 MiB.
+	maxExpansionCount = 1 << 19
+	// expansionFlag marks a value of Analyzer.pieces that is an index in Analyzer.expansions.
+	expansionFlag = 1 << 31
+)
+
+var windowPadding = slices.Repeat([]byte{' '}, blockBytes+1)
 
 // Field is an analyzed text. Terms, Positions, Starts and Ends have one element per token, as in Token.
 type Field struct {
@@ -10,42 +27,199 @@ type Field struct {
 	Chunks                  []Chunk
 }
 
-// Analyzer analyzes many texts with one scheme. It is not safe for concurrent use.
+// Analyzer analyzes many texts with one scheme, with the same result as Scheme.Analyze and Scheme.SplitChunks.
+// It cuts text into pieces, runs the tokenizer and the filters once per distinct piece, and caches the tokens.
+// It is not safe for concurrent use.
 type Analyzer struct {
-	scheme  *Scheme
-	termIDs map[string]TermID
-	terms   [][]byte
+	scheme      *Scheme
+	byteClasses *byteClasses
+	tokenize    tokenizer
+	filters     []filter // Without the final stemmers, which vocabulary runs.
+	vocabulary  vocabulary
+
+	// pieces maps a piece that is exactly one token to its TermID, and any other to an expansion.
+	pieces     keyTable
+	expansions []expansionEntry
+
+	scratch scratchBuffers
 }
 
-// NewAnalyzer returns an Analyzer with an empty cache.
+// An expansion is the cached analysis of a piece: an entry for each token, then a terminator whose
+// position is the number of positions that the piece occupies. Offsets and positions are relative to the piece.
+type expansionEntry struct {
+	term                 TermID
+	start, end, position uint8
+	isTerminator         bool
+}
+
+type scratchBuffers struct {
+	window         []byte
+	bounds, values []uint32
+	pipeline       pipeline
+}
+
+// NewAnalyzer returns an Analyzer that occupies 15 KiB. Its caches grow on demand.
 func NewAnalyzer(scheme *Scheme) *Analyzer {
-	return &Analyzer{scheme: scheme, termIDs: map[string]TermID{}}
-}
-
-// AnalyzeField overwrites field with the tokens and chunks of text.
-func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
-	*field = Field{field.Terms[:0], field.Positions[:0], field.Starts[:0], field.Ends[:0], field.Chunks[:0]}
-	for _, token := range a.scheme.Analyze(text) {
-		id, ok := a.termIDs[token.Term]
-		if !ok {
-			id = TermID(len(a.terms))
-			a.termIDs[token.Term], a.terms = id, append(a.terms, []byte(token.Term))
-		}
-		field.Terms, field.Positions = append(field.Terms, id), append(field.Positions, uint32(token.Position))
-		field.Starts, field.Ends = append(field.Starts, uint32(token.Start)), append(field.Ends, uint32(token.End))
+	chain := getFilters(scheme.Analyzer.Filters)
+	firstStemmer := len(chain)
+	for firstStemmer > 0 && chain[firstStemmer-1].isStemmer {
+		firstStemmer--
 	}
-	field.Chunks = a.scheme.Chunker.appendChunks(field.Chunks, text, field.Starts)
+	return &Analyzer{
+		scheme:      scheme,
+		byteClasses: buildByteClasses(scheme.Analyzer),
+		tokenize:    tokenizers[scheme.Analyzer.Tokenizer],
+		filters:     chain[:firstStemmer],
+		vocabulary:  newVocabulary(chain[firstStemmer:]),
+		pieces:      newKeyTable(),
+	}
 }
 
-// GetTerm returns the term of id.
-func (a *Analyzer) GetTerm(id TermID) []byte { return a.terms[id] }
+// GetTerm returns the term of id. The caller must not modify it. It stays valid after later calls.
+func (a *Analyzer) GetTerm(id TermID) []byte {
+	start, end := a.vocabulary.termOffsets[id], a.vocabulary.termOffsets[id+1]
+	return a.vocabulary.termBytes[start:end:end]
+}
 
 // GetTermCount returns the number of assigned term IDs.
-func (a *Analyzer) GetTermCount() int { return len(a.terms) }
+func (a *Analyzer) GetTermCount() int { return a.vocabulary.termIDs.keyCount }
 
-// TrimCache resets the cache if it is past its bound, which invalidates all term IDs.
+// TrimCache discards all terms if they are past their bound. That invalidates every TermID, and GetTermCount becomes 0.
+// Call it between batches: nothing else bounds the memory that terms occupy.
 func (a *Analyzer) TrimCache() {
-	if len(a.terms) > 1<<19 {
+	if a.vocabulary.termIDs.isFull() {
 		*a = *NewAnalyzer(a.scheme)
 	}
+}
+
+// AnalyzeField overwrites field, reusing its buffers, with the tokens and chunks of text. It does not retain text.
+func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
+	field.setTokenCount(0)
+	position := uint32(0)
+	for start := 0; start < len(text); {
+		end := a.byteClasses.findSeparator(text, start+windowBytes)
+		position = a.analyzeWindow(text[start:end], uint32(start), position, field)
+		start = end
+	}
+	field.Chunks = a.scheme.Chunker.appendChunks(field.Chunks[:0], text, field.Starts)
+	if cap(a.scratch.window) > maxRetainedWindowBytes {
+		a.scratch = scratchBuffers{}
+	}
+}
+
+// analyzeWindow appends the tokens of text, which begins at the given offset and position of the field,
+// and returns the next position.
+func (a *Analyzer) analyzeWindow(text []byte, offset, position uint32, field *Field) uint32 {
+	window := append(append(a.scratch.window[:0], text...), windowPadding...)
+	bounds := a.byteClasses.appendPieceBounds(a.scratch.bounds[:0], window, len(text))
+	values := resizeSlice(a.scratch.values, len(bounds)/2)
+	a.scratch.window, a.scratch.bounds, a.scratch.values = window, bounds, values
+
+	if a.pieces.isFull() || len(a.expansions) >= maxExpansionCount {
+		// Only here, because values refers to expansions.
+		a.pieces.removeAllKeys()
+		a.expansions = a.expansions[:0]
+	}
+	a.pieces.probeHomeSlots(window, bounds, values)
+	for {
+		count := field.appendWholePieces(values, bounds, offset, position)
+		position += uint32(count)
+		if count == len(values) {
+			return position
+		}
+		start, end := bounds[2*count], bounds[2*count+1]
+		position += a.appendPiece(window[start:end], values[count], offset+start, position, field)
+		values, bounds = values[count+1:], bounds[2*count+2:]
+	}
+}
+
+// appendPiece appends the tokens of piece and returns the number of positions that it occupies.
+// value is the result of probeHomeSlots.
+func (a *Analyzer) appendPiece(piece []byte, value, offset, position uint32, field *Field) uint32 {
+	if value == absentValue && len(piece) <= maxCachedPieceBytes {
+		value = a.pieces.getValue(piece)
+	}
+	switch {
+	case value == absentValue:
+		return a.analyzePiece(piece, offset, position, field)
+	case value < expansionFlag:
+		field.appendToken(TermID(value), position, offset, offset+uint32(len(piece)))
+		return 1
+	}
+	for index := value - expansionFlag; ; index++ {
+		entry := a.expansions[index]
+		if entry.isTerminator {
+			return uint32(entry.position)
+		}
+		field.appendToken(entry.term, position+uint32(entry.position), offset+uint32(entry.start), offset+uint32(entry.end))
+	}
+}
+
+// analyzePiece is appendPiece for a piece that is not cached.
+func (a *Analyzer) analyzePiece(piece []byte, offset, position uint32, field *Field) uint32 {
+	p := &a.scratch.pipeline
+	p.tokenizeText(a.tokenize, piece)
+	p.applyFilters(a.filters)
+	isCacheable := len(piece) <= maxCachedPieceBytes && len(p.tokens) <= math.MaxUint8 && len(a.expansions) < maxExpansionCount
+	firstEntry := len(a.expansions)
+	for i, t := range p.tokens {
+		term := p.getTerm(t)
+		if len(term) == 0 {
+			continue
+		}
+		id := a.vocabulary.resolveTerm(term, t.combinedClasses)
+		field.appendToken(id, position+uint32(i), offset+t.start, offset+t.end)
+		if !isCacheable {
+			continue
+		}
+		if len(p.tokens) == 1 && int(t.end-t.start) == len(piece) {
+			a.pieces.addKey(piece, uint32(id))
+			return 1
+		}
+		a.expansions = append(a.expansions, expansionEntry{term: id, start: uint8(t.start), end: uint8(t.end), position: uint8(i)})
+	}
+	if isCacheable {
+		a.expansions = append(a.expansions, expansionEntry{position: uint8(len(p.tokens)), isTerminator: true})
+		a.pieces.addKey(piece, expansionFlag+uint32(firstEntry))
+	}
+	return uint32(len(p.tokens))
+}
+
+// appendWholePieces appends a token for each leading element of values that is a TermID, and returns their number.
+func (f *Field) appendWholePieces(values, bounds []uint32, offset, position uint32) int {
+	first := len(f.Terms)
+	f.setTokenCount(first + len(values))
+	terms, positions := f.Terms[first:][:len(values)], f.Positions[first:][:len(values)]
+	starts, ends := f.Starts[first:][:len(values)], f.Ends[first:][:len(values)]
+	for i, value := range values {
+		if value >= expansionFlag {
+			f.setTokenCount(first + i)
+			return i
+		}
+		pair := (*[2]uint32)(bounds[2*i:])
+		terms[i], positions[i], starts[i], ends[i] = TermID(value), position+uint32(i), offset+pair[0], offset+pair[1]
+	}
+	return len(values)
+}
+
+func (f *Field) appendToken(term TermID, position, start, end uint32) {
+	f.Terms = append(f.Terms, term)
+	f.Positions = append(f.Positions, position)
+	f.Starts = append(f.Starts, start)
+	f.Ends = append(f.Ends, end)
+}
+
+func (f *Field) setTokenCount(count int) {
+	f.Terms = resizeSlice(f.Terms, count)
+	f.Positions = resizeSlice(f.Positions, count)
+	f.Starts = resizeSlice(f.Starts, count)
+	f.Ends = resizeSlice(f.Ends, count)
+}
+
+// resizeSlice returns values with the given length. Added elements are unspecified.
+func resizeSlice[T any](values []T, length int) []T {
+	if length > cap(values) {
+		values = append(values, make([]T, length-len(values))...)
+	}
+	return values[:length]
 }

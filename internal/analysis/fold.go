@@ -42,7 +42,8 @@ func measureCharacter(term []byte) (int, runeClass) {
 	for end < len(term) {
 		r, size := utf8.DecodeRune(term[end:])
 		class := getRuneClass(r)
-		if class&classMark == 0 && !isTrailingJamo(r) {
+		continuesSyllable := isTrailingJamo(r) && classes&(classCJK|classDigit) == classCJK
+		if class&classMark == 0 && !continuesSyllable {
 			break
 		}
 		classes |= class

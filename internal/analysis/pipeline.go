@@ -45,6 +45,15 @@ func cutTerm(term []byte) []byte {
 	return term[:end]
 }
 
+// cutClassifiedTerm is cutTerm for a term with known combined classes, which it keeps exact.
+func cutClassifiedTerm(term []byte, classes runeClass) ([]byte, runeClass) {
+	if len(term) > MaxTermBytes {
+		term = cutTerm(term)
+		classes = combineClasses(term)
+	}
+	return term, classes
+}
+
 // pendingToken is a token between filters. Its position is its index in pipeline.tokens: a removed token stays
 // there with an empty term, which is what leaves a position gap.
 type pendingToken struct {
@@ -66,10 +75,15 @@ type pipeline struct {
 	stemmerEnvironment snowballstem.Env
 }
 
-// tokenizeText replaces the content of p with the unfiltered tokens of text.
-func (p *pipeline) tokenizeText(tokenize tokenizer, text []byte) {
+// loadText replaces the content of p with a copy of text and no tokens.
+func (p *pipeline) loadText(text []byte) {
 	p.tokens, p.sourceOffsets = p.tokens[:0], p.sourceOffsets[:0]
 	p.termBytes, p.textBytes = append(p.termBytes[:0], text...), uint32(len(text))
+}
+
+// tokenizeText replaces the content of p with the unfiltered tokens of text.
+func (p *pipeline) tokenizeText(tokenize tokenizer, text []byte) {
+	p.loadText(text)
 	if utf8.Valid(text) {
 		tokenize(p, 0, len(text))
 		return

@@ -49,16 +49,19 @@ var stemmers = map[string]stemmer{
 	"turkish":    turkish.Stem,
 }
 
+// isStemmable reports whether a term with the given combined classes may be a word of a Snowball language.
+func isStemmable(classes runeClass) bool { return classes&classLetter != 0 && classes&classCJK == 0 }
+
 // stemTokens replaces each term by its stem. It cuts the term first, because the stemmers take quadratic time.
 // A term that the stemmer would erase, such as "'s", is kept.
 func stemTokens(p *pipeline, stem stemmer) {
 	environment := &p.stemmerEnvironment
 	for i, t := range p.tokens {
-		if t.combinedClasses&classLetter == 0 {
+		term, classes := cutClassifiedTerm(p.getTerm(t), t.combinedClasses)
+		if !isStemmable(classes) {
 			continue
 		}
-		term := p.getTerm(t)
-		environment.SetCurrent(string(cutTerm(term)))
+		environment.SetCurrent(string(term))
 		stem(environment)
 		result := environment.Current()
 		if result == string(term) || result == "" || !utf8.ValidString(result) {

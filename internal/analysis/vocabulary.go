@@ -1,0 +1,51 @@
+package analysis
+
+// TermID identifies a term within one Analyzer until TrimCache resets it. IDs are dense and start at 0.
+type TermID uint32
+
+// vocabulary runs the stemmers that end a filter chain, and assigns IDs to the resulting terms.
+type vocabulary struct {
+	termIDs keyTable
+	// Term i is termBytes[termOffsets[i]:termOffsets[i+1]].
+	termBytes   []byte
+	termOffsets []uint32
+
+	stemmers []filter
+	stemIDs  keyTable // Caches the ID of each unstemmed term's stem.
+	pipeline pipeline
+}
+
+func newVocabulary(stemmers []filter) vocabulary {
+	return vocabulary{termIDs: newKeyTable(), termOffsets: []uint32{0}, stemmers: stemmers, stemIDs: newKeyTable()}
+}
+
+// resolveTerm returns the ID of the final form of term, whose runes have the given combined classes.
+func (v *vocabulary) resolveTerm(term []byte, classes runeClass) TermID {
+	term, classes = cutClassifiedTerm(term, classes)
+	if len(v.stemmers) == 0 || !isStemmable(classes) {
+		return v.internTerm(term)
+	}
+	if id := v.stemIDs.getValue(term); id != absentValue {
+		return TermID(id)
+	}
+	v.pipeline.loadText(term)
+	v.pipeline.addToken(0, len(term), classes)
+	v.pipeline.applyFilters(v.stemmers)
+	id := v.internTerm(cutTerm(v.pipeline.getTerm(v.pipeline.tokens[0])))
+	if v.stemIDs.isFull() {
+		v.stemIDs.removeAllKeys()
+	}
+	v.stemIDs.addKey(term, uint32(id))
+	return id
+}
+
+func (v *vocabulary) internTerm(term []byte) TermID {
+	id := v.termIDs.getValue(term)
+	if id == absentValue {
+		id = uint32(v.termIDs.keyCount)
+		v.termIDs.addKey(term, id)
+		v.termBytes = append(v.termBytes, term...)
+		v.termOffsets = append(v.termOffsets, uint32(len(v.termBytes)))
+	}
+	return TermID(id)
+}
