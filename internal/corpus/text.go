@@ -12,8 +12,8 @@ import (
 // document (journal/corpus.md).
 const (
 	functionWordThreshold   = 92
-	newWordThreshold        = 152
-	repeatedWordThreshold   = 204
+	newWordThreshold        = 190
+	repeatedWordThreshold   = 228
 	repeatedPhraseThreshold = 249
 	identifierThreshold     = 253 // the rest are numbers
 )

@@ -97,8 +97,10 @@ func (v *vocabulary) appendStem(text []byte, rank uint64) []byte {
 func appendInventedStem(text []byte, rank uint64) []byte {
 	bits := mixBits(rank)
 	syllableCount := 2
-	if rank >= headStemCount {
-		syllableCount += int(min(rank>>14, 1) | bits>>63)
+	if rank >= 4*headStemCount {
+		syllableCount = 3
+	} else if rank < headStemCount/4 && bits>>62 != 0 {
+		syllableCount = 1
 	}
 	for range syllableCount {
 		text = append(text, onsets[(bits&0xff)%uint64(len(onsets))]...)
