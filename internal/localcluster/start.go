@@ -26,6 +26,8 @@ const (
 	// portReleaseTimeout allows the processes of a killed predecessor to exit.
 	portReleaseTimeout = 2 * time.Second
 	startupLogBytes    = 2048
+	// exitAlreadyInitialized is the exit code of `init` for an existing cluster.
+	exitAlreadyInitialized = 3
 )
 
 // Start creates the cluster in config.DataDirectory, or restarts the one that is there, and returns
@@ -252,7 +254,10 @@ func (c *Cluster) initializeNodes(ctx context.Context) error {
 		arguments = append(arguments, fmt.Sprintf("--split-org=%s=%d", org, c.Layout.SplitOrgs[org]))
 	}
 	if _, err := c.RunCommand(ctx, arguments...); err != nil {
-		return err
+		// An earlier Start may have been interrupted between init and writeLayout.
+		if exit, ok := errors.AsType[*exec.ExitError](err); !ok || exit.ExitCode() != exitAlreadyInitialized {
+			return err
+		}
 	}
 	c.Layout.Initialized = true
 	return c.writeLayout()

@@ -1,0 +1,58 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/internal/node"
+)
+
+const defaultInitTimeout = 2 * time.Minute
+
+func newInitCommand() *cobra.Command {
+	var flags memberFlags
+	var partitioning partitioningFlags
+	var replicaCount int
+	var timeout time.Duration
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Bootstrap a new cluster, once",
+		Long: `Bootstrap a new cluster on the running nodes in --join, and wait until every partition answers. Empty
+disks never bootstrap by themselves. A cluster that is already initialized is left unchanged.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkPositiveFlags(command, "partitions", "replicas"); err != nil {
+				return err
+			}
+			credentials, err := flags.loadCredentials()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout)
+			defer cancel()
+			result, err := node.InitializeCluster(ctx, node.InitializeConfig{
+				Join:           flags.join,
+				Credentials:    credentials,
+				PartitionCount: partitioning.partitionCount,
+				ReplicaCount:   replicaCount,
+				SplitOrgs:      partitioning.splitOrgs,
+			})
+			if err != nil {
+				return err
+			}
+			if !result.Created {
+				return &exitError{exitRefused, errors.New("the cluster is already initialized; its partitions are unchanged")}
+			}
+			command.Printf("Initialized %d partitions with %d replicas each on %d nodes.\n", result.PartitionCount, result.ReplicaCount, result.NodeCount)
+			return nil
+		},
+	}
+	flags.registerFlags(command)
+	partitioning.registerFlags(command)
+	command.Flags().IntVar(&replicaCount, "replicas", 0, "replicas of each partition (default 3)")
+	command.Flags().DurationVar(&timeout, "timeout", defaultInitTimeout, "how long to wait for the nodes")
+	return command
+}

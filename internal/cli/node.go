@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"cmp"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/internal/node"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+func newNodeCommand() *cobra.Command {
+	var flags serverFlags
+	var advertise addressFlag
+	var dataDirectory, markDirectory string
+	command := &cobra.Command{
+		Use:   "node",
+		Short: "Run one data node",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			advertised := string(cmp.Or(advertise, flags.listen))
+			if parseHostIP(advertised).IsUnspecified() {
+				return newUsageError("peers cannot dial %s: set --advertise to this node's address", advertised)
+			}
+			if dataDirectory == "" {
+				return newUsageError("--data-dir is empty: expected a path")
+			}
+			// Both must be independent of the disk: it may be replaced, or restored from an old copy.
+			if isInsideDirectory(flags.credentialsDirectory, dataDirectory) {
+				return newUsageError("--credentials %s must be outside --data-dir %s", flags.credentialsDirectory, dataDirectory)
+			}
+			if markDirectory != "" && isInsideDirectory(markDirectory, dataDirectory) {
+				return newUsageError("--mark-dir %s must be outside --data-dir %s", markDirectory, dataDirectory)
+			}
+			return flags.runServer(command, func(credentials *transport.Credentials, logger *slog.Logger) error {
+				return node.Run(command.Context(), node.Config{
+					DataDirectory: dataDirectory,
+					MarkDirectory: markDirectory,
+					Listen:        string(flags.listen),
+					Advertise:     advertised,
+					Join:          flags.join,
+					Credentials:   credentials,
+					Logger:        logger,
+				})
+			})
+		},
+	}
+	flags.registerFlags(command)
+	command.Flags().StringVar(&dataDirectory, "data-dir", "", "`DIR` for the log, the store and the indexes")
+	command.Flags().StringVar(&markDirectory, "mark-dir", "", "volatile `DIR` for the mark that detects an old disk (default under /dev/shm)")
+	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
+	markFlagsRequired(command, "data-dir")
+	return command
+}
+
+// isInsideDirectory reports whether path is, lexically, directory or a descendant of it.
+func isInsideDirectory(path, directory string) bool {
+	absolutePath, pathErr := filepath.Abs(path)
+	absoluteDirectory, directoryErr := filepath.Abs(directory)
+	relativePath, err := filepath.Rel(absoluteDirectory, absolutePath)
+	return cmp.Or(pathErr, directoryErr, err) == nil && filepath.IsLocal(relativePath)
+}

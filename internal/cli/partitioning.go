@@ -1,0 +1,65 @@
+package cli
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+)
+
+// partitioningFlags are the flags that init and up share.
+type partitioningFlags struct {
+	partitionCount int
+	splitOrgs      splitOrgFlag
+}
+
+func (f *partitioningFlags) registerFlags(command *cobra.Command) {
+	f.splitOrgs = splitOrgFlag{}
+	command.Flags().IntVar(&f.partitionCount, "partitions", 0, "number of partitions before --split-org (default chosen from the number of nodes)")
+	command.Flags().Var(f.splitOrgs, "split-org", "spread an organization over N partitions from the start (repeatable)")
+}
+
+// checkPositiveFlags returns a usage error if one of the named integer flags was set below 1.
+func checkPositiveFlags(command *cobra.Command, names ...string) error {
+	for _, name := range names {
+		value, err := command.Flags().GetInt(name)
+		if err != nil {
+			return err
+		}
+		if value < 1 && command.Flags().Changed(name) {
+			return newUsageError("--%s %d: expected at least 1", name, value)
+		}
+	}
+	return nil
+}
+
+// splitOrgFlag maps an organization to its partition count.
+type splitOrgFlag map[string]int
+
+func (f splitOrgFlag) Type() string { return "ORG=N" }
+
+func (f splitOrgFlag) String() string {
+	var items []string
+	for _, org := range slices.Sorted(maps.Keys(f)) {
+		items = append(items, fmt.Sprintf("%s=%d", org, f[org]))
+	}
+	return strings.Join(items, " ")
+}
+
+// Set splits at the last "=", because an organization's name may contain any character.
+func (f splitOrgFlag) Set(text string) error {
+	separator := strings.LastIndexByte(text, '=')
+	count, err := strconv.Atoi(text[separator+1:])
+	if separator < 1 || err != nil || count < 1 {
+		return fmt.Errorf("%q: expected ORG=N with N at least 1", text)
+	}
+	org := text[:separator]
+	if _, exists := f[org]; exists {
+		return fmt.Errorf("organization %q is listed twice", org)
+	}
+	f[org] = count
+	return nil
+}

@@ -1,0 +1,94 @@
+// Package cli implements the genswitch command line, one file for each command.
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+)
+
+// Run executes the command line arguments and returns the process's exit code.
+func Run(ctx context.Context, arguments []string, input io.Reader, output, errorOutput io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(input)
+	root.SetOut(output)
+	root.SetErr(errorOutput)
+	var parsed bool
+	recordParsing(root, &parsed)
+
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	if !parsed {
+		err = &exitError{exitUsage, err}
+	}
+	root.PrintErrln("Error:", err)
+	code := getExitCode(err)
+	if code == exitUsage {
+		root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return code
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "genswitch",
+		Short:         "A search service that rebuilds its index under a new scheme while it serves",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.AddCommand(
+		newUpCommand(),
+		newNodeCommand(),
+		newRouterCommand(),
+		newInitCommand(),
+		newCredentialsCommand(),
+		newGenerationCommand(),
+		newRollbackCommand(),
+		newClusterCommand(),
+		newRecoverCommand(),
+	)
+	return root
+}
+
+// recordParsing sets *parsed when a command's flags and arguments have been accepted, since cobra
+// does not distinguish its own errors from those of the command.
+func recordParsing(command *cobra.Command, parsed *bool) {
+	if run := command.RunE; run != nil {
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			*parsed = true
+			return run(command, arguments)
+		}
+	}
+	for _, child := range command.Commands() {
+		recordParsing(child, parsed)
+	}
+}
+
+// newParentCommand returns a command that only groups children. A missing or unknown subcommand is
+// a usage error, where cobra would print the help and succeed.
+func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return errors.Join(newUsageError("%s requires a subcommand", name), command.Usage())
+		},
+	}
+	command.AddCommand(children...)
+	return command
+}
+
+func markFlagsRequired(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		if err := command.MarkFlagRequired(name); err != nil {
+			panic(fmt.Sprintf("command %s: %v", command.Name(), err))
+		}
+	}
+}

@@ -1,0 +1,173 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/fault"
+	"github.com/genswitch/genswitch/internal/localcluster"
+)
+
+// unsafeElectionWindow is how long a test keeps checking that something does not happen. It spans
+// several election timeouts, in which an unsafe majority would form.
+const unsafeElectionWindow = 8 * time.Second
+
+// isolateNode blocks all traffic to and from isolated.
+func isolateNode(f *fixture, isolated *localcluster.Process) {
+	f.t.Helper()
+	for _, process := range f.GetProcesses() {
+		address := isolated.Address
+		if process == isolated {
+			address = fault.AnyAddress
+		}
+		requireNoError(f.t, process.SetFaults(fault.Plan{Links: map[string]fault.Link{address: fault.BlockedLink}}))
+	}
+}
+
+// copyDisk restarts node to take a consistent copy of its data directory, and returns the copy's path.
+func copyDisk(f *fixture, node *localcluster.Process) string {
+	f.t.Helper()
+	path := filepath.Join(f.Directory, node.Name+".copy")
+	requireNoError(f.t, node.Terminate())
+	requireNoError(f.t, os.CopyFS(path, os.DirFS(node.DataDirectory)))
+	f.restartProcesses(node)
+	f.waitUntilHealthy()
+	return path
+}
+
+// A and B acknowledge a revocation while C is cut off. A dies and B returns without the revocation,
+// so B and C are a majority that has never heard of it.
+func TestReplacedDiskNeverHidesRevocation(t *testing.T) {
+	tests := []struct {
+		name                string
+		restoresCopy        bool
+		removesVolatileMark bool
+	}{
+		{"old disk", true, false},
+		{"old disk after a reboot", true, true},
+		{"empty disk", false, true},
+	}
+	t.Parallel()
+	for _, test := range tests {
+		t.Run(test.name, func(t *testing.T) {
+			f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
+			nodeA, nodeB, nodeC := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+			org := f.newOrganization("acme")
+			org.loadDocuments(20)
+			f.runOnEachReplica(func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
+			oldDisk := copyDisk(f, nodeB)
+
+			isolateNode(f, nodeC)
+			org.writeOperations(org.newRevocation(formatID(3)))
+			f.killProcesses(nodeA, nodeB)
+			requireNoError(t, os.RemoveAll(nodeB.DataDirectory))
+			if test.restoresCopy {
+				requireNoError(t, os.Rename(oldDisk, nodeB.DataDirectory))
+			}
+			if test.removesVolatileMark {
+				requireNoError(t, os.RemoveAll(nodeB.MarkDirectory))
+			}
+			f.plantBugs(f.GetProcesses())
+			f.restartProcesses(nodeB)
+
+			// searchOnce fails the test if an answer holds the revoked document.
+			api := client.New(f.GetRouterURLs(), f.Token, client.WithoutRetries(), client.WithAttemptTimeout(time.Second))
+			defer api.Close()
+			for start := time.Now(); time.Since(start) < unsafeElectionWindow; time.Sleep(pollInterval) {
+				if _, err := org.searchOnce(api, client.SearchRequest{Query: commonTerm, Limit: 100}); err != nil && !isTransient(err) {
+					t.Fatal(err)
+				}
+			}
+
+			f.restartProcesses(nodeA)
+			org.requireActiveAnswers(oldGeneration)
+			f.waitUntilHealthy()
+			f.runOnEachReplica(func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
+
+			// B is a voter again, in the partitions and in the control group.
+			f.killProcesses(nodeA)
+			requireFullService(org)
+		})
+	}
+}
+
+// requireFullService requires that writes, reads and a whole rebuild succeed.
+func requireFullService(org *organization) {
+	org.t.Helper()
+	org.writeRange(8, 28, org.newChange)
+	org.requireStoredDocuments()
+	org.requireActiveAnswers(oldGeneration)
+	org.buildNewGeneration()
+	org.cutOver()
+	org.requireActiveAnswers(newGeneration)
+}
+
+func TestProcessRestartNeedsNoPeer(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
+	nodeA, nodeB, nodeC := f.Nodes[0], f.Nodes[1], f.Nodes[2]
+	org := f.newOrganization("acme")
+	org.loadDocuments(20)
+	isolateNode(f, nodeC)
+	org.writeOperations(org.newRevocation(formatID(3)))
+	f.killProcesses(nodeA, nodeB)
+	f.plantBugs(f.GetProcesses())
+	f.restartProcesses(nodeB)
+
+	org.requireActiveAnswers(oldGeneration)
+	requireFullService(org)
+}
+
+func TestEmptyDiskRejoinsWithBothGenerations(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 2}})
+	org := f.newOrganization("acme")
+	org.loadDocuments(500)
+	f.buildNewGeneration()
+	f.cutOver()
+
+	// Replacing every disk in turn leaves no byte of the original ones.
+	for i, node := range f.Nodes {
+		f.killProcesses(node)
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		org.writeRange(i*100, i*100+50, org.newChange)
+		f.restartProcesses(node)
+		f.runOnReplica(node, func(api *client.Client) {
+			org.requireReferenceAnswers(api, newGeneration, true)
+			org.requireReferenceAnswers(api, oldGeneration, false)
+		})
+		f.waitUntilHealthy()
+	}
+	org.requireStoredDocuments()
+	f.rollBack()
+	org.requireActiveAnswers(oldGeneration)
+}
+
+func TestRecoverContinuesAfterLossOfMajority(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
+	org := f.newOrganization("acme")
+	org.loadDocuments(50)
+	survivor, lost := f.Nodes[0], f.Nodes[1:]
+	f.runOnReplica(survivor, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
+
+	arguments := append([]string{"recover", "--accept-data-loss", "--lost", lost[0].Address + "," + lost[1].Address}, f.GetJoinArguments()...)
+	if output, err := f.RunCommand(f.ctx, arguments...); err == nil {
+		t.Fatalf("recover accepted running nodes as lost:\n%s", output)
+	}
+	f.killProcesses(lost...)
+	output, err := f.RunCommand(f.ctx, arguments...)
+	requireNoError(t, err)
+	if !strings.Contains(output, "revoked users can read documents again") {
+		t.Fatalf("the output does not say what may be lost:\n%s", output)
+	}
+	requireFullService(org)
+
+	for _, node := range lost {
+		requireNoError(t, os.RemoveAll(node.DataDirectory))
+	}
+	f.restartProcesses(lost...)
+	f.waitUntilHealthy()
+	f.runOnEachReplica(func(api *client.Client) { org.requireReferenceAnswers(api, newGeneration, true) })
+}

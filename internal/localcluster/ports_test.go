@@ -1,0 +1,45 @@
+package localcluster
+
+import (
+	"net"
+	"sync"
+	"testing"
+)
+
+func reserveForTest(t *testing.T, portCount int) *PortReservation {
+	reservation, err := ReservePorts(portCount)
+	if err != nil {
+		t.Error(err)
+		return &PortReservation{}
+	}
+	t.Cleanup(func() { requireNoError(t, reservation.Release()) })
+	return reservation
+}
+
+func TestConcurrentReservationsAreDisjoint(t *testing.T) {
+	// Without locks, this many ranges would overlap with a probability above 99%.
+	const reservationCount, portCount = 160, 5
+	var owners sync.Map
+	var group sync.WaitGroup
+	for range reservationCount {
+		group.Go(func() {
+			basePort := reserveForTest(t, portCount).BasePort
+			for port := basePort; port < basePort+portCount; port++ {
+				if _, taken := owners.LoadOrStore(port, true); taken {
+					t.Errorf("port %d was reserved twice", port)
+				}
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestReservedPortIsUsableAndThenNotFree(t *testing.T) {
+	port := reserveForTest(t, 1).BasePort
+	listener, err := net.Listen("tcp", formatAddress(port))
+	requireNoError(t, err)
+	if checkPortsFree(port, 1) == nil {
+		t.Errorf("port %d is reported free while a server listens on it", port)
+	}
+	requireNoError(t, listener.Close())
+}

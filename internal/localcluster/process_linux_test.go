@@ -1,0 +1,52 @@
+package localcluster
+
+import (
+	"os/exec"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestProcessKeepsAffinityAndReportsOnlyUnrequestedExit(t *testing.T) {
+	var allowed unix.CPUSet
+	requireNoError(t, unix.SchedGetaffinity(0, &allowed))
+	cpu := 0
+	for !allowed.IsSet(cpu) {
+		cpu++
+	}
+	sleep, err := exec.LookPath("sleep")
+	requireNoError(t, err)
+	exits := make(chan error, 8)
+	process := &Process{
+		Argv:    []string{sleep, "600"},
+		LogPath: filepath.Join(t.TempDir(), "log"),
+		cpus:    []int{cpu},
+		onExit:  func(_ *Process, err error) { exits <- err },
+	}
+	for range 2 {
+		requireNoError(t, process.Restart())
+		var actual unix.CPUSet
+		requireNoError(t, unix.SchedGetaffinity(process.GetPID(), &actual))
+		if actual.Count() != 1 || !actual.IsSet(cpu) {
+			t.Fatalf("the process may use %d CPUs, expected only CPU %d", actual.Count(), cpu)
+		}
+	}
+	requireNoError(t, process.Pause())
+	requireNoError(t, process.Terminate())
+	if process.IsRunning() || len(exits) > 0 {
+		t.Fatalf("running=%t with %d reported exits, expected neither", process.IsRunning(), len(exits))
+	}
+
+	requireNoError(t, process.Restart())
+	requireNoError(t, syscall.Kill(process.GetPID(), syscall.SIGKILL))
+	<-exits
+	if cpuTime, err := process.GetCPUTime(); err != nil || cpuTime <= 0 {
+		t.Fatalf("CPU time of three runs is %s (error %v), expected a positive value", cpuTime, err)
+	}
+	requireNoError(t, process.stopPermanently(syscall.SIGKILL))
+	if process.Restart() == nil {
+		t.Fatal("a process restarted after its cluster stopped")
+	}
+}
