@@ -1029,6 +1029,7 @@ type Hit struct {
 	Snippet string                 `protobuf:"bytes,5,opt,name=snippet,proto3" json:"snippet,omitempty"`
 	// Alternating start and end byte offsets in snippet.
 	Highlights    []uint32 `protobuf:"varint,6,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
+	AclVersion    int64    `protobuf:"varint,7,opt,name=acl_version,json=aclVersion,proto3" json:"acl_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1103,6 +1104,13 @@ func (x *Hit) GetHighlights() []uint32 {
 		return x.Highlights
 	}
 	return nil
+}
+
+func (x *Hit) GetAclVersion() int64 {
+	if x != nil {
+		return x.AclVersion
+	}
+	return 0
 }
 
 type SearchResponse struct {
@@ -1975,7 +1983,7 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\r \x01(\v2\x18.genswitch.v1.StatisticsR\n" +
 	"statistics\x12/\n" +
-	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\"\x95\x01\n" +
+	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\"\xb6\x01\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -1984,7 +1992,9 @@ const file_data_proto_rawDesc = "" +
 	"\asnippet\x18\x05 \x01(\tR\asnippet\x12\x1e\n" +
 	"\n" +
 	"highlights\x18\x06 \x03(\rR\n" +
-	"highlights\"\xd8\x02\n" +
+	"highlights\x12\x1f\n" +
+	"\vacl_version\x18\a \x01(\x03R\n" +
+	"aclVersion\"\xd8\x02\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +

@@ -317,6 +317,7 @@ func (m *Hit) CloneVT() *Hit {
 	r.Score = m.Score
 	r.Title = m.Title
 	r.Snippet = m.Snippet
+	r.AclVersion = m.AclVersion
 	if rhs := m.Highlights; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1001,6 +1002,9 @@ func (this *Hit) EqualVT(that *Hit) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AclVersion != that.AclVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2226,6 +2230,11 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AclVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AclVersion))
+		i--
+		dAtA[i] = 0x38
+	}
 	if len(m.Highlights) > 0 {
 		var pksize2 int
 		for _, num := range m.Highlights {
@@ -3313,6 +3322,9 @@ func (m *Hit) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.AclVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AclVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5844,6 +5856,25 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Highlights", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AclVersion", wireType)
+			}
+			m.AclVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AclVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
 			}
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,103 @@
+// Package catalog is the in-memory authority on which documents are current and who may read them.
+// Generations only propose hits; a catalog view decides them.
+package catalog
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/store"
+)
+
+// Catalog holds the organizations of one partition replica. It has one writer and many readers.
+type Catalog struct {
+	mutex sync.RWMutex
+	orgs  map[string]*Org
+}
+
+// New returns an empty catalog.
+func New() *Catalog { return &Catalog{orgs: map[string]*Org{}} }
+
+// Load builds the catalog of the registers in keys.
+func Load(reader store.Reader, keys keyspace.Range) (*Catalog, error) {
+	c := New()
+	err := reader.ScanDocuments(keys, func(document store.Document) error {
+		c.ApplyUpdate(store.Update{Document: document, Timestamp: document.GetLastTimestamp()})
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, reader.ScanMemberships(keys, func(membership store.Membership) {
+		c.ApplyUpdate(store.Update{Membership: membership, Timestamp: keyspace.Timestamp(membership.Timestamp)})
+	})
+}
+
+// GetOrg returns nil if the partition holds no register of the organization.
+func (c *Catalog) GetOrg(name string) *Org {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.orgs[name]
+}
+
+// GetOrgs returns all organizations, in no particular order.
+func (c *Catalog) GetOrgs() []*Org {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return slices.Collect(maps.Values(c.orgs))
+}
+
+// GetView returns the current state of an organization, which is empty for an unknown one.
+func (c *Catalog) GetView(name string) *View {
+	if org := c.GetOrg(name); org != nil {
+		return org.GetView()
+	}
+	return emptyView
+}
+
+// GetSize returns the number of live documents and their text bytes.
+func (c *Catalog) GetSize() (size Size) {
+	for _, org := range c.GetOrgs() {
+		org.mutex.Lock()
+		size.Add(org.size)
+		org.mutex.Unlock()
+	}
+	return size
+}
+
+func (c *Catalog) getOrCreateOrg(name string) *Org {
+	if org := c.GetOrg(name); org != nil {
+		return org
+	}
+	org := newOrg(name)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.orgs[name] = org
+	return org
+}
+
+// ApplyUpdate mirrors one change of the store. It returns the organization if a text changed.
+func (c *Catalog) ApplyUpdate(update store.Update) (changedText *Org) {
+	if update.Membership.StoredMembership != nil {
+		c.getOrCreateOrg(update.Membership.Org).setMembership(update.Membership)
+		return nil
+	}
+	if org := c.getOrCreateOrg(update.Document.Org); org.setDocument(update) {
+		return org
+	}
+	return nil
+}
+
+// Size counts live documents.
+type Size struct {
+	DocumentCount int64
+	TextBytes     int64
+}
+
+// Add adds other to s.
+func (s *Size) Add(other Size) {
+	s.DocumentCount += other.DocumentCount
+	s.TextBytes += other.TextBytes
+}

@@ -1,0 +1,48 @@
+package catalog
+
+import (
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/store"
+)
+
+// View is the state of one organization at one point of the log. It is immutable.
+type View struct {
+	// Revision is the timestamp of the organization's last change, and TextRevision that of its last
+	// text change. Within one Catalog, equal revisions mean equal state.
+	Revision     keyspace.Timestamp
+	TextRevision keyspace.Timestamp
+	Size         Size
+
+	org         *Org
+	documents   tableView[Entry]
+	memberships tableView[keyspace.Timestamp]
+}
+
+var emptyView = newOrg("").GetView()
+
+// Document is a catalog entry with its ACL and attributes.
+type Document struct {
+	Entry
+	payload []byte
+}
+
+// GetDocument returns the zero Document if ordinal is unused.
+func (v *View) GetDocument(ordinal Ordinal) Document {
+	entry, payload := v.documents.getSlot(uint32(ordinal))
+	return Document{entry, payload}
+}
+
+// GetTextKey returns the store key of a live entry's text.
+func (v *View) GetTextKey(entry Entry) store.TextKey {
+	return store.TextKey{Key: keyspace.Key{OrgHash: v.org.hash, DocumentHash: entry.DocumentHash}, Timestamp: entry.TextTimestamp}
+}
+
+// GetAttributes returns the attributes in the encoding of package attribute.
+func (d *Document) GetAttributes() []byte {
+	return d.payload[(int(d.allowCount)+int(d.denyCount))*principalIDBytes:]
+}
+
+func (d *Document) getACL() (allow, deny []byte) {
+	denyStart := int(d.allowCount) * principalIDBytes
+	return d.payload[:denyStart], d.payload[denyStart : denyStart+int(d.denyCount)*principalIDBytes]
+}

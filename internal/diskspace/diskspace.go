@@ -1,0 +1,41 @@
+// Package diskspace defines the order in which a filling disk stops work: builds and bulk writes
+// first, then edits. The rest is reserved for revocations, deletes and compaction.
+package diskspace
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	minReserveBytes = 256 << 20
+	maxReserveBytes = 8 << 30
+)
+
+// Usage is one measurement of a filesystem.
+type Usage struct {
+	AvailableBytes uint64
+	TotalBytes     uint64
+}
+
+// Measure returns the usage of the filesystem that holds directory.
+func Measure(filesystem vfs.FS, directory string) (Usage, error) {
+	usage, err := filesystem.GetDiskUsage(directory)
+	if err != nil {
+		return Usage{}, fmt.Errorf("measure disk usage of %s: %w", directory, err)
+	}
+	return Usage{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}, nil
+}
+
+func (u Usage) getReserveBytes() uint64 {
+	return min(max(u.TotalBytes/100, minReserveBytes), maxReserveBytes)
+}
+
+// AllowsEdits reports whether writes with text may be accepted.
+func (u Usage) AllowsEdits() bool { return u.AvailableBytes > u.getReserveBytes() }
+
+// GetBuildBytes returns the space left for builds and bulk writes, which stop at 0.
+func (u Usage) GetBuildBytes() uint64 {
+	return u.AvailableBytes - min(u.AvailableBytes, 2*u.getReserveBytes())
+}

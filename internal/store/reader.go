@@ -1,0 +1,179 @@
+package store
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// ErrTextNotFound means that a text was superseded and has been swept.
+var ErrTextNotFound = errors.New("text is not in the store")
+
+// Reader reads from the store, a snapshot or an uncommitted batch.
+type Reader struct{ source pebble.Reader }
+
+// Document is the registers of one document, with its identity.
+type Document struct {
+	Key     keyspace.Key
+	Org, ID string
+	*pb.StoredDocument
+}
+
+// IsLive reports whether the document has content and is not deleted.
+func (d Document) IsLive() bool { return d.TextTimestamp != 0 }
+
+// GetTextKey returns the key of a live document's text.
+func (d Document) GetTextKey() TextKey { return TextKey{d.Key, keyspace.Timestamp(d.TextTimestamp)} }
+
+// GetLastTimestamp returns the timestamp of the last write to either register.
+func (d Document) GetLastTimestamp() keyspace.Timestamp {
+	return keyspace.Timestamp(max(d.ContentTimestamp, d.AclTimestamp))
+}
+
+// Membership is the register that says whether Principal is a member of Group.
+type Membership struct {
+	Org, Group, Principal string
+	*pb.StoredMembership
+}
+
+type message interface{ UnmarshalVT([]byte) error }
+
+func decodeMessage(value []byte, output message) error {
+	if err := output.UnmarshalVT(value); err != nil {
+		return fmt.Errorf("%w: decode %T: %w", ErrCorrupt, output, err)
+	}
+	return nil
+}
+
+// readValue passes the value of key to consume, which must not retain it.
+func (r Reader) readValue(key []byte, consume func(value []byte) error) (found bool, err error) {
+	value, closer, err := r.source.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, errors.Join(consume(value), closer.Close())
+}
+
+// readMessage leaves output unchanged if key is absent.
+func (r Reader) readMessage(key []byte, output message) (found bool, err error) {
+	return r.readValue(key, func(value []byte) error { return decodeMessage(value, output) })
+}
+
+// errStopScan ends scanSpan without an error.
+var errStopScan = errors.New("stop scan")
+
+// scanSpan passes each pair of span to visit, which must not retain it.
+func (r Reader) scanSpan(span pebble.KeyRange, visit func(key, value []byte) error) error {
+	iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	for iterator.First(); err == nil && iterator.Valid(); iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	if errors.Is(err, errStopScan) {
+		err = nil
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// GetPartition returns a partition's state, which is zero for a new one, and its configuration,
+// which is nil until the partition is initialized.
+func (r Reader) GetPartition(partition keyspace.PartitionID) (*pb.StoredPartition, *pb.Configuration, error) {
+	state, configuration := &pb.StoredPartition{}, &pb.Configuration{}
+	if _, err := r.readMessage(encodePartitionKey(tablePartitions, partition), state); err != nil {
+		return nil, nil, err
+	}
+	found, err := r.readMessage(encodePartitionKey(tableConfiguration, partition), configuration)
+	if !found {
+		configuration = nil
+	}
+	return state, configuration, err
+}
+
+// GetDocument returns a document's registers, which are zero if it was never written.
+func (r Reader) GetDocument(org, id string) (Document, error) {
+	document := Document{keyspace.GetDocumentKey(org, id), org, id, &pb.StoredDocument{}}
+	_, err := r.readMessage(document.encodeKey(), document.StoredDocument)
+	return document, err
+}
+
+func (d Document) encodeKey() []byte { return encodeRegisterKey(tableDocuments, d.Key, d.Org, d.ID) }
+
+func (r Reader) getMembership(org, group, principal string) (Membership, error) {
+	membership := Membership{org, group, principal, &pb.StoredMembership{}}
+	_, err := r.readMessage(membership.encodeKey(), membership.StoredMembership)
+	return membership, err
+}
+
+func (m Membership) encodeKey() []byte {
+	return encodeRegisterKey(tableMemberships, keyspace.GetHomeKey(m.Org), m.Org, m.Group, m.Principal)
+}
+
+// ReadText passes a document's ID and encoded text to consume, which must not retain them.
+func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error {
+	found, err := r.readValue(key.encode(tableTexts), func(value []byte) error {
+		id, text, err := cutName(value)
+		if err != nil {
+			return err
+		}
+		return consume(id, text)
+	})
+	if err == nil && !found {
+		return fmt.Errorf("%w: key=%s, timestamp=%d", ErrTextNotFound, key.Key, key.Timestamp)
+	}
+	return err
+}
+
+// BuildPut returns the put that reproduces a live document and its current ACL.
+func (r Reader) BuildPut(document Document) (*pb.Operation, error) {
+	content := &pb.Content{TextBytes: document.TextBytes, TextDigest: document.TextDigest, Attributes: document.Attributes}
+	err := r.ReadText(document.GetTextKey(), func(_, text []byte) error {
+		content.Text = bytes.Clone(text)
+		return nil
+	})
+	return &pb.Operation{
+		Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: document.Org, Id: document.ID,
+		Version: document.Version, Content: content, Acl: document.Acl,
+	}, err
+}
+
+// ScanDocuments visits every document of keys in key order, tombstones included.
+func (r Reader) ScanDocuments(keys keyspace.Range, visit func(Document) error) error {
+	var orgName string
+	return r.scanSpan(getRangeSpan(tableDocuments, keys), func(key, value []byte) error {
+		var org, id []byte
+		stored := &pb.StoredDocument{}
+		if err := errors.Join(decodeRegisterKey(key, &org, &id), decodeMessage(value, stored)); err != nil {
+			return err
+		}
+		if orgName != string(org) {
+			orgName = string(org)
+		}
+		return visit(Document{decodeKeyPrefix(key), orgName, string(id), stored})
+	})
+}
+
+// ScanMemberships visits every membership register of keys, removed ones included.
+func (r Reader) ScanMemberships(keys keyspace.Range, visit func(Membership)) error {
+	return r.scanSpan(getRangeSpan(tableMemberships, keys), func(key, value []byte) error {
+		var org, group, principal []byte
+		stored := &pb.StoredMembership{}
+		if err := errors.Join(decodeRegisterKey(key, &org, &group, &principal), decodeMessage(value, stored)); err != nil {
+			return err
+		}
+		visit(Membership{string(org), string(group), string(principal), stored})
+		return nil
+	})
+}
