@@ -28,6 +28,14 @@ const (
 func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID,
 	call func(context.Context, pb.DataClient) (Reply, error),
 ) (Reply, error) {
+	return CallPreferredReplica(ctx, d, id, func(Reply) bool { return true }, call)
+}
+
+// CallPreferredReplica is CallAnyReplica, except that a reply that is not preferred, such as a stale
+// one, is held back briefly while another replica is asked. That counts as an early hedge.
+func CallPreferredReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID, isPreferred func(Reply) bool,
+	call func(context.Context, pb.DataClient) (Reply, error),
+) (Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	if d.hedgeCredit.Load() < maxHedgeCredit {
@@ -71,7 +79,10 @@ func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.P
 				for _, overtaken := range attempts.running[:slices.Index(attempts.running, result.node)] {
 					d.suspectNode(overtaken)
 				}
-				return result.reply, nil
+				if isPreferred(result.reply) {
+					return result.reply, nil
+				}
+				return attempts.improveReply(ctx, id, result, isPreferred), nil
 			}
 			switch result.err.Code {
 			case apierror.Overloaded:
@@ -91,6 +102,29 @@ func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.P
 			return none, buildTimeoutError(id, lastErr)
 		}
 	}
+}
+
+// improveReply returns a preferred reply from one more replica, or else the reply of first.
+func (s *attemptSet[Reply]) improveReply(ctx context.Context, id keyspace.PartitionID, first attemptResult[Reply], isPreferred func(Reply) bool) Reply {
+	replicas, err := s.dispatcher.getReplicas(id)
+	if err != nil {
+		return first.reply
+	}
+	node, found := s.dispatcher.chooseNode(replicas, s.running, nil)
+	if !found || s.dispatcher.getPeer(node.ID).suspected.Load() || !s.dispatcher.spendHedgeCredit() {
+		return first.reply
+	}
+	s.startAttempt(ctx, node)
+	select {
+	case second := <-s.results:
+		if second.err == nil && isPreferred(second.reply) {
+			s.dispatcher.suspectNode(first.node)
+			return second.reply
+		}
+	case <-time.After(earlyHedgeDelay):
+	case <-ctx.Done():
+	}
+	return first.reply
 }
 
 // spendHedgeCredit may overdraw by one hedge for each concurrent caller.

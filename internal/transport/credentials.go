@@ -4,7 +4,9 @@ package transport
 import (
 	"crypto/ecdsa"
 	"crypto/elliptic"
+	"crypto/hmac"
 	"crypto/rand"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
@@ -36,6 +38,7 @@ type Credentials struct {
 	AdminToken  string
 	authority   *x509.CertPool
 	certificate tls.Certificate
+	encodedKey  []byte
 }
 
 // CreateCredentials writes a new cluster's credentials to directory, with mode 0600. If directory
@@ -69,10 +72,11 @@ func LoadCredentials(directory string) (*Credentials, error) {
 	}
 	authority, authorityErr := os.ReadFile(filepath.Join(directory, authorityFileName))
 	token, tokenErr := os.ReadFile(filepath.Join(directory, tokenFileName))
-	if err := errors.Join(authorityErr, tokenErr); err != nil {
+	encodedKey, keyErr := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
+	if err := errors.Join(authorityErr, tokenErr, keyErr); err != nil {
 		return nil, fmt.Errorf("load credentials from %s: %w", directory, err)
 	}
-	credentials := &Credentials{AdminToken: strings.TrimSpace(string(token)), authority: x509.NewCertPool(), certificate: certificate}
+	credentials := &Credentials{AdminToken: strings.TrimSpace(string(token)), authority: x509.NewCertPool(), certificate: certificate, encodedKey: encodedKey}
 	if !credentials.authority.AppendCertsFromPEM(authority) {
 		return nil, fmt.Errorf("load credentials from %s: %s holds no certificate", directory, authorityFileName)
 	}
@@ -80,6 +84,14 @@ func LoadCredentials(directory string) (*Credentials, error) {
 		return nil, fmt.Errorf("load credentials from %s: %s is empty", directory, tokenFileName)
 	}
 	return credentials, nil
+}
+
+// DeriveSecret returns a 32-byte key that all processes of the cluster share, and that holders of
+// AdminToken alone cannot compute. Each purpose has its own.
+func (c *Credentials) DeriveSecret(purpose string) []byte {
+	mac := hmac.New(sha256.New, c.encodedKey)
+	mac.Write([]byte(purpose))
+	return mac.Sum(nil)
 }
 
 // buildTLSConfig returns the configuration of both clients and servers.

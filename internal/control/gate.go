@@ -1,0 +1,269 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/fault"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const (
+	// maxGateLag is the promised bound on the age of the record that the candidate has passed.
+	maxGateLag = 5 * time.Second
+	// watermarkTimeout is how long a replica may take to pass the record.
+	watermarkTimeout = 4 * time.Second
+	// A round that took longer than maxRoundAge is followed by one that checks only built and lag,
+	// so that there is time left to propose the route.
+	maxRoundAge  = 3 * time.Second
+	maxLagRounds = 3
+	// A node counts as unreachable after maxProbeFailures failed probes in a row.
+	maxProbeFailures  = 2
+	probeInterval     = 200 * time.Millisecond
+	maxListedFailures = 5
+)
+
+type checkName string
+
+const (
+	checkBuilt       checkName = "built"
+	checkLag         checkName = "lag"
+	checkDocuments   checkName = "documents"
+	checkPermissions checkName = "permissions"
+)
+
+var allChecks = []checkName{checkBuilt, checkLag, checkDocuments, checkPermissions}
+
+var (
+	errGateVoid   = errors.New("the route or the generation changed while the gate ran")
+	errGateFailed = errors.New("the gate failed")
+)
+
+// gate is one verification of a candidate against the active generation. It belongs to one term.
+type gate struct {
+	*controller
+	startMap  *pb.ClusterMap
+	route     *pb.Route
+	candidate *pb.Generation
+	// nodeContexts holds a context for each node, which ends if the node becomes unreachable.
+	nodeContexts map[clustermap.NodeID]context.Context
+	// roundStart is a monotonic time from before the last round's records were appended.
+	roundStart time.Time
+
+	// resultMutex protects the fields below during a round.
+	resultMutex sync.Mutex
+	failures    map[checkName][]string
+	// passedTimestamp is the least timestamp of the last round's records.
+	passedTimestamp uint64
+}
+
+// VerifyGeneration runs the gate and changes nothing.
+func (s *Service) VerifyGeneration(ctx context.Context, request *pb.VerifyGenerationRequest) (*pb.GateResult, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (result *pb.GateResult, err error) {
+		err = c.runInGateSlot(ctx, request.Name, func(g *gate) error {
+			err := g.runChecks(ctx)
+			result = g.buildResult()
+			return err
+		})
+		return result, err
+	})
+}
+
+// runInGateSlot calls use with a new gate for the named generation, again for as long as it
+// returns errGateVoid. Gates run one at a time because each one reads every document table.
+func (c *controller) runInGateSlot(ctx context.Context, name string, use func(*gate) error) error {
+	select {
+	case c.gateSlot <- struct{}{}:
+		defer func() { <-c.gateSlot }()
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	for {
+		current, err := c.readMap(ctx)
+		if err != nil {
+			return err
+		}
+		candidate, err := findGeneration(current.Configuration, name)
+		if err != nil {
+			return err
+		}
+		g := &gate{controller: c, startMap: current, route: current.Configuration.Route, candidate: candidate, failures: map[checkName][]string{}}
+		if err := use(g); !errors.Is(err, errGateVoid) {
+			return err
+		}
+	}
+}
+
+// isVoid reports whether m has another route or another state of the candidate than startMap.
+func (g *gate) isVoid(m *pb.ClusterMap) bool {
+	return m.Configuration.Route.Epoch != g.route.Epoch || !findGenerationByID(m.Configuration, g.candidate.Id).EqualVT(g.candidate)
+}
+
+// runChecks collects the failures. It returns an error only if it was interrupted.
+func (g *gate) runChecks(ctx context.Context) error {
+	clusterMap, err := clustermap.Decode(g.startMap)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	var monitors sync.WaitGroup
+	defer monitors.Wait()
+	defer cancel(nil)
+	monitors.Go(func() {
+		if _, err := g.waitForMap(ctx, g.isVoid); err == nil {
+			cancel(errGateVoid)
+		}
+	})
+	g.nodeContexts = map[clustermap.NodeID]context.Context{}
+	for _, node := range clusterMap.Nodes {
+		nodeContext, cancelNode := context.WithCancel(ctx)
+		g.nodeContexts[node.ID] = nodeContext
+		monitors.Go(func() {
+			defer cancelNode()
+			g.waitUntilUnreachable(ctx, node)
+		})
+	}
+
+	if !isReadyEverywhere(g.startMap, g.candidate.Id) {
+		// Comparing an incomplete generation would only list the documents that it has yet to index.
+		g.recordFailure("the generation is not ready: it is paused, building or catching up", checkLag)
+		g.recordFailure("not checked, because the generation is not ready", checkDocuments, checkPermissions)
+		g.runRound(ctx, clusterMap, 0, 0)
+		return context.Cause(ctx)
+	}
+	g.runRound(ctx, clusterMap, rand.Uint64()|1, watermarkTimeout)
+	for i := 0; i < maxLagRounds && len(g.failures) == 0 && time.Since(g.roundStart) > maxRoundAge; i++ {
+		g.runRound(ctx, clusterMap, 0, watermarkTimeout)
+	}
+	return context.Cause(ctx)
+}
+
+// waitUntilUnreachable tells a silent node from a busy one. A deadline on Verify could not, since
+// its duration grows with the data.
+func (g *gate) waitUntilUnreachable(ctx context.Context, node clustermap.Node) {
+	for failureCount := 0; failureCount < maxProbeFailures && sleepFor(ctx, probeInterval); {
+		if _, err := clustermap.DescribeNode(ctx, g.Pool, node.Address, &pb.DescribeNodeRequest{}); err != nil {
+			failureCount++
+		} else {
+			failureCount = 0
+		}
+	}
+}
+
+// runRound appends a record to every partition and verifies all replicas at it. With a
+// verificationID of 0, it checks only built and lag.
+func (g *gate) runRound(ctx context.Context, clusterMap *clustermap.Map, verificationID uint64, wait time.Duration) {
+	g.roundStart, g.passedTimestamp = time.Now(), math.MaxUint64
+	closeTimestamp := max(uint64(fault.GetWallTime().UnixNano()), getLastSnapshotTimestamp(clusterMap.Configuration))
+	var partitions sync.WaitGroup
+	for _, partition := range clusterMap.Partitions {
+		partitions.Go(func() {
+			appendContext, cancel := context.WithTimeout(ctx, maxGateLag)
+			defer cancel()
+			request := &pb.AppendRequest{PartitionId: uint32(partition.ID), CloseTimestamp: closeTimestamp,
+				Configuration: clusterMap.Configuration, VerificationId: verificationID}
+			record, err := g.appendRecord(appendContext, request, partition.Range)
+			if err != nil {
+				g.recordFailure(fmt.Sprintf("partition %d did not commit the verification record: %v", partition.ID, err), allChecks...)
+				return
+			}
+			g.resultMutex.Lock()
+			g.passedTimestamp = min(g.passedTimestamp, record.Timestamp)
+			g.resultMutex.Unlock()
+			g.verifyPartition(partition, &pb.VerifyRequest{
+				PartitionId: request.PartitionId, VerificationId: verificationID, Timestamp: record.Timestamp,
+				CandidateGenerationId: g.candidate.Id, ActiveGenerationId: g.route.ActiveGenerationId,
+				WaitMilliseconds: uint32(wait.Milliseconds()),
+			})
+		})
+	}
+	partitions.Wait()
+}
+
+// verifyPartition requires every replica that answers to pass, and a majority to answer.
+func (g *gate) verifyPartition(partition *clustermap.Partition, request *pb.VerifyRequest) {
+	responses := make([]*pb.VerifyResponse, len(partition.Replicas))
+	errs := make([]error, len(partition.Replicas))
+	var calls sync.WaitGroup
+	for i, node := range partition.Replicas {
+		calls.Go(func() { responses[i], errs[i] = g.verifyReplica(node, request, partition) })
+	}
+	calls.Wait()
+
+	var silent, digests []string
+	distinctDigests := map[uint64]bool{}
+	for i, response := range responses {
+		address := partition.Replicas[i].Address
+		if errs[i] != nil {
+			silent = append(silent, fmt.Sprintf("%s: %v", address, errs[i]))
+			continue
+		}
+		for name, failure := range map[checkName]string{
+			checkBuilt: response.BuiltFailure, checkLag: response.LagFailure,
+			checkDocuments: response.DocumentsFailure, checkPermissions: response.PermissionsFailure,
+		} {
+			if failure != "" {
+				g.recordFailure(fmt.Sprintf("partition %d on %s: %s", partition.ID, address, failure), name)
+			}
+		}
+		if request.VerificationId != 0 && response.PermissionsFailure == "" {
+			distinctDigests[response.PermissionsDigest] = true
+			digests = append(digests, fmt.Sprintf("%016x on %s", response.PermissionsDigest, address))
+		}
+	}
+	if len(distinctDigests) > 1 {
+		g.recordFailure(fmt.Sprintf("partition %d: the digests of ACLs and memberships differ: %s", partition.ID, strings.Join(digests, ", ")), checkPermissions)
+	}
+	if !isMajority(len(responses)-len(silent), partition) {
+		g.recordFailure(fmt.Sprintf("partition %d: no majority of %d replicas answered (%s)", partition.ID, len(responses), strings.Join(silent, ", ")), allChecks...)
+	}
+}
+
+func (g *gate) verifyReplica(node clustermap.Node, request *pb.VerifyRequest, partition *clustermap.Partition) (*pb.VerifyResponse, error) {
+	connection, err := g.Pool.Dial(node.Address)
+	if err != nil {
+		return nil, err
+	}
+	response, err := pb.NewDataClient(connection).Verify(g.nodeContexts[node.ID], request)
+	if err != nil {
+		return nil, err
+	}
+	return response, checkRange(response.Range, partition.Range)
+}
+
+func (g *gate) recordFailure(detail string, names ...checkName) {
+	g.resultMutex.Lock()
+	defer g.resultMutex.Unlock()
+	for _, name := range names {
+		g.failures[name] = append(g.failures[name], detail)
+	}
+}
+
+// buildResult evaluates the gate as of now: a passed lag check expires after maxGateLag.
+func (g *gate) buildResult() *pb.GateResult {
+	result := &pb.GateResult{Passed: true}
+	for _, name := range allChecks {
+		failures := g.failures[name]
+		if age := time.Since(g.roundStart); name == checkLag && len(g.failures) == 0 && age >= maxGateLag {
+			failures = []string{fmt.Sprintf("the last record that all replicas passed is %s old, expected under %s", age.Round(time.Millisecond), maxGateLag)}
+		}
+		if extraCount := len(failures) - maxListedFailures; extraCount > 0 {
+			failures = append(slices.Clone(failures[:maxListedFailures]), fmt.Sprintf("and %d more", extraCount))
+		}
+		check := &pb.GateCheck{Name: string(name), Passed: len(failures) == 0, Detail: strings.Join(failures, "; ")}
+		if check.Passed {
+			check.Detail = "passed on every reachable replica"
+		}
+		result.Checks = append(result.Checks, check)
+		result.Passed = result.Passed && check.Passed
+	}
+	return result
+}

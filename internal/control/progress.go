@@ -1,0 +1,190 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+const (
+	statusTimeout     = time.Second
+	readinessInterval = 100 * time.Millisecond
+	// maxReadyLag is well under maxGateLag, so that a cutover right after `ready` passes the gate.
+	maxReadyLag = 2 * time.Second
+)
+
+// survey is one round of Data.GetStatus over all members.
+type survey struct {
+	clusterMap *clustermap.Map
+	// nodes holds the answers of the reachable nodes.
+	nodes map[clustermap.NodeID]*pb.GetStatusResponse
+}
+
+// surveyNodes takes statusTimeout at most.
+func (c *controller) surveyNodes(ctx context.Context) *survey {
+	s := &survey{clusterMap: c.Watcher.GetMap(), nodes: map[clustermap.NodeID]*pb.GetStatusResponse{}}
+	var mutex sync.Mutex
+	var calls sync.WaitGroup
+	for _, node := range s.clusterMap.Nodes {
+		calls.Go(func() {
+			status, err := transport.Call(ctx, c.Pool, node.Address, statusTimeout, pb.NewDataClient,
+				func(ctx context.Context, client pb.DataClient) (*pb.GetStatusResponse, error) {
+					return client.GetStatus(ctx, &pb.GetStatusRequest{})
+				})
+			if err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				s.nodes[node.ID] = status
+			}
+		})
+	}
+	calls.Wait()
+	return s
+}
+
+// getReplicas returns the reachable, initialized replicas of partition.
+func (s *survey) getReplicas(partition *clustermap.Partition) []*pb.ReplicaStatus {
+	var replicas []*pb.ReplicaStatus
+	for _, node := range partition.Replicas {
+		for _, replica := range s.nodes[node.ID].GetReplicas() {
+			if replica.PartitionId == uint32(partition.ID) && checkRange(replica.Range, partition.Range) == nil {
+				replicas = append(replicas, replica)
+			}
+		}
+	}
+	return replicas
+}
+
+// findGenerationStatus returns nil if the replica does not know the generation yet.
+func findGenerationStatus(replica *pb.ReplicaStatus, generationID uint64) *pb.GenerationStatus {
+	for _, status := range replica.Generations {
+		if status.GenerationId == generationID {
+			return status
+		}
+	}
+	return nil
+}
+
+func isMajority(count int, partition *clustermap.Partition) bool {
+	return 2*count > len(partition.Replicas)
+}
+
+// isCaughtUp reports whether every reachable replica, and a majority of each partition, has built
+// the generation and follows its log. A status from before revision may predate a pause.
+func (s *survey) isCaughtUp(generationID, revision uint64) bool {
+	for _, partition := range s.clusterMap.Partitions {
+		replicas := s.getReplicas(partition)
+		if !isMajority(len(replicas), partition) {
+			return false
+		}
+		for _, replica := range replicas {
+			status := findGenerationStatus(replica, generationID)
+			if replica.ConfigurationRevision < revision || !status.GetBuilt() || status.LagSeconds > maxReadyLag.Seconds() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// generationSummary adds up the slowest replica of each partition.
+type generationSummary struct {
+	progress   *pb.GenerationProgress
+	isBuilt    bool
+	lagSeconds float64
+	diskBytes  uint64
+}
+
+func (s *survey) summarizeGeneration(generationID uint64) generationSummary {
+	summary := generationSummary{progress: &pb.GenerationProgress{}, isBuilt: true}
+	for _, partition := range s.clusterMap.Partitions {
+		var slowest *pb.GenerationStatus
+		for _, replica := range s.getReplicas(partition) {
+			status := findGenerationStatus(replica, generationID)
+			if status == nil {
+				status = &pb.GenerationStatus{DocumentsTotal: replica.DocumentCount, BytesTotal: replica.TextBytes}
+			}
+			if slowest == nil || status.BytesTotal+slowest.BytesDone > slowest.BytesTotal+status.BytesDone {
+				slowest = status
+			}
+			summary.isBuilt = summary.isBuilt && status.Built
+			summary.lagSeconds = max(summary.lagSeconds, status.LagSeconds)
+			summary.diskBytes += status.DiskBytes
+		}
+		summary.isBuilt = summary.isBuilt && slowest != nil
+		summary.progress.DocumentsDone += slowest.GetDocumentsDone()
+		summary.progress.DocumentsTotal += slowest.GetDocumentsTotal()
+		summary.progress.BytesDone += slowest.GetBytesDone()
+		summary.progress.BytesTotal += slowest.GetBytesTotal()
+	}
+	return summary
+}
+
+type progressSample struct {
+	time      time.Time
+	bytesDone uint64
+}
+
+// estimateSeconds extrapolates the mean rate since this controller first saw the build running.
+func (c *controller) estimateSeconds(generation *pb.Generation, summary generationSummary) *float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if summary.isBuilt || generation.Ready {
+		delete(c.buildStarts, generation.Id)
+		return new(0.0)
+	}
+	if generation.Paused {
+		delete(c.buildStarts, generation.Id)
+		return nil
+	}
+	done, total := summary.progress.BytesDone, summary.progress.BytesTotal
+	start, found := c.buildStarts[generation.Id]
+	if !found {
+		c.buildStarts[generation.Id] = progressSample{time.Now(), done}
+	}
+	if !found || done <= start.bytesDone {
+		return nil
+	}
+	return new(time.Since(start.time).Seconds() * float64(total-min(done, total)) / float64(done-start.bytesDone))
+}
+
+func isIndexingUnready(generation *pb.Generation) bool {
+	return !generation.Ready && !generation.Paused
+}
+
+// runReadiness marks generations ready. Only a pause takes that back: lag does not.
+func (c *controller) runReadiness(ctx context.Context) {
+	for sleepFor(ctx, readinessInterval) {
+		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
+			return slices.ContainsFunc(m.Configuration.Generations, isIndexingUnready)
+		})
+		if err != nil {
+			return
+		}
+		s := c.surveyNodes(ctx)
+		for _, generation := range current.Configuration.Generations {
+			c.estimateSeconds(generation, s.summarizeGeneration(generation.Id))
+			if isIndexingUnready(generation) && s.isCaughtUp(generation.Id, current.Configuration.Revision) {
+				c.markReady(ctx, generation, current.Configuration.Revision)
+			}
+		}
+	}
+}
+
+// markReady does nothing if the configuration has left revision. runReadiness retries.
+func (c *controller) markReady(ctx context.Context, generation *pb.Generation, revision uint64) {
+	updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
+		if next.Configuration.Revision == revision {
+			findGenerationByID(next.Configuration, generation.Id).Ready = true
+		}
+		return nil
+	})
+	if err == nil && findGenerationByID(updated.Configuration, generation.Id).GetReady() {
+		c.Logger.Info("generation is ready", "generation", generation.Name)
+	}
+}

@@ -1,0 +1,119 @@
+package control
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/changelog"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+const leadershipPollInterval = 20 * time.Millisecond
+
+// Log is the node's replica of the control group. *changelog.Group implements it.
+type Log interface {
+	Propose(ctx context.Context, data []byte, class changelog.Class) (any, error)
+	WaitForReadBarrier(ctx context.Context) error
+	GetStatus() changelog.GroupStatus
+}
+
+// Config connects a Service to its node.
+type Config struct {
+	// GetLog returns nil while the node is not a member of the control group.
+	GetLog func() Log
+	// State is what the log applies to. It publishes to Watcher.
+	State      *StateMachine
+	Watcher    *clustermap.Watcher
+	Pool       *transport.Pool
+	Dispatcher *dispatch.Dispatcher
+	Logger     *slog.Logger
+}
+
+// Service implements pb.ControlServer. It refuses every call unless the node leads the control group.
+type Service struct {
+	pb.UnimplementedControlServer
+	config Config
+	// current is the controller of the term that this node leads, or nil.
+	current atomic.Pointer[controller]
+}
+
+// NewService returns a Service that serves while Run does.
+func NewService(config Config) *Service { return &Service{config: config} }
+
+// Run runs a controller for each term in which the node leads, until ctx ends.
+func (s *Service) Run(ctx context.Context) {
+	for sleepFor(ctx, leadershipPollInterval) {
+		if log := s.config.GetLog(); log != nil {
+			if status := log.GetStatus(); status.IsLeader {
+				s.leadTerm(ctx, log, status.Term)
+			}
+		}
+	}
+}
+
+// leadTerm returns once the term has ended and its controller has stopped.
+func (s *Service) leadTerm(ctx context.Context, log Log, term uint64) {
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+
+	c := newController(ctx, s.config, log, term)
+	tasks.Go(func() {
+		defer cancel()
+		for c.isLeader() && sleepFor(ctx, leadershipPollInterval) {
+		}
+	})
+	first, err := c.commitFirstMap(ctx)
+	if err != nil {
+		s.config.Logger.Debug("the controller did not start", "term", term, "error", err)
+		return
+	}
+	s.config.Logger.Info("leading the control group", "term", term, "map_version", first.Version)
+	for _, partition := range first.Partitions {
+		tasks.Go(func() { c.runDelivery(ctx, partition) })
+	}
+	tasks.Go(func() { c.runDeliveryRecorder(ctx) })
+	tasks.Go(func() { c.runReadiness(ctx) })
+	s.current.Store(c)
+	<-ctx.Done()
+	s.current.Store(nil)
+}
+
+// runOnLeader runs one request, with a context that also ends with the term.
+func runOnLeader[Reply any](ctx context.Context, s *Service, handle func(context.Context, *controller) (Reply, error)) (Reply, error) {
+	c := s.current.Load()
+	if c == nil {
+		refusal := apierror.New(apierror.NotLeader, "this node does not lead the control group")
+		if log := s.config.GetLog(); log != nil {
+			refusal.LeaderNodeID = uint64(log.GetStatus().Leader)
+		}
+		var none Reply
+		return none, refusal
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(c.termContext, cancel)()
+	reply, err := handle(ctx, c)
+	if err != nil {
+		return reply, apierror.Convert(err)
+	}
+	return reply, nil
+}
+
+// sleepFor reports false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
