@@ -88,9 +88,11 @@ func (s *syntheticSource) GetDocument(index int, revision int) Document {
 	return Document{Org: s.orgs[FindOrg(s.orgs, index)].Name, ID: s.GetID(index), Title: title, Body: body}
 }
 
+const splitMixIncrement = 0x9e3779b97f4a7c15
+
 // mixBits is the SplitMix64 output function, a bijection.
 func mixBits(value uint64) uint64 {
-	value += 0x9e3779b97f4a7c15
+	value += splitMixIncrement
 	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
 	value = (value ^ value>>27) * 0x94d049bb133111eb
 	return value ^ value>>31

@@ -1,7 +1,9 @@
 package corpus
 
 import (
+	"bytes"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"sync"
 	"unicode/utf8"
@@ -11,7 +13,6 @@ import (
 // own terms and phrases; these shares set the compression ratio and the distinct terms per
 // document (journal/corpus.md).
 const (
-	functionWordThreshold   = 92
 	newWordThreshold        = 190
 	repeatedWordThreshold   = 228
 	repeatedPhraseThreshold = 249
@@ -26,6 +27,7 @@ type textWriter struct {
 	vocabulary *vocabulary
 	bits       rand.PCG
 	random     *rand.Rand // draws from bits
+	counter    uint64     // of the cheaper SplitMix64 stream that selects each word
 	text       []byte
 	// contentWords are the content words and identifiers of text, in order.
 	contentWords []span
@@ -40,6 +42,7 @@ var textWriters = sync.Pool{New: func() any {
 func acquireTextWriter(documentSeed, revision uint64) *textWriter {
 	w := textWriters.Get().(*textWriter)
 	w.bits.Seed(mixBits(documentSeed), mixBits(revision))
+	w.counter = w.bits.Uint64()
 	w.text, w.contentWords = w.text[:0], w.contentWords[:0]
 	return w
 }
@@ -98,59 +101,65 @@ func (w *textWriter) writeParagraph(textLimit int) {
 
 func (w *textWriter) writeSentence(itemCount int) {
 	start := len(w.text)
-	for i := range itemCount {
-		bits := w.bits.Uint64()
-		if i > 0 {
-			if bits>>8&15 == 0 {
-				w.writeString(",")
-			}
-			w.writeString(" ")
-		}
+	for range itemCount {
+		w.counter += splitMixIncrement
+		bits := mixBits(w.counter)
 		switch choice := bits & 255; {
-		case choice < functionWordThreshold:
-			w.writeString(functionWords[w.vocabulary.functionWordQuantiles[bits>>(64-functionWordQuantileBits)]])
 		case choice < newWordThreshold || len(w.contentWords) < 4:
-			w.writeNewWord()
-		case choice < repeatedWordThreshold:
-			w.repeatWords(1)
+			w.writeNewWord(bits)
 		case choice < repeatedPhraseThreshold:
-			w.repeatWords(2 + int(bits>>12&1))
+			w.repeatWords(bits)
 		case choice < identifierThreshold:
 			w.writeIdentifier()
 		default:
 			w.writeNumber(w.random.IntN(4 << (bits >> 12 & 7)))
 		}
+		if bits>>8&15 == 0 {
+			w.writeString(",")
+		}
+		w.writeString(" ")
 	}
+	w.text = bytes.TrimRight(w.text, ", ")
 	w.capitalize(start)
 }
 
 func (w *textWriter) drawStemRank() uint64 {
-	rank := uint64(w.vocabulary.stemQuantiles[w.bits.Uint64()>>(64-stemQuantileBits)])
+	rank := uint64(w.vocabulary.stemQuantiles[w.bits.Uint64()>>(64-quantileBits)])
 	if rank == headStemCount {
 		return getTailRank(1 - w.random.Float64())
 	}
 	return rank
 }
 
-// writeNewWord writes a content word. Three times in four it has the usual form of its stem.
-func (w *textWriter) writeNewWord() {
-	start, rank, bits := len(w.text), w.drawStemRank(), w.bits.Uint64()
-	if bits>>4&3 != 0 {
-		bits = mixBits(^rank)
+// writeNewWord writes a word of the vocabulary. It uses bits 16 and above of bits.
+func (w *textWriter) writeNewWord(bits uint64) {
+	start := len(w.text)
+	index := w.vocabulary.wordQuantiles[bits>>(64-quantileBits)]
+	if index == tailWordIndex {
+		w.text = w.vocabulary.appendInflectedWord(w.text, getTailRank(1-w.random.Float64()), bits>>16)
+		w.recordContentWord(start)
+		return
 	}
-	w.text = appendSuffix(w.vocabulary.appendStem(w.text, rank), suffixes[bits&15])
+	word := &w.vocabulary.words[index]
+	w.text = slices.Grow(w.text, paddedWordBytes)[:start+int(word.length)]
+	*(*[paddedWordBytes]byte)(w.text[start : start+paddedWordBytes]) = word.text
 	w.recordContentWord(start)
+	w.contentWords = w.contentWords[:len(w.contentWords)-1+int(word.contentWordCount)]
 }
 
 func (w *textWriter) recordContentWord(start int) {
 	w.contentWords = append(w.contentWords, span{int32(start), int32(len(w.text))})
 }
 
-// repeatWords copies wordCount consecutive earlier content words with the text between them, or
-// only the first if they are far apart. It requires len(w.contentWords) >= wordCount.
-func (w *textWriter) repeatWords(wordCount int) {
+// repeatWords copies one to three consecutive earlier content words with the text between them,
+// or only the first if they are far apart. It requires three earlier content words.
+func (w *textWriter) repeatWords(bits uint64) {
 	const maxPhraseBytes = 48
-	first := w.random.IntN(len(w.contentWords) - wordCount + 1)
+	wordCount := 2 + int(bits>>12&1)
+	if bits&255 < repeatedWordThreshold {
+		wordCount = 1
+	}
+	first := int(bits >> 32 * uint64(len(w.contentWords)-wordCount+1) >> 32)
 	firstWord, end := w.contentWords[first], w.contentWords[first+wordCount-1].end
 	if end-firstWord.start > maxPhraseBytes {
 		end = firstWord.end

@@ -15,9 +15,11 @@ const (
 	tailProbability = 0.085
 	heapsExponent   = 0.6
 
+	// functionWordShare is the share of function words among the words that are not repetitions.
+	functionWordShare = 0.484
+
 	// The quantile tables have one entry for each value of this many random bits.
-	stemQuantileBits         = 16
-	functionWordQuantileBits = 12
+	quantileBits = 16
 )
 
 var (
@@ -48,12 +50,27 @@ var (
 	hiragana        = []rune("のにはをたがでてとしれさいるかな")
 )
 
+// paddedWordBytes exceeds the length of every frequent word. Copying that many bytes for any word
+// avoids the mispredicted branches of a variable-length copy.
+const paddedWordBytes = 30
+
+type paddedWord struct {
+	text   [paddedWordBytes]byte
+	length uint8
+	// contentWordCount is 0 for a function word and 1 otherwise.
+	contentWordCount uint8
+}
+
+// tailWordIndex is the entry of vocabulary.wordQuantiles that stands for all rare words.
+const tailWordIndex = math.MaxUint16
+
 // vocabulary holds the lookup tables of the frequent words. It is immutable and does not depend
 // on the seed: corpora share a language, not their documents.
 type vocabulary struct {
-	stems                 [headStemCount]string
-	stemQuantiles         [1 << stemQuantileBits]uint16 // headStemCount stands for the tail
-	functionWordQuantiles [1 << functionWordQuantileBits]uint8
+	stems         [headStemCount]string
+	stemQuantiles [1 << quantileBits]uint16 // ranks; headStemCount stands for the tail
+	words         []paddedWord
+	wordQuantiles [1 << quantileBits]uint16 // indexes of words
 }
 
 var getVocabulary = sync.OnceValue(func() *vocabulary {
@@ -61,19 +78,43 @@ var getVocabulary = sync.OnceValue(func() *vocabulary {
 	for rank := copy(v.stems[:], commonStems); rank < headStemCount; rank++ {
 		v.stems[rank] = string(appendInventedStem(nil, uint64(rank)))
 	}
-	for i := range v.stemQuantiles {
-		quantile := float64(i) / float64(len(v.stemQuantiles)) / (1 - tailProbability)
-		v.stemQuantiles[i] = uint16(getZipfRank(min(quantile, 1), headStemCount, headRankOffset))
-		if quantile >= 1 {
-			v.stemQuantiles[i] = headStemCount
+	wordIndexes := map[paddedWord]uint16{}
+	for i := range 1 << quantileBits {
+		quantile := float64(i) / (1 << quantileBits)
+		v.stemQuantiles[i] = uint16(getHeadRank(quantile))
+		word, isFrequent := v.buildWord(quantile, mixBits(uint64(i)))
+		if !isFrequent {
+			v.wordQuantiles[i] = tailWordIndex
+			continue
 		}
-	}
-	for i := range v.functionWordQuantiles {
-		quantile := float64(i) / float64(len(v.functionWordQuantiles))
-		v.functionWordQuantiles[i] = uint8(getZipfRank(quantile, len(functionWords), 1))
+		if _, exists := wordIndexes[word]; !exists {
+			wordIndexes[word] = uint16(len(v.words))
+			v.words = append(v.words, word)
+		}
+		v.wordQuantiles[i] = wordIndexes[word]
 	}
 	return v
 })
+
+// buildWord returns the word at a quantile of the distribution of all words, unless it is rare.
+func (v *vocabulary) buildWord(quantile float64, inflectionBits uint64) (word paddedWord, isFrequent bool) {
+	if quantile < functionWordShare {
+		word.length = uint8(copy(word.text[:], functionWords[getZipfRank(quantile/functionWordShare, len(functionWords), 1)]))
+		return word, true
+	}
+	rank := getHeadRank((quantile - functionWordShare) / (1 - functionWordShare))
+	word.length = uint8(copy(word.text[:], v.appendInflectedWord(nil, rank, inflectionBits)))
+	word.contentWordCount = 1
+	return word, rank < headStemCount
+}
+
+// getHeadRank returns the rank of the stem at a quantile, or headStemCount if it is in the tail.
+func getHeadRank(quantile float64) uint64 {
+	if quantile >= 1-tailProbability {
+		return headStemCount
+	}
+	return uint64(getZipfRank(quantile/(1-tailProbability), headStemCount, headRankOffset))
+}
 
 // getZipfRank inverts the distribution with density 1/(rank+offset) over [0, rankCount).
 func getZipfRank(quantile float64, rankCount int, offset float64) int {
@@ -111,8 +152,14 @@ func appendInventedStem(text []byte, rank uint64) []byte {
 	return text
 }
 
-// appendSuffix inflects the stem at the end of text, dropping a final e before a vowel.
-func appendSuffix(text []byte, suffix string) []byte {
+// appendInflectedWord appends a form of the stem of a rank, which for three values of bits in four
+// is the usual form of that stem. A final e is dropped before a vowel.
+func (v *vocabulary) appendInflectedWord(text []byte, rank, bits uint64) []byte {
+	if bits>>4&3 != 0 {
+		bits = mixBits(^rank)
+	}
+	text = v.appendStem(text, rank)
+	suffix := suffixes[bits&15]
 	if suffix != "" && suffix != "s" && text[len(text)-1] == 'e' {
 		text = text[:len(text)-1]
 	}
