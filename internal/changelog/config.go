@@ -1,0 +1,78 @@
+package changelog
+
+import (
+	"cmp"
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+)
+
+// Timeouts, in ticks. Counting ticks instead of reading a clock makes the timeouts of a process
+// that is short of CPU longer, so it starts no needless elections.
+const (
+	heartbeatTicks = 2
+	// electionTicks is the shortest election timeout. Raft draws one of up to twice this length.
+	electionTicks = 16
+	// leaderlessTicks without a leader make read barriers fail at once.
+	leaderlessTicks = 3 * electionTicks
+	// inactiveTicks without a message mean that a peer is down, not just slow.
+	inactiveTicks = 12 * electionTicks
+	// retryTicks separates repetitions of a request that may have been lost.
+	retryTicks = 4
+)
+
+// Flow control, for each group.
+const (
+	maxAppendBytes      = 1 << 20
+	maxInflightBytes    = 8 << 20
+	maxInflightMessages = 512
+	maxApplyingBytes    = 4 << 20
+)
+
+// Config configures a Host. Fields with a default are optional.
+type Config struct {
+	NodeID NodeID
+	// FS defaults to the operating system's filesystem.
+	FS        vfs.FS
+	Directory string
+	// MarkDirectory holds the high-water mark. It must not survive a reboot. The default is under
+	// /dev/shm; if that does not exist, every restart is treated as a reboot.
+	MarkDirectory string
+	// Address is where other nodes reach this one.
+	Address string
+	// ResolveAddress returns the last known address of a node.
+	ResolveAddress func(NodeID) (string, bool)
+	// Dial returns a shared connection, which the host does not close.
+	Dial             func(address string) (grpc.ClientConnInterface, error)
+	OpenStateMachine func(GroupID) (StateMachine, error)
+	// OnFatalError is called at most once, after the host has stopped all groups.
+	OnFatalError func(error)
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+
+	// TickInterval scales all timeouts. The default, 50 ms, gives election timeouts of 0.8 to 1.6 s.
+	TickInterval time.Duration
+	// SegmentBytes is the size of a write-ahead log segment. The default is 32 MiB.
+	SegmentBytes int64
+	// SegmentCount is the number of segments above which the older half is released. The default
+	// is 16. The log grows to four times this number for the sake of a follower that is catching up.
+	SegmentCount int
+	// GroupBacklogBytes and NodeBacklogBytes are the sizes of proposed but unapplied entries at which
+	// ClassBulk is refused. The defaults are 8 MiB and 32 MiB. The other limits are multiples of them.
+	GroupBacklogBytes, NodeBacklogBytes int64
+}
+
+func (c Config) fillDefaults() Config {
+	if c.FS == nil {
+		c.FS = vfs.Default
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
+	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)
+	c.SegmentCount = cmp.Or(c.SegmentCount, 16)
+	c.GroupBacklogBytes = cmp.Or(c.GroupBacklogBytes, 8<<20)
+	c.NodeBacklogBytes = cmp.Or(c.NodeBacklogBytes, 32<<20)
+	return c
+}

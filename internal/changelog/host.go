@@ -1,0 +1,217 @@
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/changelog/wal"
+	"github.com/genswitch/genswitch/internal/fault"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// ErrCorrupt means that acknowledged log data is damaged. The node must discard its data directory
+// and rejoin under a new NodeID.
+var ErrCorrupt = wal.ErrCorrupt
+
+var errHostStopped = apierror.New(apierror.Unavailable, "the change log is stopped")
+
+// Host runs the replicas of one node.
+//
+// Lock order: lifecycleMutex, Group.syncMutex, Group.applyMutex, Group.mutex, Host.mutex.
+type Host struct {
+	config    Config
+	mark      highWaterMark
+	wal       *wal.Log
+	transport *transport
+	backlog   nodeBacklog
+	// isBehindMark means that Open found a mark that the log does not contain.
+	isBehindMark bool
+	// Semaphores that bound concurrent snapshot transfers.
+	outgoingSnapshots, incomingSnapshots chan struct{}
+
+	// context is canceled by Close or a fatal error.
+	context    context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	stopOnce   sync.Once
+
+	// lifecycleMutex serializes the creation of replicas.
+	lifecycleMutex sync.Mutex
+
+	mutex sync.Mutex
+	// groups is replaced, under mutex, and never modified.
+	groups atomic.Pointer[map[GroupID]*Group]
+	// tombstones holds the last state of each removed replica. No group is also in groups.
+	tombstones map[GroupID]*pb.RaftReplicaState
+}
+
+// Open recovers the write-ahead log in config.Directory and starts all its groups.
+func Open(config Config) (*Host, error) {
+	if config.NodeID == 0 || config.NodeID != newMemberID(config.NodeID, 0).getNodeID() {
+		return nil, fmt.Errorf("NodeID %d is not a nonzero value of 40 bits", config.NodeID)
+	}
+	h := &Host{
+		config:            config.fillDefaults(),
+		outgoingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
+		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
+		tombstones:        map[GroupID]*pb.RaftReplicaState{},
+	}
+	h.context, h.cancel = context.WithCancel(context.Background())
+	h.transport = newTransport(h)
+	h.groups.Store(&map[GroupID]*Group{})
+	if err := h.recoverReplicas(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	h.startPeriodicTask(1, func() {
+		for _, group := range *h.groups.Load() {
+			group.update(group.advanceTick)
+		}
+	})
+	h.startPeriodicTask(retryTicks, h.compactLog)
+	return h, nil
+}
+
+func (h *Host) recoverReplicas() (err error) {
+	if h.mark, err = openMark(h.config.MarkDirectory, h.config.NodeID); err != nil {
+		return fmt.Errorf("open high-water mark: %w", err)
+	}
+	replicas := replayedReplicas{}
+	h.wal, err = wal.Open(wal.Config{
+		FS: h.config.FS, Directory: h.config.Directory, SegmentBytes: h.config.SegmentBytes,
+		OnSync: h.mark.writePosition, OnError: h.reportFatalError,
+	}, replicas.replayRecord)
+	if err != nil {
+		return err
+	}
+	position, hasMark := h.mark.readPosition()
+	isProven := hasMark && h.wal.ContainsPosition(position) || fault.IsPlanted(fault.VoteFromOldDisk)
+	h.isBehindMark = hasMark && !isProven
+	if !isProven && len(replicas) > 0 {
+		h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "has_mark", hasMark)
+		if err := h.markReplicasUnproven(replicas); err != nil {
+			return err
+		}
+	}
+	if err := h.removeUnusedSnapshotFiles(replicas); err != nil {
+		return err
+	}
+	// No group runs until all are open, so a state machine is never applied to if Open fails.
+	var groups []*Group
+	for _, groupID := range slices.Sorted(maps.Keys(replicas)) {
+		group, err := h.reopenReplica(groupID, replicas[groupID])
+		if err != nil {
+			return fmt.Errorf("open group %d: %w", groupID, err)
+		}
+		if group != nil {
+			groups = append(groups, group)
+		}
+	}
+	for _, group := range groups {
+		h.registerGroup(group)
+		group.update(func() { group.adoptMembership(group.findCommittedMembership()) })
+	}
+	return nil
+}
+
+// GetGroup returns the local replica of a group, or nil.
+func (h *Host) GetGroup(groupID GroupID) *Group { return (*h.groups.Load())[groupID] }
+
+// GetGroups returns the local replicas, ordered by ID.
+func (h *Host) GetGroups() []*Group {
+	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
+}
+
+// Close stops all groups and waits for calls into their state machines, which it does not close.
+func (h *Host) Close() (err error) {
+	h.stopOnce.Do(h.cancelContext)
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	h.stopGroups()
+	h.goroutines.Wait()
+	if h.wal != nil {
+		err = h.wal.Close()
+	}
+	err = errors.Join(err, h.mark.closeFile())
+	h.mark.file = nil
+	return err
+}
+
+// cancelContext holds mutex so that startGoroutine never races with goroutines.Wait.
+func (h *Host) cancelContext() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.cancel()
+}
+
+func (h *Host) stopGroups() {
+	for _, group := range h.GetGroups() {
+		group.update(group.stopReplica)
+	}
+}
+
+// reportFatalError stops the host. The caller may hold any lock except Host.mutex.
+func (h *Host) reportFatalError(err error) {
+	h.stopOnce.Do(func() {
+		h.cancelContext()
+		go func() {
+			h.stopGroups()
+			h.config.OnFatalError(err)
+		}()
+	})
+}
+
+// startGoroutine runs task, unless the host is stopped. Close waits for it.
+func (h *Host) startGoroutine(task func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.context.Err() == nil {
+		h.goroutines.Go(task)
+	}
+}
+
+func (h *Host) startPeriodicTask(tickCount int, task func()) {
+	h.startGoroutine(func() {
+		for h.waitForTicks(tickCount) {
+			task()
+		}
+	})
+}
+
+func (h *Host) convertToDuration(tickCount int) time.Duration {
+	return time.Duration(tickCount) * h.config.TickInterval
+}
+
+// waitForTicks returns false if the host stops first.
+func (h *Host) waitForTicks(tickCount int) bool {
+	select {
+	case <-time.After(h.convertToDuration(tickCount)):
+		return true
+	case <-h.context.Done():
+		return false
+	}
+}
+
+// appendRecords queues records, and returns a channel that is closed once they and all earlier
+// records are durable.
+func (h *Host) appendRecords(records ...wal.Record) <-chan struct{} {
+	durable := make(chan struct{})
+	h.wal.Append(records, func([]wal.Location) { close(durable) })
+	return durable
+}
+
+func (h *Host) waitUntilDurable(durable <-chan struct{}) error {
+	select {
+	case <-durable:
+		return nil
+	case <-h.context.Done():
+		return errHostStopped
+	}
+}

@@ -1,0 +1,191 @@
+package changelog
+
+import (
+	"context"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const (
+	// absentReportLimit is how often a node must report a member absent before it is replaced. The
+	// delay lets Bootstrap reach all nodes.
+	absentReportLimit = leaderlessTicks / heartbeatTicks
+	// The preferred node gets the leadership after it has been healthy for minTransferDelayTicks. The
+	// delay doubles with each transfer, and is reset after twice the maximum without one.
+	minTransferDelayTicks = electionTicks
+	maxTransferDelayTicks = 64 * minTransferDelayTicks
+)
+
+// placement is the membership that the cluster map asks for, and the leader's progress toward it.
+type placement struct {
+	version uint64
+	nodes   []NodeID
+	// creatingNodes have a CreateReplica call in progress.
+	creatingNodes      []NodeID
+	lastTransferTick   int64
+	transferDelayTicks int64
+}
+
+// SetPlacement names the nodes that should hold the group, with the preferred leader first. Call it
+// on every replica. A leader converges one member at a time: it creates the replica, adds it as a
+// learner, promotes it once it has caught up, and only then removes other voters. It does nothing
+// while version is below the version of the last membership change.
+func (g *Group) SetPlacement(version uint64, nodes []NodeID) {
+	g.update(func() {
+		if version >= g.placement.version && len(nodes) > 0 {
+			g.placement.version, g.placement.nodes = version, slices.Clone(nodes)
+		}
+	})
+}
+
+// canChangeMembership requires that the leader has applied every membership change in its log.
+func (g *Group) canChangeMembership() bool {
+	return g.isLeader() && len(g.placement.nodes) > 0 && g.placement.version >= g.state.Membership.PlacementVersion &&
+		g.log.getTerm(g.appliedIndex) == g.state.Term && len(g.log.readMemberships(g.appliedIndex, g.state.LastIndex)) == 0
+}
+
+// isMemberPlaced reports whether member exists and is on a node of the placement.
+func (g *Group) isMemberPlaced(member uint64) bool {
+	return slices.Contains(g.placement.nodes, memberID(member).getNodeID()) && g.getPeer(memberID(member)).absentCount < absentReportLimit
+}
+
+func (g *Group) findPlacedMember(members []uint64, nodeID NodeID) (member memberID, isPresent bool) {
+	for _, member := range members {
+		if memberID(member).getNodeID() == nodeID && g.isMemberPlaced(member) {
+			return memberID(member), true
+		}
+	}
+	return 0, false
+}
+
+func (g *Group) countHealthyTicks(member memberID) int64 {
+	return g.tick - g.getPeer(member).healthySinceTick
+}
+
+func (g *Group) updatePeerHealth() {
+	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
+		peer := g.getPeer(memberID(member))
+		isHealthy := progress.State == tracker.StateReplicate && !peer.isCatchingUp && g.tick-peer.contactTick < electionTicks/2 &&
+			g.log.countBytes(progress.Match, g.state.CommitIndex) <= 2*g.host.config.GroupBacklogBytes
+		if !isHealthy && memberID(member) != g.memberID {
+			peer.healthySinceTick = g.tick
+		}
+	})
+}
+
+// convergePlacement takes the next step toward the placement. It runs on the leader at every tick.
+func (g *Group) convergePlacement() {
+	g.updatePeerHealth()
+	if !g.canChangeMembership() {
+		return
+	}
+	current := g.state.Membership
+	for _, learner := range current.Learners {
+		isPlaced := g.isMemberPlaced(learner)
+		if isPlaced && g.countHealthyTicks(memberID(learner)) < retryTicks {
+			continue
+		}
+		next := current.CloneVT()
+		if next.Learners = subtractMembers(next.Learners, learner); isPlaced {
+			next.Voters = append(next.Voters, learner)
+		}
+		g.proposeMembership(next)
+		return
+	}
+	var placedVoters []memberID
+	for _, nodeID := range g.placement.nodes {
+		if voter, isPresent := g.findPlacedMember(current.Voters, nodeID); isPresent {
+			placedVoters = append(placedVoters, voter)
+		} else if _, isPresent := g.findPlacedMember(current.Learners, nodeID); !isPresent {
+			g.startReplicaCreation(nodeID)
+		}
+	}
+	if len(placedVoters) == len(g.placement.nodes) && !g.removeUnplacedVoter() {
+		g.transferLeadership(placedVoters)
+	}
+}
+
+// removeUnplacedVoter proposes a removal that leaves a healthy majority. The leader never removes
+// itself: it transfers the leadership instead.
+func (g *Group) removeUnplacedVoter() (isProposed bool) {
+	for _, voter := range g.state.Membership.Voters {
+		if g.isMemberPlaced(voter) || memberID(voter) == g.memberID {
+			continue
+		}
+		next := g.state.Membership.CloneVT()
+		next.Voters = subtractMembers(next.Voters, voter)
+		healthyCount := 0
+		for _, remaining := range next.Voters {
+			if g.countHealthyTicks(memberID(remaining)) > 0 {
+				healthyCount++
+			}
+		}
+		if healthyCount > len(next.Voters)/2 {
+			g.proposeMembership(next)
+			return true
+		}
+	}
+	return false
+}
+
+// transferLeadership moves the leadership to the first of placedVoters, or to any of them if this
+// member is to be removed.
+func (g *Group) transferLeadership(placedVoters []memberID) {
+	p := &g.placement
+	if slices.Contains(placedVoters, g.memberID) {
+		placedVoters = placedVoters[:1]
+	}
+	if p.transferDelayTicks == 0 || g.tick-p.lastTransferTick > 2*maxTransferDelayTicks {
+		p.transferDelayTicks = minTransferDelayTicks
+	}
+	for _, voter := range placedVoters {
+		if voter != g.memberID && min(g.countHealthyTicks(voter), g.tick-p.lastTransferTick) >= p.transferDelayTicks {
+			p.lastTransferTick, p.transferDelayTicks = g.tick, min(2*p.transferDelayTicks, maxTransferDelayTicks)
+			g.node.TransferLeader(uint64(voter))
+			return
+		}
+	}
+}
+
+// startReplicaCreation asks a node for an empty replica, and proposes it as a learner.
+func (g *Group) startReplicaCreation(nodeID NodeID) {
+	if slices.Contains(g.placement.creatingNodes, nodeID) {
+		return
+	}
+	g.placement.creatingNodes = append(g.placement.creatingNodes, nodeID)
+	membership := g.state.Membership
+	g.host.startGoroutine(func() {
+		member, err := g.requestReplica(nodeID, membership)
+		if err != nil {
+			g.logger.Debug("cannot create replica", "node", nodeID, "error", err)
+			g.host.waitForTicks(retryTicks)
+		}
+		g.update(func() {
+			g.placement.creatingNodes = slices.DeleteFunc(g.placement.creatingNodes, func(other NodeID) bool { return other == nodeID })
+			if err == nil && g.canChangeMembership() && g.state.Membership == membership && !containsMember(membership, member) {
+				next := membership.CloneVT()
+				next.Learners = append(next.Learners, uint64(member))
+				g.proposeMembership(next)
+			}
+		})
+	})
+}
+
+// requestReplica must be called without mutex.
+func (g *Group) requestReplica(nodeID NodeID, membership *pb.RaftMembership) (memberID, error) {
+	ctx, cancel := context.WithTimeout(g.context, g.host.convertToDuration(inactiveTicks))
+	defer cancel()
+	client, envelope, err := g.host.transport.connectToNode(nodeID)
+	if err != nil {
+		return 0, err
+	}
+	response, err := client.CreateReplica(ctx, &pb.RaftCreateReplicaRequest{Envelope: envelope, GroupId: uint32(g.id), Membership: membership})
+	if err != nil {
+		g.host.transport.reportFailure(nodeID)
+	}
+	return memberID(response.GetMemberId()), err
+}

@@ -1,0 +1,100 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// segment is one file of the log, open for reading.
+type segment struct {
+	segmentHeader
+	file vfs.File
+	// recoveredLength is the length of the valid prefix that Open found, or 0 in a newer segment.
+	recoveredLength int64
+}
+
+func (l *Log) getSegmentPath(sequence Sequence) string {
+	return l.config.FS.PathJoin(l.config.Directory, formatSegmentName(sequence))
+}
+
+func (l *Log) openSegment(sequence Sequence) (*segment, error) {
+	file, err := l.config.FS.Open(l.getSegmentPath(sequence))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, sequence)
+	} else if err != nil {
+		return nil, err
+	}
+	opened := &segment{segmentHeader: segmentHeader{sequence: sequence}, file: file}
+	var data [segmentHeaderBytes]byte
+	if err = opened.readAt(data[:], 0); err == nil {
+		opened.segmentHeader, err = decodeSegmentHeader(&data, sequence)
+	}
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	return opened, nil
+}
+
+// readAt fills data. A file that is too short is corrupt.
+func (s *segment) readAt(data []byte, offset int64) error {
+	count, err := s.file.ReadAt(data, offset)
+	switch {
+	case count == len(data):
+		return nil
+	case err == nil || errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: segment %d ends before offset %d", ErrCorrupt, s.sequence, offset+int64(len(data)))
+	default:
+		return err
+	}
+}
+
+func (s *segment) newDamageError(offset int64) error {
+	return fmt.Errorf("%w: segment %d has an invalid record at offset %d", ErrCorrupt, s.sequence, offset)
+}
+
+func (s *segment) readRecord(offset int64) ([]byte, error) {
+	var data [recordHeaderBytes]byte
+	if err := s.readAt(data[:], offset); err != nil {
+		return nil, err
+	}
+	header, isValid := decodeRecordHeader(data[:], s.salt, offset)
+	if !isValid {
+		return nil, s.newDamageError(offset)
+	}
+	payload := make([]byte, header.payloadLength)
+	if err := s.readAt(payload, offset+recordHeaderBytes); err != nil {
+		return nil, err
+	}
+	if crc32.Checksum(payload, castagnoliTable) != header.payloadChecksum {
+		return nil, s.newDamageError(offset)
+	}
+	return payload, nil
+}
+
+// SyncDirectory makes the creation, renaming and removal of a directory's entries durable.
+func SyncDirectory(filesystem vfs.FS, directory string) error {
+	file, err := filesystem.OpenDir(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// createDirectory durably creates directory and its missing ancestors.
+func createDirectory(filesystem vfs.FS, directory string) error {
+	parent := filesystem.PathDir(directory)
+	if _, err := filesystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
+		if err := createDirectory(filesystem, parent); err != nil {
+			return err
+		}
+	}
+	if err := filesystem.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	return SyncDirectory(filesystem, parent)
+}
