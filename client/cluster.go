@@ -7,16 +7,24 @@ import (
 
 // Node is one data node.
 type Node struct {
-	ID      string `json:"id"`
-	Address string `json:"address"`
-	Healthy bool   `json:"healthy"`
+	ID           string `json:"id"`
+	Address      string `json:"address"`
+	Healthy      bool   `json:"healthy"`
+	ReplicaCount int    `json:"replica_count"`
+	LeaderCount  int    `json:"leader_count"`
 }
 
 // Replica is one node's copy of a partition.
 type Replica struct {
 	Address string `json:"address"`
 	// Healthy means that the replica is reachable and can answer.
-	Healthy bool `json:"healthy"`
+	Healthy bool   `json:"healthy"`
+	NodeID  string `json:"node_id"`
+	// State is "leader", "follower", "leaderless", "learner", "unproven", "missing" or "unreachable".
+	State        string `json:"state"`
+	AppliedIndex uint64 `json:"applied_index"`
+	// AwaitedNodes are the voters that an unproven replica waits for.
+	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
 }
 
 // Partition is one range of the key space.
@@ -25,6 +33,10 @@ type Partition struct {
 	// Leader is the address of the leader, or empty.
 	Leader   string    `json:"leader"`
 	Replicas []Replica `json:"replicas"`
+	// Range is the first and the last key. The control group has none.
+	Range string `json:"range,omitempty"`
+	// Healthy means that there is a leader and that every replica is healthy.
+	Healthy bool `json:"healthy"`
 }
 
 // Cluster describes the nodes and partitions.
@@ -32,6 +44,10 @@ type Cluster struct {
 	ControlLeader string      `json:"control_leader"`
 	Nodes         []Node      `json:"nodes"`
 	Partitions    []Partition `json:"partitions"`
+	Control       Partition   `json:"control"`
+	MapVersion    uint64      `json:"map_version"`
+	// Healthy means that every node and every replica is.
+	Healthy bool `json:"healthy"`
 }
 
 // GetCluster returns the replicas, the leaders and their health.

@@ -16,11 +16,12 @@ const (
 
 // Progress describes the build of a generation.
 type Progress struct {
-	DocumentsDone  uint64  `json:"documents_done"`
-	DocumentsTotal uint64  `json:"documents_total"`
-	BytesDone      uint64  `json:"bytes_done"`
-	BytesTotal     uint64  `json:"bytes_total"`
-	ETASeconds     float64 `json:"eta_seconds"`
+	DocumentsDone  uint64 `json:"documents_done"`
+	DocumentsTotal uint64 `json:"documents_total"`
+	BytesDone      uint64 `json:"bytes_done"`
+	BytesTotal     uint64 `json:"bytes_total"`
+	// ETASeconds is 0 while there is no rate to estimate from.
+	ETASeconds float64 `json:"eta_seconds"`
 }
 
 // Generation is one index of all documents under one scheme.
@@ -32,6 +33,8 @@ type Generation struct {
 	SnapshotPosition string          `json:"snapshot_position"`
 	LagSeconds       float64         `json:"lag_seconds"`
 	Progress         Progress        `json:"progress"`
+	// DiskBytes is summed over the reachable replicas.
+	DiskBytes uint64 `json:"disk_bytes"`
 }
 
 // CreateGenerationRequest names a new generation and its scheme.

@@ -1,0 +1,144 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const (
+	// A record ends at either limit. Both bound how long it delays the records behind it in the log.
+	maxRecordBytes      = 1 << 20
+	maxRecordOperations = 1000
+	// maxRecordsInFlight applies to one request and one partition.
+	maxRecordsInFlight = 4
+	// A refused record is sent again for this long, which slows a loader down without failing it.
+	overloadRetryTimeout = 2 * time.Second
+	overloadRetryDelay   = 20 * time.Millisecond
+)
+
+// partitionBatch is the lines of one bulk request for one partition. All of urgent is written
+// before any of ordinary, and within each the lines of a key keep their order.
+type partitionBatch struct {
+	// urgent is the lines without text that follow no put of the same document.
+	urgent   []*bulkItem
+	ordinary []*bulkItem
+}
+
+func groupItems(current *clustermap.Map, items []bulkItem) map[keyspace.PartitionID]*partitionBatch {
+	batches := map[keyspace.PartitionID]*partitionBatch{}
+	// A hash collision only makes a line ordinary, with all later lines of that key.
+	putKeys := map[keyspace.Key]bool{}
+	for i := range items {
+		item := &items[i]
+		if item.operation == nil {
+			continue
+		}
+		key := keyspace.GetOperationKey(item.operation)
+		partition := current.FindPartition(key).ID
+		batch := batches[partition]
+		if batch == nil {
+			batch = &partitionBatch{}
+			batches[partition] = batch
+		}
+		if item.operation.Kind == kindPut {
+			putKeys[key] = true
+		}
+		if putKeys[key] {
+			batch.ordinary = append(batch.ordinary, item)
+		} else {
+			batch.urgent = append(batch.urgent, item)
+		}
+	}
+	return batches
+}
+
+// writeItems sets the outcome of every valid line.
+func (s *server) writeItems(ctx context.Context, current *clustermap.Map, items []bulkItem) {
+	var writers sync.WaitGroup
+	for partition, batch := range groupItems(current, items) {
+		writers.Go(func() { s.writeBatch(ctx, partition, batch) })
+	}
+	writers.Wait()
+}
+
+func (s *server) writeBatch(ctx context.Context, partition keyspace.PartitionID, batch *partitionBatch) {
+	if _, err := s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, batch.urgent); err != nil {
+		failItems(batch.ordinary, err)
+		return
+	}
+	var writers sync.WaitGroup
+	for _, stream := range splitStreams(batch.ordinary) {
+		writers.Go(func() {
+			refused, err := s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_BULK, stream)
+			if apierror.HasCode(err, apierror.Overloaded) {
+				// The puts that these lines had to follow were refused, so nothing holds them back now.
+				withoutText := slices.DeleteFunc(refused, func(item *bulkItem) bool { return item.operation.Kind == kindPut })
+				_, _ = s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, withoutText)
+			}
+		})
+	}
+	writers.Wait()
+}
+
+// splitStreams divides items by key, in order, so that several records can be in flight.
+func splitStreams(items []*bulkItem) [][]*bulkItem {
+	byteCount := 0
+	for _, item := range items {
+		byteCount += item.operation.SizeVT()
+	}
+	streams := make([][]*bulkItem, min(1+max(byteCount/maxRecordBytes, len(items)/maxRecordOperations), maxRecordsInFlight))
+	for _, item := range items {
+		index := keyspace.GetOperationKey(item.operation).DocumentHash % uint64(len(streams))
+		streams[index] = append(streams[index], item)
+	}
+	return streams
+}
+
+// writeInOrder writes one record after another and sets the outcome of all items. The first error
+// fails the remaining items, which it returns, so an unavailable partition costs one timeout.
+func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, items []*bulkItem) (failed []*bulkItem, err error) {
+	for len(items) > 0 {
+		var operations []*pb.Operation
+		for byteCount := 0; len(operations) < min(len(items), maxRecordOperations) && byteCount < maxRecordBytes; {
+			operation := items[len(operations)].operation
+			operations = append(operations, operation)
+			byteCount += operation.SizeVT()
+		}
+		results, err := s.writeRecordWithBackoff(ctx, partition, class, operations)
+		if err != nil {
+			failItems(items, err)
+			return items, err
+		}
+		for i, result := range results {
+			items[i].setOutcome(formatWriteResult(partition, operations[i], result))
+			items[i].operation = nil
+		}
+		items = items[len(results):]
+	}
+	return nil, nil
+}
+
+func (s *server) writeRecordWithBackoff(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) ([]*pb.WriteResult, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	deadline := time.Now().Add(overloadRetryTimeout)
+	for delay := overloadRetryDelay; ; delay *= 2 {
+		results, err := s.writeRecord(ctx, partition, class, operations)
+		if !apierror.HasCode(err, apierror.Overloaded) || delay > time.Until(deadline) || !sleepFor(ctx, delay) {
+			return results, err
+		}
+	}
+}
+
+func failItems(items []*bulkItem, err error) {
+	for _, item := range items {
+		item.setOutcome(writeResultJSON{}, err)
+	}
+}

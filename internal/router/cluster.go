@@ -1,0 +1,46 @@
+package router
+
+import (
+	"context"
+	_ "embed"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+)
+
+//go:embed openapi.json
+var openAPIDocument []byte
+
+func (s *server) handleGetOpenAPI(context.Context, *exchange) (response, error) {
+	return response{body: jsontext.Value(openAPIDocument)}, nil
+}
+
+func (s *server) handleGetCluster(ctx context.Context, _ *exchange) (response, error) {
+	current, err := s.waitForMap(ctx)
+	if err != nil {
+		return response{}, err
+	}
+	return response{body: current.CollectStatus(ctx, s.pool)}, nil
+}
+
+func (s *server) handleSplit(context.Context, *exchange) (response, error) {
+	return response{}, newInvalidError("partitions: online splits are not supported; spread an organization with genswitch init --split-org")
+}
+
+func (s *server) handleHealth(context.Context, *exchange) (response, error) {
+	return response{body: map[string]string{"status": "ok"}}, nil
+}
+
+// handleReadiness does not depend on any partition being available now. Otherwise one lost
+// partition would take every router out of its load balancer.
+func (s *server) handleReadiness(context.Context, *exchange) (response, error) {
+	current := s.watcher.GetMap()
+	if current == nil {
+		return response{}, errNoClusterMap
+	}
+	if current.Encoded.DeliveredConfiguration == nil {
+		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")
+	}
+	return response{body: map[string]string{"status": "ready"}}, nil
+}

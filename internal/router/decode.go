@@ -1,0 +1,196 @@
+package router
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+	"slices"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/attribute"
+)
+
+const (
+	maxIdentifierBytes = 256
+	maxACLPrincipals   = 10000
+	maxPageLimit       = 1000
+	jsonWhitespace     = " \t\r\n"
+)
+
+var decodeOptions = json.RejectUnknownMembers(true)
+
+// decodeJSON rejects unknown and repeated fields, names in another case, invalid UTF-8 and trailing
+// data. The error is an *apierror.Error that names the field.
+func decodeJSON(data []byte, target any) error {
+	err := json.Unmarshal(data, target, decodeOptions)
+	if err == nil {
+		return nil
+	}
+	if typed, ok := errors.AsType[*apierror.Error](err); ok {
+		return typed
+	}
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return newInvalidError("%s: invalid JSON at byte %d: %.200s", formatField(syntax.JSONPointer), syntax.ByteOffset, syntax.Err)
+	}
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case !ok:
+		return newInvalidError("invalid JSON: %.200s", err)
+	case errors.Is(err, json.ErrUnknownName):
+		return newUnknownFieldError(formatField(semantic.JSONPointer))
+	default:
+		return newInvalidError("%s must be %s", formatField(semantic.JSONPointer), describeType(semantic.GoType))
+	}
+}
+
+// decodeOptionalJSON is decodeJSON for a body that may be empty.
+func decodeOptionalJSON(data []byte, target any) error {
+	if len(bytes.TrimLeft(data, jsonWhitespace)) == 0 {
+		return nil
+	}
+	return decodeJSON(data, target)
+}
+
+func newUnknownFieldError(field string) error { return newInvalidError("unknown field %q", field) }
+
+func formatField(pointer jsontext.Pointer) string {
+	if pointer == "" {
+		return "the request"
+	}
+	return fmt.Sprintf("%.300s", strings.Join(slices.Collect(pointer.Tokens()), "."))
+}
+
+func describeType(goType reflect.Type) string {
+	switch {
+	case goType == nil:
+		return "valid JSON"
+	case goType == reflect.TypeFor[version]():
+		return versionDescription
+	case goType == reflect.TypeFor[principalList]():
+		return "an array of strings"
+	case goType.Kind() == reflect.String:
+		return "a string"
+	case goType.Kind() == reflect.Bool:
+		return "true or false"
+	case goType.Kind() == reflect.Struct:
+		return "a JSON object"
+	case goType.Kind() == reflect.Uint64:
+		return "a non-negative integer"
+	default:
+		return "an integer"
+	}
+}
+
+// version is the version of a register. It is 0 only if the field is absent.
+type version int64
+
+var versionDescription = "an integer from 1 to " + strconv.FormatInt(math.MaxInt64, 10)
+
+func parseVersion(text string) (version, bool) {
+	value, err := strconv.ParseUint(text, 10, 63)
+	return version(value), err == nil && value > 0
+}
+
+var errWrongType = errors.New("wrong JSON type")
+
+// UnmarshalJSONFrom accepts a JSON integer or a decimal string.
+func (v *version) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	if err != nil {
+		return err
+	}
+	var ok bool
+	if *v, ok = parseVersion(token.String()); !ok {
+		return errWrongType
+	}
+	return nil
+}
+
+func requireVersion(field string, value version) error {
+	if value == 0 {
+		return newInvalidError("%s is required, and must be %s", field, versionDescription)
+	}
+	return nil
+}
+
+// principalList is an allow or deny list.
+type principalList []string
+
+var errTooManyPrincipals = newInvalidError("acl: allow and deny together exceed the limit of %d principals", maxACLPrincipals)
+
+// UnmarshalJSONFrom stops at the limit, so that a large body cannot become a far larger slice.
+func (l *principalList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	if err != nil {
+		return err
+	} else if token.Kind() != '[' {
+		return errWrongType
+	}
+	for {
+		if token, err = decoder.ReadToken(); err != nil || token.Kind() == ']' {
+			return err
+		}
+		if token.Kind() != '"' {
+			return newInvalidError("%s must be a string", formatField(decoder.StackPointer()))
+		}
+		if *l = append(*l, token.String()); len(*l) > maxACLPrincipals {
+			return errTooManyPrincipals
+		}
+	}
+}
+
+// encodedAttributes is in the encoding of package attribute.
+type encodedAttributes []byte
+
+func (a *encodedAttributes) UnmarshalJSONFrom(decoder *jsontext.Decoder) (err error) {
+	*a, err = attribute.Read(decoder)
+	return err
+}
+
+func (a encodedAttributes) MarshalJSON() ([]byte, error) { return attribute.AppendJSON(nil, a) }
+
+func validateIdentifier(field, value string) error {
+	switch {
+	case value == "":
+		return newInvalidError("%s is missing or empty, expected 1 to %d bytes", field, maxIdentifierBytes)
+	case len(value) > maxIdentifierBytes:
+		return apierror.New(apierror.TooLarge, "%s has %d bytes, the limit is %d", field, len(value), maxIdentifierBytes)
+	case !utf8.ValidString(value):
+		return newInvalidError("%s is not valid UTF-8", field)
+	}
+	return nil
+}
+
+func validatePrincipal(field, value string) error {
+	if value == "everyone" {
+		return nil
+	}
+	kind, id, _ := strings.Cut(value, ":")
+	if kind != "user" && kind != "group" || id == "" {
+		return newInvalidError("%s has the principal %.80q, expected user:ID, group:ID or everyone", field, value)
+	}
+	return validateIdentifier(field, id)
+}
+
+func validateLimit(limit int64) error {
+	if limit < 1 || limit > maxPageLimit {
+		return newInvalidError("limit must be an integer from 1 to %d", maxPageLimit)
+	}
+	return nil
+}
+
+// getValue returns the value of an optional field, or the zero value if it is absent.
+func getValue[Value any](field *Value) (value Value) {
+	if field != nil {
+		value = *field
+	}
+	return value
+}

@@ -1,0 +1,101 @@
+package router
+
+import (
+	"context"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// textExpansion is the memory that a byte of text takes on its way into a response: decompressed,
+// as a string and as JSON.
+const textExpansion = 3
+
+type documentJSON struct {
+	ID string `json:"id"`
+	putJSON
+}
+
+func (s *server) handleGetDocument(ctx context.Context, x *exchange) (response, error) {
+	user, err := x.getQueryIdentifier("user")
+	if err != nil {
+		return response{}, err
+	}
+	found, err := s.readDocument(ctx, x.org, x.id, user)
+	if err != nil {
+		return response{}, err
+	}
+	if found == nil {
+		// One message for all three cases, so that it does not reveal which documents exist.
+		return response{}, apierror.New(apierror.NotFound, "document %q is absent, deleted or not readable", x.id)
+	}
+	if err := x.ticket.reserveBytes(textExpansion * int64(found.Content.GetTextBytes())); err != nil {
+		return response{}, err
+	}
+	put, err := formatPut(found)
+	return response{body: &documentJSON{x.id, put}}, err
+}
+
+// readDocument returns nil if the document is absent or deleted, or if user is set and may not read
+// it. It is linearizable.
+func (s *server) readDocument(ctx context.Context, org, id, user string) (*pb.Operation, error) {
+	current, err := s.waitForMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	home := current.FindPartition(keyspace.GetHomeKey(org)).ID
+	partition := current.FindPartition(keyspace.GetDocumentKey(org, id)).ID
+	read := func(user string, principals *pb.Principals) (*pb.Operation, error) {
+		request := &pb.GetDocumentRequest{PartitionId: uint32(partition), Org: org, Id: id, User: user, Principals: principals}
+		reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, partition, func(ctx context.Context, client pb.DataClient) (*pb.GetDocumentResponse, error) {
+			return client.GetDocument(ctx, request)
+		})
+		return reply.GetDocument(), err
+	}
+	if user == "" || partition == home {
+		return read(user, nil)
+	}
+	// The memberships and the document are in different logs. The answer is that of one instant if
+	// either did not change while the other was read.
+	var before *pb.Operation
+	for {
+		principals, err := s.resolveUser(ctx, home, org, user)
+		if err != nil {
+			return nil, err
+		}
+		readable, err := read("", principals)
+		if err != nil {
+			return nil, err
+		}
+		confirmed, err := s.resolveUser(ctx, home, org, user)
+		if err != nil {
+			return nil, err
+		}
+		if confirmed.MembershipTimestamp == principals.MembershipTimestamp {
+			return readable, nil
+		}
+		after, err := read("", nil)
+		if err != nil || after == nil {
+			return nil, err
+		}
+		if before != nil && before.Version == after.Version && before.Acl.GetVersion() == after.Acl.GetVersion() {
+			return readable, nil
+		}
+		before = after
+	}
+}
+
+// resolveUser returns the principals of user behind a new read barrier.
+func (s *server) resolveUser(ctx context.Context, home keyspace.PartitionID, org, user string) (*pb.Principals, error) {
+	request := &pb.ResolveUserRequest{PartitionId: uint32(home), Org: org, User: user}
+	reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, home, func(ctx context.Context, client pb.DataClient) (*pb.ResolveUserResponse, error) {
+		return client.ResolveUser(ctx, request)
+	})
+	if err == nil && reply.Principals == nil {
+		// A read without principals would skip the permission check.
+		err = apierror.New(apierror.Unavailable, "partition %d resolved no principals", home)
+	}
+	return reply.GetPrincipals(), err
+}

@@ -1,0 +1,131 @@
+package router
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+)
+
+// Limits of request bodies. Each has room for its largest valid content with every byte escaped.
+const (
+	maxSmallBodyBytes  = 64 << 10
+	maxSearchBodyBytes = 1 << 20
+	maxACLBodyBytes    = 16 << 20
+	maxTextBodyBytes   = 64 << 20
+	maxBulkBodyBytes   = 64 << 20
+)
+
+// endpoint is one operation of the API. openapi.json describes the same set.
+type endpoint struct {
+	method string
+	// pattern has "{name}" for each segment that is an identifier.
+	pattern string
+	class   requestClass
+	handle  func(*server, context.Context, *exchange) (response, error)
+	// queryNames are the only query parameters allowed.
+	queryNames []string
+	// maxBodyBytes is 0 if the body must be empty or an empty object.
+	maxBodyBytes int64
+	// isLongRunning replaces requestTimeout with the handler's own timeouts.
+	isLongRunning bool
+
+	segments []string
+}
+
+func (e *endpoint) getMaxBodyBytes() int64 { return max(e.maxBodyBytes, maxSmallBodyBytes) }
+
+const (
+	documentPattern   = "/v1/orgs/{org}/documents/{id}"
+	memberPattern     = "/v1/orgs/{org}/groups/{group}/members/{principal}"
+	generationPattern = "/v1/generations/{name}"
+)
+
+var endpoints = compileEndpoints([]*endpoint{
+	{method: "POST", pattern: "/v1/orgs/{org}/search", class: classQuery, handle: (*server).handleSearch, maxBodyBytes: maxSearchBodyBytes},
+	{method: "GET", pattern: documentPattern, class: classQuery, handle: (*server).handleGetDocument, queryNames: []string{"user"}},
+	{method: "PUT", pattern: documentPattern, class: classEdit, handle: (*server).handlePutDocument, maxBodyBytes: maxTextBodyBytes},
+	{method: "DELETE", pattern: documentPattern, class: classPermission, handle: (*server).handleDeleteDocument, queryNames: []string{"version"}},
+	{method: "PUT", pattern: documentPattern + "/acl", class: classPermission, handle: (*server).handleSetACL, maxBodyBytes: maxACLBodyBytes},
+	{method: "PUT", pattern: memberPattern, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
+	{method: "DELETE", pattern: memberPattern, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
+	{method: "POST", pattern: "/v1/bulk", class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true},
+	{method: "GET", pattern: "/v1/changes", class: classExport, handle: (*server).handleChanges, queryNames: []string{"after", "limit", "org"}},
+	{method: "POST", pattern: "/v1/analyze", class: classExport, handle: (*server).handleAnalyze, maxBodyBytes: maxTextBodyBytes},
+
+	{method: "POST", pattern: "/v1/generations", class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSmallBodyBytes},
+	{method: "GET", pattern: "/v1/generations", class: classAdmin, handle: (*server).handleListGenerations},
+	{method: "GET", pattern: generationPattern, class: classAdmin, handle: (*server).handleGetGeneration},
+	{method: "DELETE", pattern: generationPattern, class: classAdmin, handle: (*server).handleDropGeneration, queryNames: []string{"force"}},
+	{method: "POST", pattern: generationPattern + "/pause", class: classAdmin, handle: (*server).handlePauseGeneration},
+	{method: "POST", pattern: generationPattern + "/resume", class: classAdmin, handle: (*server).handleResumeGeneration},
+	{method: "POST", pattern: generationPattern + "/verify", class: classAdmin, handle: (*server).handleVerifyGeneration, isLongRunning: true},
+	{method: "POST", pattern: generationPattern + "/cutover", class: classAdmin, handle: (*server).handleCutover, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "POST", pattern: "/v1/rollback", class: classAdmin, handle: (*server).handleRollback, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "GET", pattern: "/v1/route", class: classAdmin, handle: (*server).handleGetRoute},
+	{method: "GET", pattern: "/v1/cluster", class: classAdmin, handle: (*server).handleGetCluster},
+	{method: "POST", pattern: "/v1/orgs/{org}/split", class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes},
+	{method: "GET", pattern: "/v1/openapi.json", class: classAdmin, handle: (*server).handleGetOpenAPI},
+
+	{method: "GET", pattern: "/healthz", class: classPublic, handle: (*server).handleHealth},
+	{method: "GET", pattern: "/readyz", class: classPublic, handle: (*server).handleReadiness},
+})
+
+func compileEndpoints(table []*endpoint) []*endpoint {
+	for _, e := range table {
+		e.segments = strings.Split(e.pattern, "/")
+	}
+	return table
+}
+
+// splitPath returns the segments of a path as they were sent. http.ServeMux does not fit here: it
+// redirects paths with "." and ".." segments, and its own errors are not problem details.
+func splitPath(location *url.URL) []string {
+	// EscapedPath would ignore a RawPath that has an unescaped non-ASCII byte, and lose its "%2F".
+	path := location.RawPath
+	if path == "" {
+		path = location.EscapedPath()
+	}
+	return strings.Split(path, "/")
+}
+
+// findEndpoint returns the matching endpoint or else the methods that the path allows.
+func findEndpoint(method string, segments []string) (found *endpoint, allowedMethods []string) {
+	if method == http.MethodHead {
+		method = http.MethodGet
+	}
+	for _, e := range endpoints {
+		if !e.matchesPath(segments) {
+			continue
+		}
+		if e.method == method {
+			return e, nil
+		}
+		allowedMethods = append(allowedMethods, e.method)
+	}
+	return nil, allowedMethods
+}
+
+func (e *endpoint) matchesPath(segments []string) bool {
+	if len(segments) != len(e.segments) {
+		return false
+	}
+	for i, expected := range e.segments {
+		if segments[i] != expected && !strings.HasPrefix(expected, "{") {
+			return false
+		}
+	}
+	return true
+}
+
+func rejectPath(x *exchange, allowedMethods []string) response {
+	if len(allowedMethods) == 0 {
+		return buildProblem(apierror.New(apierror.NotFound, "the API has no path %.200q", x.request.URL.Path))
+	}
+	allowed := strings.Join(allowedMethods, ", ")
+	x.writer.Header().Set("Allow", allowed)
+	return buildProblemWithStatus(http.StatusMethodNotAllowed,
+		apierror.New(apierror.InvalidRequest, "method %.20q is not allowed for this path, expected %s", x.request.Method, allowed))
+}

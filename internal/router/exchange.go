@@ -1,0 +1,168 @@
+package router
+
+import (
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+)
+
+const (
+	// A client has baseTransferTimeout, plus a second for each minTransferRate bytes, to send a body
+	// or to receive one.
+	baseTransferTimeout = 10 * time.Second
+	minTransferRate     = 512 << 10
+	// The rest of a refused body is read and dropped, up to this size.
+	maxDiscardedBytes = 256 << 20
+	initialBodyBytes  = 4 << 10
+)
+
+// exchange is one request and its response.
+type exchange struct {
+	writer     http.ResponseWriter
+	request    *http.Request
+	controller *http.ResponseController
+
+	// The validated identifiers of the path.
+	org, id, group, principal, name string
+	query                           url.Values
+
+	// bodyReader yields the part of the body that is not in body yet. It is nil after the end.
+	bodyReader io.Reader
+	body       []byte
+	// ticket is nil until the request is admitted.
+	ticket *ticket
+	// refusal is the error of classEdit, for a put that was admitted as classRevokingPut.
+	refusal error
+}
+
+func newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
+	x := &exchange{writer: writer, request: request, controller: http.NewResponseController(writer)}
+	if request.ContentLength != 0 {
+		x.bodyReader = request.Body
+		x.setReadDeadline(0)
+	}
+	return x
+}
+
+func getTransferDeadline(byteCount int64) time.Time {
+	return time.Now().Add(baseTransferTimeout + time.Duration(byteCount/minTransferRate)*time.Second)
+}
+
+// setReadDeadline can fail only on a closed connection, which the next read reports.
+func (x *exchange) setReadDeadline(byteCount int64) {
+	_ = x.controller.SetReadDeadline(getTransferDeadline(byteCount))
+}
+
+// finish releases the ticket and drops what is left of the body. Closing the connection instead
+// would reset it, and a client that sends all before it reads would never see the response.
+func (x *exchange) finish() {
+	if x.ticket != nil {
+		x.ticket.release()
+	}
+	x.body = nil
+	if x.bodyReader != nil && x.controller.Flush() == nil {
+		x.setReadDeadline(0)
+		_, _ = io.CopyN(io.Discard, x.bodyReader, maxDiscardedBytes)
+	}
+}
+
+// parseURL validates the identifiers of the path and the names of the query parameters.
+func (x *exchange) parseURL(endpoint *endpoint, segments []string) (err error) {
+	for i, pattern := range endpoint.segments {
+		target, validate := (*string)(nil), validateIdentifier
+		switch pattern {
+		case "{org}":
+			target = &x.org
+		case "{id}":
+			target = &x.id
+		case "{group}":
+			target = &x.group
+		case "{name}":
+			target = &x.name
+		case "{principal}":
+			target, validate = &x.principal, validatePrincipal
+		default:
+			continue
+		}
+		field := pattern[1 : len(pattern)-1]
+		if *target, err = url.PathUnescape(segments[i]); err != nil {
+			return newInvalidError("%s: %v", field, err)
+		}
+		if err := validate(field, *target); err != nil {
+			return err
+		}
+	}
+	if x.request.URL.RawQuery == "" || endpoint.class == classPublic {
+		return nil
+	}
+	if x.query, err = url.ParseQuery(x.request.URL.RawQuery); err != nil {
+		return newInvalidError("query string: %v", err)
+	}
+	for name, values := range x.query {
+		if !slices.Contains(endpoint.queryNames, name) {
+			return newInvalidError("unknown query parameter %.200q", name)
+		}
+		if len(values) > 1 {
+			return newInvalidError("query parameter %s is repeated", name)
+		}
+	}
+	return nil
+}
+
+// getQueryIdentifier returns "" if the parameter is absent. An empty value is an error: "?user="
+// must not turn the permission check off.
+func (x *exchange) getQueryIdentifier(name string) (string, error) {
+	if !x.query.Has(name) {
+		return "", nil
+	}
+	return x.query.Get(name), validateIdentifier(name, x.query.Get(name))
+}
+
+func (x *exchange) checkBodyLength(maxBytes int64) error {
+	if max(x.request.ContentLength, int64(len(x.body))) > maxBytes {
+		return apierror.New(apierror.TooLarge, "request body exceeds the limit of %d bytes", maxBytes)
+	}
+	return nil
+}
+
+// readBody fills x.body. The ticket already covers a declared length, and grows with any other.
+func (x *exchange) readBody(maxBytes int64) error {
+	if x.bodyReader == nil {
+		return nil
+	}
+	capacity := x.request.ContentLength + 1
+	for {
+		if x.request.ContentLength < 0 {
+			capacity = min(max(2*int64(len(x.body)), initialBodyBytes), maxBytes+1)
+			if err := x.ticket.reserveBytes(capacity - int64(len(x.body))); err != nil {
+				return err
+			}
+		}
+		x.setReadDeadline(capacity)
+		x.body = append(make([]byte, 0, capacity), x.body...)
+		for len(x.body) < cap(x.body) {
+			count, err := x.bodyReader.Read(x.body[len(x.body):cap(x.body)])
+			x.body = x.body[:len(x.body)+count]
+			switch {
+			case err == io.EOF:
+				x.bodyReader = nil
+				// A deadline that expired during the handler would cancel the request's context.
+				_ = x.controller.SetReadDeadline(time.Time{})
+				return x.checkBodyLength(maxBytes)
+			case errors.Is(err, os.ErrDeadlineExceeded):
+				return newInvalidError("request body: timeout after %d bytes", len(x.body))
+			case err != nil:
+				return newInvalidError("request body: %v", err)
+			}
+		}
+		if err := x.checkBodyLength(maxBytes); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package router
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/document"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// tokenExpansion estimates the memory of the tokens of one byte of text, at worst.
+const tokenExpansion = 40
+
+type progressJSON struct {
+	DocumentsDone  uint64   `json:"documents_done"`
+	DocumentsTotal uint64   `json:"documents_total"`
+	BytesDone      uint64   `json:"bytes_done"`
+	BytesTotal     uint64   `json:"bytes_total"`
+	ETASeconds     *float64 `json:"eta_seconds"`
+}
+
+type generationJSON struct {
+	Name             string         `json:"name"`
+	Scheme           jsontext.Value `json:"scheme"`
+	State            string         `json:"state"`
+	Paused           bool           `json:"paused"`
+	SnapshotPosition string         `json:"snapshot_position"`
+	LagSeconds       float64        `json:"lag_seconds"`
+	Progress         progressJSON   `json:"progress"`
+	DiskBytes        uint64         `json:"disk_bytes"`
+}
+
+func formatGeneration(info *pb.GenerationInfo) *generationJSON {
+	formatted := &generationJSON{Name: info.GetName(), Scheme: info.GetScheme(), State: info.GetState(), Paused: info.GetPaused(),
+		SnapshotPosition: info.GetSnapshotPosition(), LagSeconds: info.GetLagSeconds(), DiskBytes: info.GetDiskBytes()}
+	if p := info.GetProgress(); p != nil {
+		formatted.Progress = progressJSON{p.DocumentsDone, p.DocumentsTotal, p.BytesDone, p.BytesTotal, p.EtaSeconds}
+	}
+	return formatted
+}
+
+// callControl sends request to the leader of the control group. method is a method expression of
+// pb.ControlClient.
+func callControl[Request, Reply any](ctx context.Context, s *server,
+	method func(pb.ControlClient, context.Context, *Request, ...grpc.CallOption) (*Reply, error), request *Request,
+) (*Reply, error) {
+	if _, err := s.waitForMap(ctx); err != nil {
+		return nil, err
+	}
+	return dispatch.CallControl(ctx, s.dispatcher, func(ctx context.Context, client pb.ControlClient) (*Reply, error) {
+		return method(client, ctx, request)
+	})
+}
+
+func parseScheme(data jsontext.Value) (*analysis.Scheme, error) {
+	switch {
+	case len(data) == 0 || data.Kind() == 'n':
+		return nil, newInvalidError("scheme is required")
+	case len(data) > maxSmallBodyBytes:
+		return nil, apierror.New(apierror.TooLarge, "scheme has %d bytes, the limit is %d", len(data), maxSmallBodyBytes)
+	}
+	scheme, err := analysis.ParseScheme(data)
+	if err != nil {
+		return nil, newInvalidError("%v", err)
+	}
+	return scheme, nil
+}
+
+type createGenerationJSON struct {
+	Name   string         `json:"name"`
+	Scheme jsontext.Value `json:"scheme"`
+	Paused bool           `json:"paused"`
+}
+
+func (s *server) handleCreateGeneration(ctx context.Context, x *exchange) (response, error) {
+	var body createGenerationJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	if err := validateIdentifier("name", body.Name); err != nil {
+		return response{}, err
+	}
+	scheme, err := parseScheme(body.Scheme)
+	if err != nil {
+		return response{}, err
+	}
+	reply, err := callControl(ctx, s, pb.ControlClient.CreateGeneration, &pb.CreateGenerationRequest{Name: body.Name, Scheme: scheme.EncodeJSON(), Paused: body.Paused})
+	result := response{body: formatGeneration(reply.GetGeneration())}
+	if reply.GetCreated() {
+		result.status = http.StatusCreated
+	}
+	return result, err
+}
+
+func (s *server) handleListGenerations(ctx context.Context, _ *exchange) (response, error) {
+	reply, err := callControl(ctx, s, pb.ControlClient.ListGenerations, &pb.ListGenerationsRequest{})
+	var generations []*generationJSON
+	for _, info := range reply.GetGenerations() {
+		generations = append(generations, formatGeneration(info))
+	}
+	return response{body: map[string]any{"generations": generations}}, err
+}
+
+func (s *server) handleGetGeneration(ctx context.Context, x *exchange) (response, error) {
+	info, err := callControl(ctx, s, pb.ControlClient.GetGeneration, &pb.GetGenerationRequest{Name: x.name})
+	return response{body: formatGeneration(info)}, err
+}
+
+func (s *server) handlePauseGeneration(ctx context.Context, x *exchange) (response, error) {
+	return s.setGenerationPaused(ctx, x.name, true)
+}
+
+func (s *server) handleResumeGeneration(ctx context.Context, x *exchange) (response, error) {
+	return s.setGenerationPaused(ctx, x.name, false)
+}
+
+func (s *server) setGenerationPaused(ctx context.Context, name string, paused bool) (response, error) {
+	info, err := callControl(ctx, s, pb.ControlClient.SetGenerationPaused, &pb.SetGenerationPausedRequest{Name: name, Paused: paused})
+	return response{body: formatGeneration(info)}, err
+}
+
+func (s *server) handleDropGeneration(ctx context.Context, x *exchange) (response, error) {
+	force := x.query.Get("force")
+	if x.query.Has("force") && force != "true" && force != "false" {
+		return response{}, newInvalidError("force is %.40q, expected true or false", force)
+	}
+	_, err := callControl(ctx, s, pb.ControlClient.DropGeneration, &pb.DropGenerationRequest{Name: x.name, Force: force == "true"})
+	return response{status: http.StatusNoContent}, err
+}
+
+type analyzeRequestJSON struct {
+	Scheme jsontext.Value `json:"scheme"`
+	Text   *string        `json:"text"`
+}
+
+type analyzeResponseJSON struct {
+	Tokens []analysis.Token `json:"tokens"`
+	Chunks []analysis.Chunk `json:"chunks"`
+}
+
+func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error) {
+	var body analyzeRequestJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	scheme, err := parseScheme(body.Scheme)
+	if err != nil {
+		return response{}, err
+	}
+	if body.Text == nil {
+		return response{}, newInvalidError("text is required")
+	}
+	text := []byte(*body.Text)
+	if len(text) > document.MaxTextBytes {
+		return response{}, apierror.New(apierror.TooLarge, "text has %d bytes, the limit is %d (8 MiB)", len(text), document.MaxTextBytes)
+	}
+	if err := x.ticket.reserveBytes(tokenExpansion * int64(len(text))); err != nil {
+		return response{}, err
+	}
+	tokens := scheme.Analyze(text)
+	return response{body: &analyzeResponseJSON{tokens, scheme.SplitChunks(text, tokens)}, isStreamed: true}, nil
+}

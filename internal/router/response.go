@@ -1,0 +1,138 @@
+package router
+
+import (
+	"bufio"
+	"bytes"
+	"net/http"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+)
+
+const (
+	retryAfterSeconds    = "1"
+	maxPooledBufferBytes = 1 << 20
+	streamBufferBytes    = 64 << 10
+)
+
+// response is the result of a handler.
+type response struct {
+	// status defaults to 200.
+	status int
+	// body is encoded as JSON, unless it is nil.
+	body any
+	// isStreamed is for a body whose JSON can be much larger than its value.
+	isStreamed bool
+}
+
+// problem is an RFC 9457 problem details object.
+type problem struct {
+	Type   string        `json:"type"`
+	Title  string        `json:"title"`
+	Status int           `json:"status"`
+	Code   apierror.Code `json:"code"`
+	Detail string        `json:"detail"`
+	Checks []checkJSON   `json:"checks,omitempty"`
+}
+
+var statusByCode = map[apierror.Code]int{
+	apierror.InvalidRequest:     http.StatusBadRequest,
+	apierror.TooLarge:           http.StatusRequestEntityTooLarge,
+	apierror.Unauthenticated:    http.StatusUnauthorized,
+	apierror.Forbidden:          http.StatusForbidden,
+	apierror.NotFound:           http.StatusNotFound,
+	apierror.GenerationGone:     http.StatusGone,
+	apierror.VersionConflict:    http.StatusConflict,
+	apierror.GenerationExists:   http.StatusConflict,
+	apierror.GenerationNotReady: http.StatusConflict,
+	apierror.GenerationInUse:    http.StatusConflict,
+	apierror.GateFailed:         http.StatusConflict,
+	apierror.NoRollbackTarget:   http.StatusConflict,
+	apierror.EpochConflict:      http.StatusConflict,
+	apierror.InsufficientDisk:   http.StatusConflict,
+	apierror.Overloaded:         http.StatusTooManyRequests,
+	apierror.Unavailable:        http.StatusServiceUnavailable,
+}
+
+// classifyError returns the HTTP status and the public form of err. Codes that have a meaning only
+// inside the cluster become Unavailable.
+func classifyError(err error) (int, *apierror.Error) {
+	converted := apierror.Convert(err)
+	if status, isPublic := statusByCode[converted.Code]; isPublic {
+		return status, converted
+	}
+	return http.StatusServiceUnavailable, &apierror.Error{Code: apierror.Unavailable, Detail: converted.Detail}
+}
+
+func buildProblem(err error) response { return buildProblemWithStatus(classifyError(err)) }
+
+func buildProblemWithStatus(status int, err *apierror.Error, checks ...checkJSON) response {
+	return response{status: status, body: &problem{"about:blank", http.StatusText(status), status, err.Code, err.Detail, checks}}
+}
+
+func newInvalidError(format string, arguments ...any) error {
+	return apierror.New(apierror.InvalidRequest, format, arguments...)
+}
+
+// An error detail may quote a part of invalid input. Names come from structs, so none is repeated.
+var encodeOptions = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true))
+
+var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (x *exchange) writeResponse(result response) error {
+	if result.isStreamed {
+		x.writeHeader(result)
+		buffered := bufio.NewWriterSize(x, streamBufferBytes)
+		if err := json.MarshalWrite(buffered, result.body, encodeOptions); err != nil {
+			return err
+		}
+		return buffered.Flush()
+	}
+	buffer := responseBuffers.Get().(*bytes.Buffer)
+	defer func() {
+		if buffer.Reset(); buffer.Cap() <= maxPooledBufferBytes {
+			responseBuffers.Put(buffer)
+		}
+	}()
+	if result.body != nil {
+		if err := json.MarshalWrite(buffer, result.body, encodeOptions); err != nil {
+			return x.writeResponse(buildProblem(apierror.New(apierror.Unavailable, "encode response: %v", err)))
+		}
+		buffer.WriteByte('\n')
+		x.writer.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))
+	}
+	x.writeHeader(result)
+	_, err := x.Write(buffer.Bytes())
+	return err
+}
+
+func (x *exchange) writeHeader(result response) {
+	header := x.writer.Header()
+	header.Set("Cache-Control", "no-store")
+	if _, isProblem := result.body.(*problem); isProblem {
+		header.Set("Content-Type", "application/problem+json")
+	} else if result.body != nil {
+		header.Set("Content-Type", "application/json")
+	}
+	if result.status == http.StatusTooManyRequests {
+		header.Set("Retry-After", retryAfterSeconds)
+	}
+	if x.bodyReader != nil {
+		// The response goes out before finish drops the rest of the body. HTTP/2 needs no such option.
+		_ = x.controller.EnableFullDuplex()
+		header.Set("Connection", "close")
+	}
+	x.writer.WriteHeader(max(result.status, http.StatusOK))
+}
+
+// Write sends a part of the response body, within a deadline that depends on its size.
+func (x *exchange) Write(data []byte) (int, error) {
+	if err := x.controller.SetWriteDeadline(getTransferDeadline(int64(len(data)))); err != nil {
+		return 0, err
+	}
+	return x.writer.Write(data)
+}

@@ -1,0 +1,222 @@
+// Package router serves the HTTP API. A router holds no state that an answer depends on: it
+// validates requests, sends them to the replicas of the right partitions and merges their replies.
+package router
+
+import (
+	"context"
+	"crypto/sha256"
+	"crypto/subtle"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"runtime"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+const (
+	// requestTimeout bounds the work on a request. With the longest wait for admission, it stays
+	// under the 10 s within which the API promises a 503.
+	requestTimeout  = 7500 * time.Millisecond
+	headerTimeout   = 10 * time.Second
+	idleTimeout     = 2 * time.Minute
+	shutdownTimeout = 3 * time.Second
+	maxHeaderBytes  = 64 << 10
+)
+
+// Config configures Run.
+type Config struct {
+	// Listen is the address of the HTTP API. Without a host, it means loopback.
+	Listen string
+	// Join lists the addresses of some data nodes.
+	Join        []string
+	Credentials *transport.Credentials
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Run serves the API until ctx ends, and then gives running requests a few seconds to finish.
+func Run(ctx context.Context, config Config) error {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	listener, err := transport.Listen(config.Listen)
+	if err != nil {
+		return err
+	}
+	handler := newServer(config)
+	defer handler.close()
+	httpServer := &http.Server{
+		Handler:                      handler,
+		ReadHeaderTimeout:            headerTimeout,
+		IdleTimeout:                  idleTimeout,
+		MaxHeaderBytes:               maxHeaderBytes,
+		DisableGeneralOptionsHandler: true,
+		ErrorLog:                     slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
+	}
+	config.Logger.Info("router is listening", "address", listener.Addr().String())
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- httpServer.Serve(listener) }()
+	select {
+	case err := <-serveErrors:
+		return fmt.Errorf("serve HTTP on %s: %w", listener.Addr(), err)
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
+	defer cancel()
+	if httpServer.Shutdown(shutdownContext) != nil {
+		return httpServer.Close()
+	}
+	return nil
+}
+
+// server is the http.Handler of the API.
+type server struct {
+	logger      *slog.Logger
+	tokenDigest [sha256.Size]byte
+	cursorKey   cursorKey
+	pool        *transport.Pool
+	watcher     *clustermap.Watcher
+	dispatcher  *dispatch.Dispatcher
+	limiters    map[requestClass]*limiter
+	// bulkWorkers limits the goroutines that parse bulk lines, so that queries keep some processors.
+	bulkWorkers *semaphore.Weighted
+
+	stopWatcher context.CancelFunc
+	background  sync.WaitGroup
+}
+
+func newServer(config Config) *server {
+	s := &server{
+		logger:      config.Logger,
+		tokenDigest: sha256.Sum256([]byte(config.Credentials.AdminToken)),
+		cursorKey:   config.Credentials.DeriveSecret("search cursor"),
+		pool:        transport.NewPool(config.Credentials),
+		limiters:    newLimiters(),
+		bulkWorkers: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
+	}
+	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
+	s.dispatcher = dispatch.New(s.pool, s.watcher.GetMap)
+	ctx, cancel := context.WithCancel(context.Background())
+	s.stopWatcher = cancel
+	s.background.Go(func() { s.watcher.Run(ctx) })
+	return s
+}
+
+func (s *server) close() {
+	s.stopWatcher()
+	s.background.Wait()
+	s.dispatcher.Close()
+	s.pool.Close()
+}
+
+func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	x := newExchange(writer, request)
+	defer x.finish()
+	result, err := s.handleRequest(x)
+	if err != nil {
+		result = buildProblem(err)
+	}
+	if err := x.writeResponse(result); err != nil {
+		s.logger.Debug("response was not delivered", "method", request.Method, "error", err)
+	}
+}
+
+// handleRequest checks all that it can before it admits the request and reads its body.
+func (s *server) handleRequest(x *exchange) (response, error) {
+	segments := splitPath(x.request.URL)
+	endpoint, allowedMethods := findEndpoint(x.request.Method, segments)
+	if (endpoint == nil || endpoint.class != classPublic) && !s.isAuthenticated(x.request) {
+		x.writer.Header().Set("WWW-Authenticate", "Bearer")
+		return response{}, apierror.New(apierror.Unauthenticated, "the header Authorization must be \"Bearer\" and a valid token")
+	}
+	if endpoint == nil {
+		return rejectPath(x, allowedMethods), nil
+	}
+	if err := x.parseURL(endpoint, segments); err != nil {
+		return response{}, err
+	}
+	if endpoint.class == classPublic {
+		return endpoint.handle(s, x.request.Context(), x)
+	}
+	if err := x.checkBodyLength(endpoint.getMaxBodyBytes()); err != nil {
+		return response{}, err
+	}
+	if err := s.admitRequest(x, endpoint); err != nil {
+		return response{}, err
+	}
+	if err := x.readBody(endpoint.getMaxBodyBytes()); err != nil {
+		return response{}, err
+	}
+	if endpoint.maxBodyBytes == 0 {
+		if err := decodeOptionalJSON(x.body, &struct{}{}); err != nil {
+			return response{}, err
+		}
+	}
+	ctx := x.request.Context()
+	if !endpoint.isLongRunning {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
+		defer cancel()
+	}
+	return endpoint.handle(s, ctx, x)
+}
+
+// isAuthenticated compares digests, so that its duration reveals neither the token nor its length.
+func (s *server) isAuthenticated(request *http.Request) bool {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	digest := sha256.Sum256([]byte(strings.TrimLeft(token, " ")))
+	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(digest[:], s.tokenDigest[:]) == 1
+}
+
+// admitRequest sets x.ticket, or fails with Overloaded.
+func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
+	org := x.org
+	if endpoint.class == classBulk {
+		org = peekBulkOrg(x)
+	}
+	bodyBytes := max(x.request.ContentLength, 0)
+	x.ticket, err = s.limiters[endpoint.class].acquire(x.request.Context(), org, bodyBytes)
+	if err != nil && endpoint.class == classEdit && bodyBytes <= maxRevokingPutBytes {
+		// The put may revoke access. handlePutDocument finds out, and otherwise returns this refusal.
+		if ticket, secondErr := s.limiters[classRevokingPut].acquire(x.request.Context(), org, bodyBytes); secondErr == nil {
+			x.ticket, x.refusal = ticket, err
+			return nil
+		}
+	}
+	return err
+}
+
+// waitForMap returns the cluster map. It waits a moment if the router has only just started.
+func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
+	if current := s.watcher.GetMap(); current != nil {
+		return current, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	current, err := s.watcher.WaitForMap(ctx, 0)
+	if err != nil {
+		return nil, errNoClusterMap
+	}
+	return current, nil
+}
+
+var errNoClusterMap = apierror.New(apierror.Unavailable, "no cluster map is known: the cluster is not initialized, or no node is reachable")
+
+// sleepFor returns false if ctx ends before duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

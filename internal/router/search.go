@@ -1,0 +1,181 @@
+package router
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/attribute"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/fault"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const (
+	maxQueryBytes      = 16 << 10
+	defaultSearchLimit = 10
+)
+
+type searchRequestJSON struct {
+	Query      *string        `json:"query"`
+	User       string         `json:"user"`
+	Operator   *string        `json:"operator"`
+	Limit      *int64         `json:"limit"`
+	Snippets   *bool          `json:"snippets"`
+	Filter     jsontext.Value `json:"filter"`
+	Cursor     string         `json:"cursor"`
+	Generation *string        `json:"generation"`
+}
+
+type hitJSON struct {
+	ID         string      `json:"id"`
+	Version    int64       `json:"version"`
+	Score      float64     `json:"score"`
+	Title      string      `json:"title"`
+	Snippet    *string     `json:"snippet,omitzero"`
+	Highlights [][2]uint32 `json:"highlights,omitzero"`
+}
+
+type searchResponseJSON struct {
+	Generation string    `json:"generation"`
+	Stale      bool      `json:"stale"`
+	NextCursor string    `json:"next_cursor,omitzero"`
+	Hits       []hitJSON `json:"hits"`
+}
+
+func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error) {
+	query, err := s.parseSearch(x)
+	if err != nil {
+		return response{}, err
+	}
+	current, err := s.waitForMap(ctx)
+	if err != nil {
+		return response{}, err
+	}
+	reply, err := s.searchOrg(ctx, current, query)
+	if err != nil {
+		return response{}, err
+	}
+	if query.GenerationName != "" && query.GenerationName != reply.GenerationName {
+		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
+	}
+	if fault.IsPlanted(fault.MixGenerations) {
+		reply.Hits = s.searchOtherGeneration(ctx, current, query, reply)
+	}
+	if err := x.ticket.reserveBytes(2 * int64(reply.SizeVT())); err != nil {
+		return response{}, err
+	}
+	result := &searchResponseJSON{Generation: reply.GenerationName, Stale: reply.Stale, Hits: formatHits(reply.Hits, query.Snippets)}
+	if reply.HasMore && len(reply.Hits) > 0 {
+		last := reply.Hits[len(reply.Hits)-1]
+		next := cursor{reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), &pb.SearchAfter{Score: last.Score, Id: last.Id}}
+		result.NextCursor, err = s.cursorKey.encodeCursor(query.Org, query.Query, next)
+	}
+	return response{body: result}, err
+}
+
+// parseSearch returns the request for an organization that has one partition, without its ID.
+func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
+	var body searchRequestJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return nil, err
+	}
+	if body.Query == nil {
+		return nil, newInvalidError("query is required")
+	}
+	if len(*body.Query) > maxQueryBytes {
+		return nil, apierror.New(apierror.TooLarge, "query has %d bytes, the limit is %d (16 KiB)", len(*body.Query), maxQueryBytes)
+	}
+	operator, limit := *cmp.Or(body.Operator, new("and")), *cmp.Or(body.Limit, new(int64(defaultSearchLimit)))
+	if operator != "and" && operator != "or" {
+		return nil, newInvalidError("operator is %.40q, expected and or or", operator)
+	}
+	filter, err := attribute.ParseFilter(body.Filter)
+	if err := cmp.Or(validateIdentifier("user", body.User), validateLimit(limit), err); err != nil {
+		return nil, err
+	}
+	query := &pb.SearchRequest{Org: x.org, Query: *body.Query, User: body.User, MatchAny: operator == "or",
+		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
+	if filter != nil {
+		query.Filter = body.Filter
+	}
+	if body.Generation != nil {
+		if err := validateIdentifier("generation", query.GenerationName); err != nil {
+			return nil, err
+		}
+	}
+	if body.Cursor != "" {
+		position, err := s.cursorKey.decodeCursor(query.Org, query.Query, body.Cursor)
+		if err != nil {
+			return nil, err
+		}
+		query.GenerationId, query.Statistics, query.After = position.generationID, position.statistics, position.after
+	}
+	return query, nil
+}
+
+func formatHits(hits []*pb.Hit, withSnippets bool) []hitJSON {
+	formatted := make([]hitJSON, len(hits))
+	for i, hit := range hits {
+		formatted[i] = hitJSON{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: hit.Title}
+		if withSnippets {
+			highlights := make([][2]uint32, len(hit.Highlights)/2)
+			for j := range highlights {
+				highlights[j] = [2]uint32(hit.Highlights[2*j:])
+			}
+			formatted[i].Snippet, formatted[i].Highlights = &hit.Snippet, highlights
+		}
+	}
+	return formatted
+}
+
+// searchOrg answers query from all partitions of its organization. It does not modify query.
+func (s *server) searchOrg(ctx context.Context, current *clustermap.Map, query *pb.SearchRequest) (*pb.SearchResponse, error) {
+	partitions := current.FindPartitions(keyspace.GetOrgRange(query.Org))
+	if len(partitions) == 1 {
+		return s.searchPartition(ctx, partitions[0], query)
+	}
+	return (&distributedSearch{server: s, query: query, partitions: partitions}).run(ctx, current.Configuration)
+}
+
+// searchOtherGeneration is the defect fault.MixGenerations: it returns the hits of a generation
+// other than that of reply, if there is one.
+func (s *server) searchOtherGeneration(ctx context.Context, current *clustermap.Map, query *pb.SearchRequest, reply *pb.SearchResponse) []*pb.Hit {
+	for _, generation := range current.Configuration.GetGenerations() {
+		if generation.Ready && generation.Id != reply.GenerationId {
+			other := query.CloneVT()
+			other.GenerationId = generation.Id
+			if mixed, err := s.searchOrg(ctx, current, other); err == nil {
+				return mixed.Hits
+			}
+		}
+	}
+	return reply.Hits
+}
+
+// searchPartition sends a copy of template to a replica, and to one more after a stale reply.
+func (s *server) searchPartition(ctx context.Context, partition *clustermap.Partition, template *pb.SearchRequest) (*pb.SearchResponse, error) {
+	request := template.CloneVT()
+	request.PartitionId = uint32(partition.ID)
+	isFresh := func(reply *pb.SearchResponse) bool { return !reply.Stale }
+	reply, err := dispatch.CallPreferredReplica(ctx, s.dispatcher, partition.ID, isFresh, func(ctx context.Context, client pb.DataClient) (*pb.SearchResponse, error) {
+		return client.Search(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, checkRange(partition, reply.Range)
+}
+
+// checkRange accepts a reply only if it covered the range that the map assigns to its partition.
+// Those ranges tile the key space, so accepted replies cover an organization exactly once.
+func checkRange(partition *clustermap.Partition, covered *pb.KeyRange) error {
+	if actual := keyspace.DecodeRange(covered); actual != partition.Range {
+		return apierror.New(apierror.WrongRange, "partition %d covered the range %s, expected %s", partition.ID, actual, partition.Range)
+	}
+	return nil
+}

@@ -1,0 +1,160 @@
+package router
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+const (
+	// maxInteractiveBytes is the largest write that shares a connection with queries.
+	maxInteractiveBytes = 64 << 10
+	// maxRevokingPutBytes is the largest put that can have the priority of a permission change.
+	maxRevokingPutBytes = 256 << 10
+)
+
+type writeResultJSON struct {
+	Result    string `json:"result,omitzero"`
+	Version   int64  `json:"version,omitzero"`
+	Position  string `json:"position,omitzero"`
+	ACLResult string `json:"acl_result,omitzero"`
+}
+
+var outcomeNames = map[pb.Outcome]string{
+	pb.Outcome_OUTCOME_APPLIED:    "applied",
+	pb.Outcome_OUTCOME_DUPLICATE:  "duplicate",
+	pb.Outcome_OUTCOME_SUPERSEDED: "superseded",
+}
+
+func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, result *pb.WriteResult) (writeResultJSON, error) {
+	const conflict = pb.Outcome_OUTCOME_VERSION_CONFLICT
+	switch {
+	case result.AclOutcome == conflict || result.Outcome == conflict && operation.Kind == kindSetACL:
+		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the document has a different acl with version %d", operation.Acl.GetVersion())
+	case result.Outcome == conflict:
+		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the document has different content with version %d", operation.Version)
+	}
+	position := keyspace.Position{Timestamp: keyspace.Timestamp(result.Timestamp), Partition: partition}
+	return writeResultJSON{outcomeNames[result.Outcome], result.Version, position.String(), outcomeNames[result.AclOutcome]}, nil
+}
+
+func (s *server) handlePutDocument(ctx context.Context, x *exchange) (response, error) {
+	var put putJSON
+	if err := decodeJSON(x.body, &put); err != nil {
+		return response{}, err
+	}
+	operation, err := put.buildOperation(x.org, x.id)
+	if err != nil {
+		return response{}, err
+	}
+	refusal := x.refusal
+	if refusal == nil {
+		var result response
+		if result, refusal = s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_EDIT, operation); !apierror.HasCode(refusal, apierror.Overloaded) {
+			return result, refusal
+		}
+	}
+	return s.writeIfRevoking(ctx, x, operation, refusal)
+}
+
+// writeIfRevoking gives a refused put the priority of a permission change if its ACL takes access
+// away. Most puts repeat their ACL, so promoting them all would flood that class. The ACL cannot go
+// ahead alone either: a conflict of the content must refuse both.
+func (s *server) writeIfRevoking(ctx context.Context, x *exchange, put *pb.Operation, refusal error) (response, error) {
+	if put.Acl == nil || len(x.body) > maxRevokingPutBytes {
+		return response{}, refusal
+	}
+	if x.refusal == nil {
+		ticket, err := s.limiters[classRevokingPut].acquire(ctx, x.org, 0)
+		if err != nil {
+			return response{}, refusal
+		}
+		defer ticket.release()
+	}
+	current, err := s.readDocument(ctx, x.org, x.id, "")
+	if err != nil || !isRevocation(current.GetAcl(), put.Acl) {
+		return response{}, refusal
+	}
+	return s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_PERMISSION, put)
+}
+
+// isRevocation reports whether next supersedes current and drops an allow or adds a deny.
+func isRevocation(current, next *pb.ACL) bool {
+	return current != nil && next.Version > current.Version && !(isSubset(current.Allow, next.Allow) && isSubset(next.Deny, current.Deny))
+}
+
+func isSubset(subset, sortedSet []string) bool {
+	return !slices.ContainsFunc(subset, func(element string) bool {
+		_, found := slices.BinarySearch(sortedSet, element)
+		return !found
+	})
+}
+
+func (s *server) handleSetACL(ctx context.Context, x *exchange) (response, error) {
+	var body aclJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	acl, err := body.buildACL("")
+	if err != nil {
+		return response{}, err
+	}
+	return s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_PERMISSION, &pb.Operation{Kind: kindSetACL, Org: x.org, Id: x.id, Acl: acl})
+}
+
+func (s *server) handleDeleteDocument(ctx context.Context, x *exchange) (response, error) {
+	return s.writeWithQueryVersion(ctx, x, &pb.Operation{Kind: kindDelete, Org: x.org, Id: x.id})
+}
+
+func (s *server) handleMembership(ctx context.Context, x *exchange) (response, error) {
+	operation := &pb.Operation{Kind: kindAddMember, Org: x.org, Id: x.group, Principal: x.principal}
+	if x.request.Method == http.MethodDelete {
+		operation.Kind = kindRemoveMember
+	}
+	return s.writeWithQueryVersion(ctx, x, operation)
+}
+
+func (s *server) writeWithQueryVersion(ctx context.Context, x *exchange, operation *pb.Operation) (response, error) {
+	parsed, ok := parseVersion(x.query.Get("version"))
+	if !ok {
+		return response{}, newInvalidError("the query parameter version is required, and must be %s", versionDescription)
+	}
+	operation.Version = int64(parsed)
+	return s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_PERMISSION, operation)
+}
+
+func (s *server) writeOperation(ctx context.Context, class pb.WriteClass, operation *pb.Operation) (response, error) {
+	current, err := s.waitForMap(ctx)
+	if err != nil {
+		return response{}, err
+	}
+	partition := current.FindPartition(keyspace.GetOperationKey(operation)).ID
+	results, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation})
+	if err != nil {
+		return response{}, err
+	}
+	result, err := formatWriteResult(partition, operation, results[0])
+	return response{body: &result}, err
+}
+
+// writeRecord returns one result for each operation. After Overloaded, none was applied.
+func (s *server) writeRecord(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) ([]*pb.WriteResult, error) {
+	request := &pb.WriteRequest{PartitionId: uint32(partition), Class: class, Operations: operations}
+	traffic := transport.InteractiveTraffic
+	if request.SizeVT() > maxInteractiveBytes {
+		traffic = transport.BulkTraffic
+	}
+	reply, err := dispatch.CallLeader(ctx, s.dispatcher, partition, traffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
+		return client.Write(ctx, request)
+	})
+	if err == nil && len(reply.Results) != len(operations) {
+		err = apierror.New(apierror.Unavailable, "partition %d returned %d results, expected %d", partition, len(reply.Results), len(operations))
+	}
+	return reply.GetResults(), err
+}
