@@ -20,6 +20,7 @@ type Entry struct {
 	// TextTimestamp is unique within the partition.
 	TextTimestamp keyspace.Timestamp
 	Version       int64
+	ACLVersion    int64
 	TextBytes     uint32
 	// The entry's payload is allowCount and denyCount principal IDs, then the attributes.
 	allowCount, denyCount uint16
@@ -88,7 +89,8 @@ func (o *Org) setDocument(update store.Update) bool {
 		allow, deny := document.Acl.GetAllow(), document.Acl.GetDeny()
 		entry = Entry{
 			DocumentHash: document.Key.DocumentHash, TextTimestamp: keyspace.Timestamp(document.TextTimestamp),
-			Version: document.Version, TextBytes: document.TextBytes, allowCount: uint16(len(allow)), denyCount: uint16(len(deny)),
+			Version: document.Version, ACLVersion: document.Acl.GetVersion(), TextBytes: document.TextBytes,
+			allowCount: uint16(len(allow)), denyCount: uint16(len(deny)),
 		}
 		payload = append(o.principals.appendIDs(o.principals.appendIDs(payload, allow...), deny...), document.Attributes...)
 	}

@@ -93,12 +93,11 @@ func (s *Subscription) TakeChanges() (*View, *roaring.Bitmap) {
 	return s.org.getViewLocked(), &changed
 }
 
-// AcknowledgeChanges records that all taken changes are indexed, and reports whether more are pending.
-func (s *Subscription) AcknowledgeChanges() (hasPending bool) {
+// AcknowledgeChanges records that all taken changes are indexed.
+func (s *Subscription) AcknowledgeChanges() {
 	s.org.mutex.Lock()
 	defer s.org.mutex.Unlock()
 	s.taken = Backlog{}
-	return !s.waiting.IsEmpty()
 }
 
 // GetBacklog returns the changes that are not acknowledged.

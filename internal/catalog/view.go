@@ -46,3 +46,6 @@ func (d *Document) getACL() (allow, deny []byte) {
 	denyStart := int(d.allowCount) * principalIDBytes
 	return d.payload[:denyStart], d.payload[denyStart : denyStart+int(d.denyCount)*principalIDBytes]
 }
+
+// GetEmptyView returns the view of an organization without registers.
+func GetEmptyView() *View { return emptyView }

@@ -1,0 +1,127 @@
+package catalog_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/catalog"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/store"
+	"github.com/genswitch/genswitch/internal/store/storetest"
+)
+
+const (
+	org           = "org0"
+	documentCount = 6000
+	userCount     = 5
+)
+
+func applyOperation(writer *storetest.Writer, documents *catalog.Catalog, operation *pb.Operation) {
+	_, updates := writer.ApplyOperation(operation)
+	for _, update := range updates {
+		documents.ApplyUpdate(update)
+	}
+}
+
+// listReadable describes what each user reads according to a view.
+func listReadable(view *catalog.View) map[string]bool {
+	readable := map[string]bool{}
+	for user := range userCount {
+		name := fmt.Sprint("u", user)
+		resolved, transferred := view.ResolveUser(name), view.NewSubject(view.GetPrincipals(name).Names)
+		for ordinal := range catalog.Ordinal(documentCount) {
+			if document := view.GetDocument(ordinal); resolved.CanRead(&document) || transferred.CanRead(&document) {
+				readable[fmt.Sprint(name, document.DocumentHash, document.Version, document.GetAttributes())] = resolved.CanRead(&document) == transferred.CanRead(&document)
+			}
+		}
+	}
+	return readable
+}
+
+// computeReadable is listReadable by brute force over the store.
+func computeReadable(t *testing.T, reader store.Reader) map[string]bool {
+	readable := map[string]bool{}
+	for user := range userCount {
+		name := fmt.Sprint("u", user)
+		held := map[string]bool{"user:" + name: true, "everyone": true}
+		for range 5 {
+			storetest.Check(t, reader.ScanMemberships(keyspace.GetOrgRange(org), func(m store.Membership) {
+				held["group:"+m.Group] = held["group:"+m.Group] || held[m.Principal] && !m.Removed
+			}))
+		}
+		isHeld := func(principal string) bool { return held[principal] }
+		storetest.Check(t, reader.ScanDocuments(keyspace.GetOrgRange(org), func(d store.Document) error {
+			if d.IsLive() && slices.ContainsFunc(d.Acl.GetAllow(), isHeld) && !slices.ContainsFunc(d.Acl.GetDeny(), isHeld) {
+				readable[fmt.Sprint(name, d.Key.DocumentHash, d.Version, d.Attributes)] = true
+			}
+			return nil
+		}))
+	}
+	return readable
+}
+
+func TestViewsMatchTheStoreAndNeverChange(t *testing.T) {
+	writer, documents, random := storetest.OpenWriter(t, vfs.NewMem()), catalog.New(), rand.New(rand.NewPCG(1, 2))
+	expected := map[*catalog.View]map[string]bool{}
+	for step := range int64(36_000) {
+		applyOperation(writer, documents, storetest.DrawOperation(random, documentCount, 10+step/10))
+		if step%6000 == 5999 {
+			expected[documents.GetView(org)] = computeReadable(t, writer.Reader)
+		} else if step%7 == 0 {
+			documents.GetView(org)
+		}
+	}
+	loaded, err := catalog.Load(writer.Reader, keyspace.FullRange)
+	storetest.Check(t, err)
+	expected[loaded.GetView(org)] = computeReadable(t, writer.Reader)
+	for view, readable := range expected {
+		if actual := listReadable(view); len(readable) == 0 || !maps.Equal(actual, readable) {
+			t.Errorf("view at revision %d has %d readable pairs that differ from the expected %d", view.Revision, len(actual), len(readable))
+		}
+	}
+	if loaded.GetSize() != documents.GetSize() || loaded.GetView(org).DigestMemberships() != documents.GetView(org).DigestMemberships() {
+		t.Errorf("the loaded catalog (%v) differs from the maintained one (%v)", loaded.GetSize(), documents.GetSize())
+	}
+}
+
+func TestMembershipTimestampMovesOnlyWithReachedMemberships(t *testing.T) {
+	writer, documents := storetest.OpenWriter(t, vfs.NewMem()), catalog.New()
+	getTimestamp := func() uint64 { return documents.GetView(org).GetPrincipals("a").MembershipTimestamp }
+	applyOperation(writer, documents, storetest.NewMembership(org, "inner", "user:a", 1, true))
+	before := getTimestamp()
+	applyOperation(writer, documents, storetest.NewMembership(org, "inner", "user:b", 1, true))
+	if getTimestamp() != before {
+		t.Error("another user's membership moved the timestamp")
+	}
+	applyOperation(writer, documents, storetest.NewMembership(org, "outer", "group:inner", 1, true))
+	applyOperation(writer, documents, storetest.NewMembership(org, "outer", "group:inner", 2, false))
+	if getTimestamp() == before {
+		t.Error("a reached membership was written and reverted without moving the timestamp")
+	}
+}
+
+func TestSubscriptionCompactsEventsAndIgnoresAttributeEdits(t *testing.T) {
+	writer, documents := storetest.OpenWriter(t, vfs.NewMem()), catalog.New()
+	applyOperation(writer, documents, storetest.NewPut(org, "a", 1, "text", nil))
+	subscription := documents.GetOrg(org).Subscribe(1)
+	subscription.TakeChanges()
+	subscription.AcknowledgeChanges()
+
+	applyOperation(writer, documents, storetest.NewPut(org, "a", 2, "text", &pb.ACL{Version: 1}))
+	if backlog := subscription.GetBacklog(); !backlog.IsEmpty() {
+		t.Fatalf("backlog after an edit that keeps the text = %v, expected none", backlog)
+	}
+	firstEdit := keyspace.Timestamp(writer.State.Clock + 1)
+	for version := range int64(100) {
+		applyOperation(writer, documents, storetest.NewPut(org, "a", 3+version, fmt.Sprint(version), nil))
+	}
+	if _, changed := subscription.TakeChanges(); changed.GetCardinality() != 1 || subscription.GetBacklog().Timestamp != firstEdit {
+		t.Fatalf("%d pending documents since %d, expected 1 since %d", changed.GetCardinality(), subscription.GetBacklog().Timestamp, firstEdit)
+	}
+}

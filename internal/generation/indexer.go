@@ -1,0 +1,104 @@
+// Package generation keeps the index generations of a partition replica in step with its catalog.
+//
+// Building, catching up and staying live are one loop. For each organization, a round takes the
+// documents whose text changed since the last round, indexes their current text, and publishes the
+// result. The first round, in which every document is pending, is the scan. Segment files are the
+// only checkpoint: on open, whatever they hold that the catalog still lists counts as done.
+package generation
+
+import (
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/diskspace"
+	"github.com/genswitch/genswitch/internal/store"
+)
+
+const maintenanceInterval = 200 * time.Millisecond
+
+// IndexerConfig configures an Indexer.
+type IndexerConfig struct {
+	// FS must be backed by the operating system's filesystem, because segment files are memory-mapped.
+	FS        vfs.FS
+	Directory string
+	Store     store.Reader
+	Logger    *slog.Logger
+	// OnFatalError is called when the store fails.
+	OnFatalError func(error)
+}
+
+// Indexer holds the workers and builders that all generations of a node share.
+type Indexer struct {
+	IndexerConfig
+	// live runs the small rounds of serving generations, so that they never queue behind a build.
+	live, background *pool
+	builders         builderCache
+	isDiskFull       atomic.Bool
+
+	mutex       sync.Mutex
+	generations map[*Generation]struct{}
+
+	stop    chan struct{}
+	stopped sync.WaitGroup
+}
+
+// StartIndexer starts the workers.
+func StartIndexer(config IndexerConfig) (*Indexer, error) {
+	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	x := &Indexer{
+		IndexerConfig: config,
+		live:          startPool(runtime.GOMAXPROCS(0)),
+		background:    startPool(max(1, runtime.GOMAXPROCS(0)/2)),
+		builders:      builderCache{idle: map[builderKey][]*builder{}},
+		generations:   map[*Generation]struct{}{},
+		stop:          make(chan struct{}),
+	}
+	x.measureDisk()
+	x.stopped.Go(x.runMaintenance)
+	return x, nil
+}
+
+func (x *Indexer) measureDisk() {
+	usage, err := diskspace.Measure(x.FS, x.Directory)
+	if isFull := err == nil && usage.GetBuildBytes() == 0; x.isDiskFull.Swap(isFull) != isFull {
+		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isFull, "available_bytes", usage.AvailableBytes)
+	}
+}
+
+func (x *Indexer) runMaintenance() {
+	ticker := time.NewTicker(maintenanceInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-x.stop:
+			return
+		case <-ticker.C:
+		}
+		x.measureDisk()
+		x.builders.dropIdleBuilders()
+		x.mutex.Lock()
+		generations := slices.Collect(maps.Keys(x.generations))
+		x.mutex.Unlock()
+		for _, generation := range generations {
+			generation.resumeJobs()
+			generation.startPersistIfDue()
+		}
+	}
+}
+
+// Close stops the workers. All generations must be closed first.
+func (x *Indexer) Close() {
+	close(x.stop)
+	x.stopped.Wait()
+	x.live.close()
+	x.background.close()
+}

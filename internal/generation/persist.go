@@ -1,0 +1,164 @@
+package generation
+
+import (
+	"errors"
+	"io/fs"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+const (
+	// Heap segments are written out at this size or age, which bounds what a restart indexes again.
+	persistThresholdBytes = 8 << 20
+	persistInterval       = 10 * time.Second
+	persistRetryInterval  = time.Second
+
+	// Files under smallFileBytes are combined when there are more than maxSmallFileCount.
+	smallFileBytes    = 2 << 20
+	maxSmallFileCount = 8
+	// maxRewriteBytes limits what one pass copies out of mostly dead files.
+	maxRewriteBytes = 128 << 20
+)
+
+// persistState is guarded by the generation's mutex.
+type persistState struct {
+	// unpersistedBytes is an upper bound on the size of the heap segments.
+	unpersistedBytes int
+	// nextPersistAt is when unpersisted segments are written whatever their size.
+	nextPersistAt time.Time
+	retryAt       time.Time
+	isPersisting  bool
+	diskBytes     int64
+}
+
+func (g *Generation) addUnpersistedBytes(count int) {
+	g.mutex.Lock()
+	if g.unpersistedBytes == 0 {
+		g.nextPersistAt = time.Now().Add(persistInterval)
+	}
+	g.unpersistedBytes += count
+	g.mutex.Unlock()
+	g.startPersistIfDue()
+}
+
+func (g *Generation) startPersistIfDue() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now := time.Now()
+	completesScan := g.scan.pendingCount == 0 && !g.scan.isDurable
+	isDue := completesScan || g.unpersistedBytes >= persistThresholdBytes || g.unpersistedBytes > 0 && now.After(g.nextPersistAt)
+	if !isDue || g.isPersisting || g.isClosed || now.Before(g.retryAt) {
+		return
+	}
+	g.isPersisting = true
+	persistedBytes := g.unpersistedBytes
+	g.running.Go(func() {
+		g.finishPersist(persistedBytes, completesScan, g.persistSegments())
+		g.resumeJobs()
+		g.startPersistIfDue()
+	})
+}
+
+func (g *Generation) finishPersist(persistedBytes int, completesScan bool, err error) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.isPersisting = false
+	if err != nil {
+		g.indexer.Logger.Error("cannot write segments", "directory", g.directory, "error", err)
+		g.retryAt = time.Now().Add(persistRetryInterval)
+		return
+	}
+	g.unpersistedBytes -= persistedBytes
+	g.nextPersistAt = time.Now().Add(persistInterval)
+	g.scan.isDurable = g.scan.isDurable || completesScan
+	g.diskBytes = 0
+	for file := range g.files {
+		g.diskBytes += int64(file.GetSize())
+	}
+}
+
+// ownedSegment is a segment with the tracker whose index holds it.
+type ownedSegment struct {
+	tracker *tracker
+	segment *segment.Segment
+}
+
+// persistSegments writes all heap segments to one new file, together with the live segments of
+// files that are mostly dead or small. It then deletes the files that hold nothing live: whatever
+// replaced their segments is durable by then.
+func (g *Generation) persistSegments() error {
+	byFile := map[*segment.File][]ownedSegment{}
+	for _, t := range g.getTrackers() {
+		for live := range t.published.Load().index.GetSegments() {
+			byFile[live.GetFile()] = append(byFile[live.GetFile()], ownedSegment{t, live})
+		}
+	}
+	obsolete := g.selectObsoleteFiles(byFile)
+	written := byFile[nil]
+	for _, file := range obsolete {
+		written = append(written, byFile[file]...)
+	}
+	if err := g.moveToNewFile(written); err != nil {
+		return err
+	}
+	for _, file := range obsolete {
+		if err := g.indexer.FS.Remove(file.GetPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		delete(g.files, file)
+	}
+	return nil
+}
+
+func (g *Generation) selectObsoleteFiles(byFile map[*segment.File][]ownedSegment) (obsolete []*segment.File) {
+	var small []*segment.File
+	rewriteBytes := 0
+	if g.indexer.isDiskFull.Load() {
+		rewriteBytes = maxRewriteBytes
+	}
+	for file := range g.files {
+		liveBytes := 0
+		for _, owned := range byFile[file] {
+			liveBytes += owned.segment.GetSize()
+		}
+		switch size := int(file.GetSize()); {
+		case liveBytes == 0, size >= smallFileBytes && liveBytes < size/2 && rewriteBytes < maxRewriteBytes:
+			obsolete = append(obsolete, file)
+			rewriteBytes += liveBytes
+		case size < smallFileBytes:
+			small = append(small, file)
+		}
+	}
+	if len(small) > maxSmallFileCount {
+		return append(obsolete, small...)
+	}
+	return obsolete
+}
+
+func (g *Generation) moveToNewFile(moved []ownedSegment) error {
+	if len(moved) == 0 {
+		return nil
+	}
+	entries := make([]segment.Entry, len(moved))
+	for i, owned := range moved {
+		entries[i] = segment.Entry{Org: owned.tracker.org.Name, Segment: owned.segment}
+	}
+	copies, err := g.writeFile(entries)
+	if err != nil {
+		// A damaged segment fails every copy until it is discarded.
+		for _, owned := range moved {
+			if corruption := owned.segment.Verify(); corruption != nil {
+				owned.tracker.handleIndexError(corruption)
+			}
+		}
+		return err
+	}
+	for i, owned := range moved {
+		owned.tracker.mutex.Lock()
+		owned.tracker.index.ReplaceSegment(owned.segment, copies[i].Segment)
+		owned.tracker.publishLocked()
+		owned.tracker.mutex.Unlock()
+	}
+	return nil
+}

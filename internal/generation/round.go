@@ -1,0 +1,193 @@
+package generation
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/genswitch/genswitch/internal/catalog"
+	"github.com/genswitch/genswitch/internal/document"
+	"github.com/genswitch/genswitch/internal/fault"
+	"github.com/genswitch/genswitch/internal/search"
+	"github.com/genswitch/genswitch/internal/segment"
+	"github.com/genswitch/genswitch/internal/store"
+)
+
+const (
+	// A round with less work than this runs at once, as one task.
+	maxInlineRoundBytes = 2 << 20
+	maxTaskBytes        = 16 << 20
+	// documentOverheadBytes is the cost of a document beyond its text.
+	documentOverheadBytes = 64
+)
+
+// round brings a tracker's index up to one catalog view, or past it.
+type round struct {
+	tracker     *tracker
+	view        *catalog.View
+	repairCount int
+
+	// The tracker's mutex guards the fields below.
+	pendingTaskCount int
+	// isPastView means that a document was indexed at a later version than the one in view.
+	isPastView bool
+}
+
+// task is the documents of one segment.
+type task struct {
+	ordinals []catalog.Ordinal
+	bytes    int
+}
+
+func (t *tracker) startRound() {
+	r, tasks := t.planRound()
+	if len(tasks) == 1 && tasks[0].bytes <= maxInlineRoundBytes {
+		r.runTask(tasks[0], r.view)
+		return
+	}
+	kind := backlogJob
+	if t.isScanPending {
+		kind = scanJob
+	}
+	for _, planned := range tasks {
+		// The task may wait long. Reading the newest view skips superseded texts and leaves no hole.
+		t.generation.submitJob(job{kind, func() { r.runTask(planned, t.org.GetView()) }})
+	}
+}
+
+// planRound returns at least one task.
+func (t *tracker) planRound() (*round, []task) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	view, changed := t.subscription.TakeChanges()
+	tasks := []task{{}}
+	changed.Iterate(func(value uint32) bool {
+		entry := view.GetDocument(catalog.Ordinal(value)).Entry
+		if t.index.GetTextTimestamp(search.Ordinal(value)) == uint64(entry.TextTimestamp) {
+			return true
+		}
+		if tasks[len(tasks)-1].bytes >= maxTaskBytes {
+			tasks = append(tasks, task{})
+		}
+		last := &tasks[len(tasks)-1]
+		last.ordinals = append(last.ordinals, catalog.Ordinal(value))
+		last.bytes += int(entry.TextBytes) + documentOverheadBytes
+		return true
+	})
+	return &round{tracker: t, view: view, repairCount: t.repairCount, pendingTaskCount: len(tasks)}, tasks
+}
+
+// taskOutput is a segment with the ordinal of each of its documents, and the ordinals that are unused.
+type taskOutput struct {
+	segment          *segment.Segment
+	indexed, removed []search.Ordinal
+	size             catalog.Size
+	isPastView       bool
+}
+
+func (r *round) runTask(planned task, source *catalog.View) {
+	t := r.tracker
+	output, err := r.buildSegment(planned, source)
+	if err != nil {
+		t.generation.indexer.OnFatalError(fmt.Errorf("index organization %q in %s: %w", t.org.Name, t.generation.directory, err))
+		return
+	}
+	isScan := t.isScanPending
+	isLastTask := r.commitTask(output)
+	if output.segment != nil {
+		t.generation.addUnpersistedBytes(output.segment.GetSize())
+	}
+	if isScan {
+		t.generation.recordScanProgress(output.size, 0)
+	}
+	if !isLastTask {
+		return
+	}
+	t.scheduleMutex.Lock()
+	if isScan {
+		t.isScanPending = false
+		t.generation.recordScanProgress(catalog.Size{}, 1)
+	}
+	t.scheduleRoundLocked()
+	t.scheduleMutex.Unlock()
+	t.startMerges()
+}
+
+// buildSegment indexes the task's documents as source has them.
+func (r *round) buildSegment(planned task, source *catalog.View) (output taskOutput, err error) {
+	if len(planned.ordinals) == 0 {
+		return output, nil
+	}
+	g := r.tracker.generation
+	b := g.indexer.builders.acquireBuilder(builderKey{g.schemeKey, planned.bytes > maxInlineRoundBytes}, g.Scheme)
+	for _, ordinal := range planned.ordinals {
+		if fault.IsPlanted(fault.OmitDocuments) && !g.GetSettings().IsActive && ordinal%7 == 0 {
+			continue
+		}
+		entry, err := r.tracker.addDocument(b, ordinal, source)
+		if err != nil {
+			return output, err
+		}
+		output.isPastView = output.isPastView || entry.TextTimestamp != r.view.GetDocument(ordinal).TextTimestamp
+		if entry.TextTimestamp == 0 {
+			output.removed = append(output.removed, search.Ordinal(ordinal))
+		} else {
+			output.indexed = append(output.indexed, search.Ordinal(ordinal))
+			output.size.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
+		}
+	}
+	if len(output.indexed) > 0 {
+		output.segment = b.Finish()
+	}
+	g.indexer.builders.releaseBuilder(b)
+	return output, nil
+}
+
+// addDocument adds the text that ordinal has in source, or a later one if that has been swept. It
+// returns the entry that it added, which is zero if ordinal is unused.
+func (t *tracker) addDocument(b *builder, ordinal catalog.Ordinal, source *catalog.View) (catalog.Entry, error) {
+	entry := source.GetDocument(ordinal).Entry
+	for entry.TextTimestamp != 0 {
+		err := t.generation.indexer.Store.ReadText(source.GetTextKey(entry), func(id, text []byte) error {
+			title, body, err := document.DecodeText(text, b.bodyBuffer[:0])
+			if err != nil {
+				return errors.Join(store.ErrCorrupt, err)
+			}
+			b.bodyBuffer = body
+			b.Add(segment.Document{ID: string(id), KeyHash: entry.DocumentHash, TextTimestamp: uint64(entry.TextTimestamp), Title: title, Body: body})
+			return nil
+		})
+		if !errors.Is(err, store.ErrTextNotFound) {
+			return entry, err
+		}
+		current := t.org.GetView().GetDocument(ordinal).Entry
+		if current.TextTimestamp == entry.TextTimestamp {
+			return entry, errors.Join(store.ErrCorrupt, err)
+		}
+		entry = current
+	}
+	return entry, nil
+}
+
+// commitTask publishes a task's output. The last task of a round advances the watermark.
+func (r *round) commitTask(output taskOutput) (isLastTask bool) {
+	t := r.tracker
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, ordinal := range output.removed {
+		t.index.Remove(ordinal)
+	}
+	if output.segment != nil {
+		t.index.Add(output.segment, output.indexed)
+	}
+	t.exactView = nil
+	r.isPastView = r.isPastView || output.isPastView
+	r.pendingTaskCount--
+	if r.pendingTaskCount == 0 {
+		t.subscription.AcknowledgeChanges()
+		if !r.isPastView && r.repairCount == t.repairCount {
+			t.exactView = r.view
+		}
+	}
+	t.publishLocked()
+	return r.pendingTaskCount == 0
+}

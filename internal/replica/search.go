@@ -1,0 +1,206 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/attribute"
+	"github.com/genswitch/genswitch/internal/catalog"
+	"github.com/genswitch/genswitch/internal/document"
+	"github.com/genswitch/genswitch/internal/generation"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/search"
+	"github.com/genswitch/genswitch/internal/segment"
+	"github.com/genswitch/genswitch/internal/store"
+)
+
+// maxFreshnessWait is how long a query waits for the indexer before it answers stale.
+const maxFreshnessWait = 60 * time.Millisecond
+
+// Search implements pb.DataServer.
+func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.SearchResponse, error) {
+		g, err := current.selectGeneration(request)
+		if err != nil {
+			return nil, err
+		}
+		settings := g.GetSettings()
+		view, err := g.PinView(ctx, request.Org, maxFreshnessWait)
+		if errors.Is(err, generation.ErrCatchingUp) {
+			return nil, apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", settings.Name, r.id)
+		} else if err != nil {
+			return nil, err
+		}
+		key, err := buildCacheKey(current, settings.Id, view.Catalog, request)
+		if err != nil {
+			return nil, err
+		}
+		if cached, found := s.cache.GetIfPresent(key); found {
+			return cached, nil
+		}
+
+		release, err := s.limiter.acquireSlot(ctx, request.Org)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+		execution := searchExecution{
+			store: s.store.Reader, state: current, view: view, request: request,
+			query:    search.ParseQuery(g.Scheme, request.Query, request.MatchAny),
+			response: &pb.SearchResponse{Range: current.keys.Encode(), GenerationId: settings.Id, GenerationName: settings.Name, Stale: view.IsStale},
+		}
+		if err := execution.fillResponse(ctx); err != nil {
+			if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
+				g.ReportIndexError(current.catalog.GetOrg(request.Org), err)
+				return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is rebuilding a corrupt segment", r.id)
+			}
+			return nil, err
+		}
+		if !view.IsStale {
+			s.cache.Set(key, execution.response)
+		}
+		return execution.response, nil
+	})
+}
+
+// selectGeneration returns the generation that answers request.
+func (s *state) selectGeneration(request *pb.SearchRequest) (*generation.Generation, error) {
+	if !s.keys.Overlaps(keyspace.GetOrgRange(request.Org)) {
+		return nil, apierror.New(apierror.WrongRange, "organization %q is outside the partition's range %s", request.Org, s.keys)
+	}
+	if id := generation.ID(request.GenerationId); id != 0 {
+		// The home partition has named it, possibly from a later configuration than this one.
+		g := s.generations[id]
+		switch {
+		case isDropped(s.configuration, id):
+			return nil, apierror.New(apierror.GenerationGone, "generation %d has been dropped", id)
+		case g == nil:
+			return nil, apierror.New(apierror.ReplicaNotReady, "the partition does not know generation %d yet", id)
+		case !g.GetSettings().Ready && (g.GetSettings().Paused || s.keys.Contains(keyspace.GetHomeKey(request.Org))):
+			return nil, apierror.New(apierror.GenerationNotReady, "generation %q is not ready", g.GetSettings().Name)
+		}
+		return g, nil
+	}
+	if err := s.checkKey(keyspace.GetHomeKey(request.Org)); err != nil {
+		return nil, err
+	}
+	if request.GenerationName == "" {
+		return s.generations[generation.ID(s.configuration.Route.ActiveGenerationId)], nil
+	}
+	for _, description := range s.configuration.Generations {
+		if description.Name == request.GenerationName && description.Ready {
+			return s.generations[generation.ID(description.Id)], nil
+		}
+	}
+	return nil, apierror.New(apierror.GenerationNotReady, "no ready or active generation is named %q", request.GenerationName)
+}
+
+// searchExecution answers one request from one pinned view.
+type searchExecution struct {
+	store    store.Reader
+	state    *state
+	view     generation.View
+	request  *pb.SearchRequest
+	query    *search.Query
+	response *pb.SearchResponse
+}
+
+func (e *searchExecution) fillResponse(ctx context.Context) error {
+	statistics, err := e.getStatistics()
+	if err != nil {
+		return err
+	}
+	if e.request.StatisticsOnly {
+		if e.request.User != "" && e.state.keys.Contains(keyspace.GetHomeKey(e.request.Org)) {
+			e.response.Principals = e.view.Catalog.GetPrincipals(e.request.User)
+		}
+		return nil
+	}
+	// One more hit than the limit tells whether another page follows.
+	options := search.Options{Statistics: statistics, Limit: int(e.request.Limit) + 1}
+	if options.Accept, err = e.buildAcceptFunction(); err != nil {
+		return err
+	}
+	if after := e.request.After; after != nil {
+		options.After = &search.After{Score: after.Score, ID: after.Id}
+	}
+	hits, err := e.view.Index.Search(ctx, e.query, options)
+	if errors.Is(err, search.ErrStatisticsMismatch) {
+		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
+	} else if err != nil {
+		return err
+	}
+	if len(hits) > int(e.request.Limit) {
+		hits, e.response.HasMore = hits[:e.request.Limit], true
+	}
+	return e.fetchHits(ctx, hits)
+}
+
+func (e *searchExecution) getStatistics() (search.Statistics, error) {
+	if given := e.request.Statistics; given != nil {
+		return search.Statistics{
+			DocumentCount: given.DocumentCount, TitleTokenCount: given.TitleTokenCount, TitleFrequencies: given.TitleFrequencies,
+			ChunkCount: given.ChunkCount, ChunkTokenCount: given.ChunkTokenCount, ChunkFrequencies: given.ChunkFrequencies,
+		}, nil
+	}
+	own, err := e.view.Index.CollectStatistics(e.query)
+	e.response.Statistics = &pb.Statistics{
+		DocumentCount: own.DocumentCount, TitleTokenCount: own.TitleTokenCount, TitleFrequencies: own.TitleFrequencies,
+		ChunkCount: own.ChunkCount, ChunkTokenCount: own.ChunkTokenCount, ChunkFrequencies: own.ChunkFrequencies,
+	}
+	return own, err
+}
+
+// buildAcceptFunction returns the catalog's decision on a proposed hit: it must be the document's
+// current text, readable by the user, and pass the filter.
+func (e *searchExecution) buildAcceptFunction() (func(search.Ordinal, uint64) bool, error) {
+	subject, err := e.state.resolveSubject(e.view.Catalog, e.request.Org, e.request.User, e.request.Principals)
+	if err != nil {
+		return nil, err
+	}
+	var filter *attribute.Filter
+	if len(e.request.Filter) > 0 {
+		if filter, err = attribute.ParseFilter(e.request.Filter); err != nil {
+			return nil, apierror.New(apierror.InvalidRequest, "filter: %v", err)
+		}
+	}
+	documents := e.view.Catalog
+	return func(ordinal search.Ordinal, textTimestamp uint64) bool {
+		entry := documents.GetDocument(catalog.Ordinal(ordinal))
+		return uint64(entry.TextTimestamp) == textTimestamp && subject.CanRead(&entry) && (filter == nil || filter.Matches(entry.GetAttributes()))
+	}, nil
+}
+
+// fetchHits reads the title and snippet of exactly the text that the view names.
+func (e *searchExecution) fetchHits(ctx context.Context, hits []search.Hit) error {
+	var body []byte
+	for _, hit := range hits {
+		entry := e.view.Catalog.GetDocument(catalog.Ordinal(hit.Ordinal))
+		fetched := &pb.Hit{Id: hit.ID, Version: entry.Version, AclVersion: entry.ACLVersion, Score: hit.Score}
+		err := e.store.ReadText(e.view.Catalog.GetTextKey(entry.Entry), func(_, text []byte) (err error) {
+			var title []byte
+			if e.request.Snippets {
+				title, body, err = document.DecodeText(text, body[:0])
+			} else {
+				title, _, err = document.DecodeTitle(text)
+			}
+			fetched.Title = string(title)
+			return err
+		})
+		if err = errors.Join(err, ctx.Err()); err != nil {
+			return err
+		}
+		if e.request.Snippets {
+			var highlights [][2]int
+			fetched.Snippet, highlights = e.query.BuildSnippet(hit, body)
+			for _, highlight := range highlights {
+				fetched.Highlights = append(fetched.Highlights, uint32(highlight[0]), uint32(highlight[1]))
+			}
+		}
+		e.response.Hits = append(e.response.Hits, fetched)
+	}
+	return nil
+}
