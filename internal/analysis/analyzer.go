@@ -12,8 +12,8 @@ const (
 	maxRetainedWindowBytes = 64 << 10
 	// maxCachedPieceBytes excludes pieces that seldom repeat, such as CJK sentences and base64.
 	maxCachedPieceBytes = 40
-	// maxExpansionCount bounds Analyzer.expansions to 4 MiB.
-	maxExpansionCount = 1 << 19
+	// maxExpansionCount bounds Analyzer.expansions to 8 MiB.
+	maxExpansionCount = 1 << 20
 	// expansionFlag marks a value of Analyzer.pieces that is an index in Analyzer.expansions.
 	expansionFlag = 1 << 31
 )
@@ -31,11 +31,11 @@ type Field struct {
 // It cuts text into pieces, runs the tokenizer and the filters once per distinct piece, and caches the tokens.
 // It is not safe for concurrent use.
 type Analyzer struct {
-	scheme      *Scheme
-	byteClasses *byteClasses
-	tokenize    tokenizer
-	filters     []filter // Without the final stemmers, which vocabulary runs.
-	vocabulary  vocabulary
+	scheme     *Scheme
+	cutter     *pieceCutter
+	tokenize   tokenizer
+	filters    []filter // Without the final stemmers, which vocabulary runs.
+	vocabulary vocabulary
 
 	// pieces maps a piece that is exactly one token to its TermID, and any other to an expansion.
 	pieces     keyTable
@@ -53,9 +53,10 @@ type expansionEntry struct {
 }
 
 type scratchBuffers struct {
-	window         []byte
-	bounds, values []uint32
-	pipeline       pipeline
+	window               []byte
+	starts, ends, values []uint32
+	keys                 []slot
+	pipeline             pipeline
 }
 
 // NewAnalyzer returns an Analyzer that occupies 15 KiB. Its caches grow on demand.
@@ -66,12 +67,12 @@ func NewAnalyzer(scheme *Scheme) *Analyzer {
 		firstStemmer--
 	}
 	return &Analyzer{
-		scheme:      scheme,
-		byteClasses: buildByteClasses(scheme.Analyzer),
-		tokenize:    tokenizers[scheme.Analyzer.Tokenizer],
-		filters:     chain[:firstStemmer],
-		vocabulary:  newVocabulary(chain[firstStemmer:]),
-		pieces:      newKeyTable(),
+		scheme:     scheme,
+		cutter:     newPieceCutter(scheme.Analyzer),
+		tokenize:   tokenizers[scheme.Analyzer.Tokenizer],
+		filters:    chain[:firstStemmer],
+		vocabulary: newVocabulary(chain[firstStemmer:]),
+		pieces:     newKeyTable(),
 	}
 }
 
@@ -97,7 +98,7 @@ func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
 	field.setTokenCount(0)
 	position := uint32(0)
 	for start := 0; start < len(text); {
-		end := a.byteClasses.findSeparator(text, start+windowBytes)
+		end := a.cutter.findSeparator(text, start+windowBytes)
 		position = a.analyzeWindow(text[start:end], uint32(start), position, field)
 		start = end
 	}
@@ -111,25 +112,26 @@ func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
 // and returns the next position.
 func (a *Analyzer) analyzeWindow(text []byte, offset, position uint32, field *Field) uint32 {
 	window := append(append(a.scratch.window[:0], text...), windowPadding...)
-	bounds := a.byteClasses.appendPieceBounds(a.scratch.bounds[:0], window, len(text))
-	values := resizeSlice(a.scratch.values, len(bounds)/2)
-	a.scratch.window, a.scratch.bounds, a.scratch.values = window, bounds, values
+	starts, ends := a.cutter.appendPieces(a.scratch.starts[:0], a.scratch.ends[:0], window, len(text))
+	values := resizeSlice(a.scratch.values, len(starts))
+	a.scratch.window, a.scratch.starts, a.scratch.ends, a.scratch.values = window, starts, ends, values
+	a.scratch.keys = resizeSlice(a.scratch.keys, len(values))
 
 	if a.pieces.isFull() || len(a.expansions) >= maxExpansionCount {
 		// Only here, because values refers to expansions.
 		a.pieces.removeAllKeys()
 		a.expansions = a.expansions[:0]
 	}
-	a.pieces.probeHomeSlots(window, bounds, values)
+	a.pieces.probeHomeSlots(window, starts, ends, values, a.scratch.keys)
 	for {
-		count := field.appendWholePieces(values, bounds, offset, position)
+		count := field.appendWholePieces(values, starts, ends, offset, position)
 		position += uint32(count)
 		if count == len(values) {
 			return position
 		}
-		start, end := bounds[2*count], bounds[2*count+1]
+		start, end := starts[count], ends[count]
 		position += a.appendPiece(window[start:end], values[count], offset+start, position, field)
-		values, bounds = values[count+1:], bounds[2*count+2:]
+		values, starts, ends = values[count+1:], starts[count+1:], ends[count+1:]
 	}
 }
 
@@ -163,6 +165,9 @@ func (a *Analyzer) analyzePiece(piece []byte, offset, position uint32, field *Fi
 	isCacheable := len(piece) <= maxCachedPieceBytes && len(p.tokens) <= math.MaxUint8 && len(a.expansions) < maxExpansionCount
 	firstEntry := len(a.expansions)
 	for i, t := range p.tokens {
+		if i%prefetchCount == 0 && len(p.tokens)-i > 2 {
+			a.vocabulary.prefetchTerms(p, p.tokens[i:min(i+prefetchCount, len(p.tokens))])
+		}
 		term := p.getTerm(t)
 		if len(term) == 0 {
 			continue
@@ -186,18 +191,19 @@ func (a *Analyzer) analyzePiece(piece []byte, offset, position uint32, field *Fi
 }
 
 // appendWholePieces appends a token for each leading element of values that is a TermID, and returns their number.
-func (f *Field) appendWholePieces(values, bounds []uint32, offset, position uint32) int {
+func (f *Field) appendWholePieces(values, pieceStarts, pieceEnds []uint32, offset, position uint32) int {
 	first := len(f.Terms)
 	f.setTokenCount(first + len(values))
 	terms, positions := f.Terms[first:][:len(values)], f.Positions[first:][:len(values)]
 	starts, ends := f.Starts[first:][:len(values)], f.Ends[first:][:len(values)]
+	pieceStarts, pieceEnds = pieceStarts[:len(values)], pieceEnds[:len(values)]
 	for i, value := range values {
 		if value >= expansionFlag {
 			f.setTokenCount(first + i)
 			return i
 		}
-		pair := (*[2]uint32)(bounds[2*i:])
-		terms[i], positions[i], starts[i], ends[i] = TermID(value), position+uint32(i), offset+pair[0], offset+pair[1]
+		terms[i], positions[i] = TermID(value), position+uint32(i)
+		starts[i], ends[i] = offset+pieceStarts[i], offset+pieceEnds[i]
 	}
 	return len(values)
 }

@@ -5,6 +5,10 @@ import "unicode/utf8"
 // splitIdentifiers replaces each token by its parts. A token with no letter or number is removed.
 func splitIdentifiers(p *pipeline) {
 	for _, t := range p.takeTokens() {
+		if category := t.combinedClasses & classCategories; category == classLower || category == classCaseless || category == classDigit {
+			p.tokens = append(p.tokens, t)
+			continue
+		}
 		term, tokenCount := p.getTerm(t), len(p.tokens)
 		for start := 0; start < len(term); {
 			class, size := decodeRuneClass(term[start:])

@@ -12,7 +12,7 @@ const (
 	inlineKeyBytes   = 12
 	initialSlotCount = 256
 	// maxCachedKeyCount is a little under the count at which the slots would grow from 16 to 32 MiB.
-	maxCachedKeyCount     = 500_000
+	maxCachedKeyCount     = 750_000
 	maxCachedLongKeyBytes = 4 << 20
 	// absentValue is the one value that a keyTable cannot hold.
 	absentValue = math.MaxUint32
@@ -30,7 +30,7 @@ type slot struct {
 // keyTable maps keys of 1 to 255 bytes, without spaces, to values. It uses linear probing, holds no pointers
 // per key, and always compares whole keys. Its hash functions are randomly seeded, since the keys are untrusted.
 type keyTable struct {
-	slots              []slot // A power of two, at most half occupied.
+	slots              []slot // A power of two, at most three quarters occupied.
 	hashShift          uint   // Reduces a hash to a slot index.
 	keyCount           int
 	longKeys           []byte
@@ -44,16 +44,16 @@ func newKeyTable() keyTable {
 	return t
 }
 
-// inlineKeyMasks[n] selects the first n bytes of a key. Longer keys become 0, which matches no occupied slot.
-var inlineKeyMasks = func() (masks [16]slot) {
-	for n := range inlineKeyBytes + 1 {
+// inlineKeyMasks[n] selects the first n bytes of a key.
+var inlineKeyMasks = func() (masks [inlineKeyBytes + 1]slot) {
+	for n := range masks {
 		masks[n] = slot{head: 1<<(8*min(n, 8)) - 1, tail: 1<<(8*max(n-8, 0)) - 1}
 	}
 	return masks
 }()
 
-func encodeInlineKey(padded *[inlineKeyBytes]byte, length uint32) (head uint64, tail uint32) {
-	mask := &inlineKeyMasks[min(length, 15)]
+func encodeInlineKey(padded *[inlineKeyBytes]byte, length int) (head uint64, tail uint32) {
+	mask := &inlineKeyMasks[length]
 	return (binary.LittleEndian.Uint64(padded[:]) ^ 0x2020202020202020) & mask.head,
 		(binary.LittleEndian.Uint32(padded[8:]) ^ 0x20202020) & mask.tail
 }
@@ -64,64 +64,98 @@ func (t *keyTable) hashInlineKey(head uint64, tail uint32) uint64 {
 	return (high ^ low) * 0x9e3779b97f4a7c15
 }
 
-// findSlot returns the slot that holds key, or else the empty slot for it, and the encoded key.
+// encodeKey returns the slot contents for key, except the tail of a long key. Its value is the first index to probe.
 // It may read key up to its capacity.
-func (t *keyTable) findSlot(key []byte) (found *slot, head uint64, tail uint32) {
-	indexMask := uint64(len(t.slots) - 1)
-	if len(key) > inlineKeyBytes {
-		head = maphash.Bytes(t.longKeySeed, key)<<16 | uint64(len(key))<<8
-		for index := head >> t.hashShift; ; index++ {
-			s := &t.slots[index&indexMask]
-			if s.head == 0 || s.head == head && string(t.longKeys[s.tail:][:len(key)]) == string(key) {
-				return s, head, uint32(len(t.longKeys))
-			}
-		}
-	}
-	if cap(key) >= inlineKeyBytes {
-		head, tail = encodeInlineKey((*[inlineKeyBytes]byte)(key[:inlineKeyBytes]), uint32(len(key)))
-	} else {
+func (t *keyTable) encodeKey(key []byte) (encoded slot) {
+	switch {
+	case len(key) > inlineKeyBytes:
+		head := maphash.Bytes(t.longKeySeed, key)<<16 | uint64(len(key))<<8
+		return slot{head: head, value: uint32(head >> t.hashShift)}
+	case cap(key) >= inlineKeyBytes:
+		encoded.head, encoded.tail = encodeInlineKey((*[inlineKeyBytes]byte)(key[:inlineKeyBytes]), len(key))
+	default:
 		var padded [inlineKeyBytes]byte
-		head, tail = encodeInlineKey(&padded, uint32(copy(padded[:], key)))
+		encoded.head, encoded.tail = encodeInlineKey(&padded, copy(padded[:], key))
 	}
-	for index := t.hashInlineKey(head, tail) >> t.hashShift; ; index++ {
-		if s := &t.slots[index&indexMask]; s.head == head && s.tail == tail || s.head == 0 {
-			return s, head, tail
+	encoded.value = uint32(t.hashInlineKey(encoded.head, encoded.tail) >> t.hashShift)
+	return encoded
+}
+
+// findSlot returns the slot that holds key, or else the empty slot for it. encoded is the result of encodeKey.
+func (t *keyTable) findSlot(key []byte, encoded slot) *slot {
+	for index := encoded.value; ; index++ {
+		s := &t.slots[index&uint32(len(t.slots)-1)]
+		switch {
+		case s.head == 0:
+			return s
+		case s.head != encoded.head:
+		case len(key) <= inlineKeyBytes && s.tail == encoded.tail,
+			len(key) > inlineKeyBytes && string(t.longKeys[s.tail:][:len(key)]) == string(key):
+			return s
 		}
 	}
 }
 
 // getValue returns the value of key, or absentValue.
+// It swaps the key into its home slot, so that probeHomeSlots finds frequent keys there. The displaced key stays
+// reachable, because all slots between the two are occupied.
 func (t *keyTable) getValue(key []byte) uint32 {
-	if s, _, _ := t.findSlot(key); s.head != 0 {
-		return s.value
+	encoded := t.encodeKey(key)
+	found, home := t.findSlot(key, encoded), &t.slots[encoded.value]
+	if found.head == 0 {
+		return absentValue
 	}
-	return absentValue
+	*home, *found = *found, *home
+	return home.value
 }
 
 // addKey inserts key, which must be absent.
 func (t *keyTable) addKey(key []byte, value uint32) {
-	s, head, tail := t.findSlot(key)
-	*s = slot{head, tail, value}
+	encoded := t.encodeKey(key)
+	s := t.findSlot(key, encoded)
+	*s = slot{encoded.head, encoded.tail, value}
 	if len(key) > inlineKeyBytes {
+		s.tail = uint32(len(t.longKeys))
 		t.longKeys = append(t.longKeys, key...)
 	}
-	if t.keyCount++; 2*t.keyCount > len(t.slots) {
+	if t.keyCount++; 4*t.keyCount > 3*len(t.slots) {
 		t.resizeSlots(2 * len(t.slots))
 	}
 }
 
-// probeHomeSlots sets values[i] to the value of the key text[bounds[2*i]:bounds[2*i+1]] if that key is inline and in
+// probeHomeSlots sets values[i] to the value of the key text[starts[i]:ends[i]] if that key is inline and in
 // its first slot, and to absentValue otherwise. text must extend inlineKeyBytes past the last key.
-// No branch depends on a slot, so the cache misses of successive keys overlap.
-func (t *keyTable) probeHomeSlots(text []byte, bounds, values []uint32) {
-	slots, hashShift := t.slots, t.hashShift&63
-	for i := range values {
-		pair := (*[2]uint32)(bounds[2*i:])
-		head, tail := encodeInlineKey((*[inlineKeyBytes]byte)(text[pair[0]:]), pair[1]-pair[0])
-		s := &slots[t.hashInlineKey(head, tail)>>hashShift]
-		difference := s.head ^ head | uint64(s.tail^tail) | (head&0xff-1)>>63
+// keys is scratch space of the same length as values.
+func (t *keyTable) probeHomeSlots(text []byte, starts, ends, values []uint32, keys []slot) {
+	starts, ends, keys = starts[:len(values)], ends[:len(values)], keys[:len(values)]
+	for i := range keys {
+		start, end := starts[i], ends[i]
+		if length := int(end - start); length <= inlineKeyBytes {
+			// This is encodeKey, inlined.
+			head, tail := encodeInlineKey((*[inlineKeyBytes]byte)(text[start:][:inlineKeyBytes]), length)
+			keys[i] = slot{head, tail, uint32(t.hashInlineKey(head, tail) >> (t.hashShift & 63))}
+		} else {
+			keys[i] = slot{value: t.encodeKey(text[start:end]).value}
+		}
+	}
+	t.prefetchSlots(keys)
+	for i, key := range keys {
+		s := &t.slots[key.value]
+		difference := s.head ^ key.head | uint64(s.tail^key.tail) | (key.head&0xff-1)>>63
 		values[i] = s.value | uint32(int64(difference|-difference)>>63)
 	}
+}
+
+// prefetchSlots loads the first slot of each encoded key into the CPU cache. The loop is so short that dozens of
+// cache misses overlap. The result and the directive only keep the compiler from removing the loads.
+//
+//go:noinline
+func (t *keyTable) prefetchSlots(keys []slot) (sum uint32) {
+	slots := t.slots
+	for i := range keys {
+		sum += slots[keys[i].value].value
+	}
+	return sum
 }
 
 func (t *keyTable) resizeSlots(slotCount int) {

@@ -1,13 +1,15 @@
 package analysis
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"strings"
 	"unicode/utf8"
 )
 
-// A piece is a range of text that is cut only at ASCII bytes which no token can contain or depend on. Analyzing each
+// A piece is a range of text that is cut only beside ASCII bytes, where no token can cross or depend on the other side.
+// Analyzing each
 // piece by itself therefore gives the tokens of the whole text, and the result for a piece can be cached.
 
 // byteClass has one bit in each 16-bit lane, so that shifting and combining the classes of 16 bytes
@@ -23,21 +25,31 @@ const (
 	blockBytes = 64
 )
 
-type byteClasses [256]byteClass
+// pieceCutter finds the pieces of a text.
+type pieceCutter struct {
+	classes [256]byteClass // A byte outside ASCII is both a letter and a digit.
+	// digitCutMask is all ones if a piece also ends between an ASCII letter and an ASCII digit, and otherwise 0.
+	digitCutMask uint64
+}
 
-// buildByteClasses returns the classes that cut pieces for config. A byte outside ASCII is both a letter and a digit.
-func buildByteClasses(config AnalyzerConfig) *byteClasses {
+func newPieceCutter(config AnalyzerConfig) *pieceCutter {
+	c := new(pieceCutter)
+	// With the whitespace tokenizer, punctuation counts as a letter, and a cut could leave it as a token of its own.
+	splitsFirst := len(config.Filters) > 0 && config.Filters[0] == filterSplitIdentifiers && config.Tokenizer != tokenizerWhitespace
+	if splitsFirst {
+		c.digitCutMask = math.MaxUint64
+	}
 	var extraLetters, letterJoiners, digitJoiners string
 	switch {
 	case config.Tokenizer != tokenizerUnicode:
-	case len(config.Filters) > 0 && config.Filters[0] == filterSplitIdentifiers:
+	case splitsFirst:
 		// The filter splits at every other joiner, so cutting there too gives the same tokens from fewer distinct pieces.
 		letterJoiners, digitJoiners = `'`, `.,`
 	default:
 		// UAX #29 rules WB6 to WB13b.
 		extraLetters, letterJoiners, digitJoiners = `_`, `.:'"`, `.,;'`
 	}
-	classes := new(byteClasses)
+	classes := &c.classes
 	for i := range classes {
 		r := rune(i)
 		switch class := getRuneClass(r); {
@@ -56,37 +68,40 @@ func buildByteClasses(config AnalyzerConfig) *byteClasses {
 			classes[i] |= 1 << digitJoinerLane
 		}
 	}
-	return classes
+	return c
 }
 
 // findSeparator returns the offset of the first separator at or after offset, or len(text).
-func (c *byteClasses) findSeparator(text []byte, offset int) int {
-	for offset < len(text) && c[text[offset]] != 0 {
+func (c *pieceCutter) findSeparator(text []byte, offset int) int {
+	for offset < len(text) && c.classes[text[offset]] != 0 {
 		offset++
 	}
 	return min(offset, len(text))
 }
 
-// appendPieceBounds appends the start and end offset of each piece in text[:byteCount].
+// appendPieces appends the start and end offset of each piece in text[:byteCount].
 // text must continue with at least blockBytes+1 separators.
-func (c *byteClasses) appendPieceBounds(bounds []uint32, text []byte, byteCount int) []uint32 {
+func (c *pieceCutter) appendPieces(starts, ends []uint32, text []byte, byteCount int) ([]uint32, []uint32) {
 	var lettersBefore, digitsBefore, membersBefore uint64
 	for offset := 0; offset <= byteCount; offset += blockBytes {
 		block := (*[blockBytes + 1]byte)(text[offset:])
 		letters, digits, letterJoiners, digitJoiners := c.classifyBlock(block)
-		next := uint64(c[block[blockBytes]])
+		next := uint64(c.classes[block[blockBytes]])
 		afterLetter, beforeLetter := letters<<1|lettersBefore>>63, letters>>1|next>>letterLane<<63
 		afterDigit, beforeDigit := digits<<1|digitsBefore>>63, digits>>1|next>>digitLane<<63
 		// A letter joiner after a byte outside ASCII is always kept: a Hebrew word may end in an apostrophe (WB7a).
 		members := letters | digits | letterJoiners&afterLetter&(beforeLetter|afterDigit) | digitJoiners&afterDigit&beforeDigit
-		bounds = appendBitIndexes(bounds, members^(members<<1|membersBefore>>63), uint32(offset))
+		afterMember := members<<1 | membersBefore>>63
+		digitCuts := (letters ^ digits) & (afterLetter ^ afterDigit) & (letters ^ afterLetter) & c.digitCutMask
+		starts = appendBitIndexes(starts, members&^afterMember|digitCuts, uint32(offset))
+		ends = appendBitIndexes(ends, afterMember&^members|digitCuts, uint32(offset))
 		lettersBefore, digitsBefore, membersBefore = letters, digits, members
 	}
-	return bounds
+	return starts, ends
 }
 
 // classifyBlock returns the mask of each lane, in which bit i describes block[i].
-func (c *byteClasses) classifyBlock(block *[blockBytes + 1]byte) (letters, digits, letterJoiners, digitJoiners uint64) {
+func (c *pieceCutter) classifyBlock(block *[blockBytes + 1]byte) (letters, digits, letterJoiners, digitJoiners uint64) {
 	for offset := 0; offset < blockBytes; offset += 16 {
 		b := (*[16]byte)(block[offset:])
 		lanes := uint64(c.classifyFourBytes(b[0:4]) | c.classifyFourBytes(b[4:8])<<4 |
@@ -99,8 +114,8 @@ func (c *byteClasses) classifyBlock(block *[blockBytes + 1]byte) (letters, digit
 	return letters, digits, letterJoiners, digitJoiners
 }
 
-func (c *byteClasses) classifyFourBytes(b []byte) byteClass {
-	return c[b[0]] + 2*c[b[1]] + 4*(c[b[2]]+2*c[b[3]])
+func (c *pieceCutter) classifyFourBytes(b []byte) byteClass {
+	return c.classes[b[0]] + 2*c.classes[b[1]] + 4*(c.classes[b[2]]+2*c.classes[b[3]])
 }
 
 // appendBitIndexes appends base plus the index of each set bit. It writes groups of 8 and discards the excess,

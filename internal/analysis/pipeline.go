@@ -135,6 +135,9 @@ func (p *pipeline) getSourceOffset(t pendingToken, index int) uint32 {
 
 // sliceToken returns the token for the bytes from start to end of the term of t.
 func (p *pipeline) sliceToken(t pendingToken, start, end int, classes runeClass) pendingToken {
+	if end-start == int(t.termEnd-t.termStart) {
+		return t
+	}
 	return pendingToken{
 		t.termStart + uint32(start), t.termStart + uint32(end),
 		p.getSourceOffset(t, start), p.getSourceOffset(t, end), classes,

@@ -7,7 +7,7 @@ import (
 )
 
 // runeClass is a set of the Unicode properties that tokenizers and filters test.
-// A rune has at most one of the first six.
+// A rune has exactly one of the properties up to classOther.
 type runeClass uint16
 
 const (
@@ -19,12 +19,14 @@ const (
 	classFormat // Invisible, such as a soft hyphen or a direction mark.
 	classConnector
 	classSpace
+	classOther
 	classCJK
 	classLowercaseChanges // The lowercase filter changes the rune.
 	classFoldChanges      // The fold_accents filter changes the rune, or may combine it with the previous one.
 
 	classLetter       = classUpper | classLower | classCaseless
 	classAlphanumeric = classLetter | classDigit
+	classCategories   = classOther<<1 - 1
 )
 
 const classPageSize = 128
@@ -74,6 +76,8 @@ func computeRuneClass(r rune) runeClass {
 		class = classConnector
 	case unicode.IsSpace(r):
 		class = classSpace
+	default:
+		class = classOther
 	}
 	// The prolonged sound marks and the closing mark belong to no script.
 	if class&classAlphanumeric != 0 &&

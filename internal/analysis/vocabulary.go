@@ -3,6 +3,12 @@ package analysis
 // TermID identifies a term within one Analyzer until TrimCache resets it. IDs are dense and start at 0.
 type TermID uint32
 
+const (
+	// maxCachedStemCount keeps vocabulary.stemIDs at 1 MiB of slots.
+	maxCachedStemCount = 48_000
+	prefetchCount      = 64
+)
+
 // vocabulary runs the stemmers that end a filter chain, and assigns IDs to the resulting terms.
 type vocabulary struct {
 	termIDs keyTable
@@ -13,10 +19,23 @@ type vocabulary struct {
 	stemmers []filter
 	stemIDs  keyTable // Caches the ID of each unstemmed term's stem.
 	pipeline pipeline
+
+	prefetchKeys [prefetchCount]slot
 }
 
 func newVocabulary(stemmers []filter) vocabulary {
 	return vocabulary{termIDs: newKeyTable(), termOffsets: []uint32{0}, stemmers: stemmers, stemIDs: newKeyTable()}
+}
+
+// prefetchTerms overlaps the cache misses that resolveTerm would take one by one for the CJK terms among tokens.
+func (v *vocabulary) prefetchTerms(p *pipeline, tokens []pendingToken) {
+	keys := v.prefetchKeys[:0]
+	for _, t := range tokens {
+		if t.combinedClasses&classCJK != 0 {
+			keys = append(keys, v.termIDs.encodeKey(cutTerm(p.getTerm(t))))
+		}
+	}
+	v.termIDs.prefetchSlots(keys)
 }
 
 // resolveTerm returns the ID of the final form of term, whose runes have the given combined classes.
@@ -32,7 +51,7 @@ func (v *vocabulary) resolveTerm(term []byte, classes runeClass) TermID {
 	v.pipeline.addToken(0, len(term), classes)
 	v.pipeline.applyFilters(v.stemmers)
 	id := v.internTerm(cutTerm(v.pipeline.getTerm(v.pipeline.tokens[0])))
-	if v.stemIDs.isFull() {
+	if v.stemIDs.keyCount >= maxCachedStemCount {
 		v.stemIDs.removeAllKeys()
 	}
 	v.stemIDs.addKey(term, uint32(id))
