@@ -1,0 +1,117 @@
+package router
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// feedModel is the compacted logs of the partitions, with skewed clocks and frequent equal
+// timestamps. Writes land between the router's calls.
+type feedModel struct {
+	fakeNode
+	random *rand.Rand
+	clocks [partitionCount + 1]uint64
+	logs   [partitionCount + 1][]*pb.Change
+	// versions holds the acknowledged version of each document.
+	versions         map[string]int64
+	maxWritesPerCall int
+	appendCount      int
+}
+
+func newFeedModel(seed uint64) *feedModel {
+	m := &feedModel{random: rand.New(rand.NewPCG(seed, 0)), versions: map[string]int64{}}
+	m.onReadChanges = m.answerRead
+	m.onAppend = func(request *pb.AppendRequest) (*pb.AppendResponse, error) {
+		m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
+		m.appendCount++
+		// The leader's wall clock is usually past the timestamp to close.
+		m.clocks[request.PartitionId] = max(m.clocks[request.PartitionId], request.CloseTimestamp) + m.random.Uint64N(3)
+		return &pb.AppendResponse{}, nil
+	}
+	return m
+}
+
+func (m *feedModel) writeDocuments(count int) {
+	for range count {
+		partition := 1 + min(m.random.IntN(partitionCount), m.random.IntN(partitionCount))
+		id := fmt.Sprint(partition, "-", m.random.IntN(40))
+		m.versions[id]++
+		m.clocks[partition] += 1 + m.random.Uint64N(2)
+		log := slices.DeleteFunc(m.logs[partition], func(change *pb.Change) bool { return change.Operation.Id == id })
+		m.logs[partition] = append(log, &pb.Change{Timestamp: m.clocks[partition], Operation: &pb.Operation{Kind: kindDelete, Org: "o", Id: id, Version: m.versions[id]}})
+	}
+}
+
+func (m *feedModel) answerRead(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+	m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
+	clock := m.clocks[request.PartitionId]
+	reply := &pb.ReadChangesResponse{Range: getPartitionRange(request.PartitionId), Clock: clock, ScannedTimestamp: min(clock, request.LastTimestamp)}
+	for _, change := range m.logs[request.PartitionId] {
+		if change.Timestamp < request.FirstTimestamp || change.Timestamp > request.LastTimestamp {
+			continue
+		}
+		if reply.Changes = append(reply.Changes, change); len(reply.Changes) == int(request.Limit) {
+			reply.ScannedTimestamp = change.Timestamp
+			break
+		}
+	}
+	return reply, nil
+}
+
+func TestFeedMissesNothing(t *testing.T) {
+	for seed := range uint64(10) {
+		m := newFeedModel(seed)
+		m.writeDocuments(300)
+		m.maxWritesPerCall = 2
+		f := startFixture(t, &m.fakeNode)
+		seen, after, caughtUpCount := map[string]int64{}, "", 0
+		readPage := func(limit int) *client.ChangesResponse {
+			var acknowledged map[string]int64
+			m.runLocked(func() { acknowledged = maps.Clone(m.versions) })
+			page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{After: after, Limit: limit})
+			requireNoError(t, err)
+			for _, change := range page.Changes {
+				if change.Position <= after || change.Version <= seen[change.ID] {
+					t.Fatalf("seed %d: change %+v follows position %s and version %d", seed, change, after, seen[change.ID])
+				}
+				after, seen[change.ID] = change.Position, change.Version
+			}
+			if page.Next < after || len(page.Changes) > limit {
+				t.Fatalf("seed %d: page has %d changes and next %s after %s", seed, len(page.Changes), page.Next, after)
+			}
+			after = page.Next
+			for id, version := range acknowledged {
+				if page.CaughtUp && seen[id] < version {
+					t.Fatalf("seed %d: caught up with %s at version %d, expected %d", seed, id, seen[id], version)
+				}
+			}
+			return page
+		}
+		for i := range 60 {
+			if readPage([]int{1, 7, 50}[i%3]).CaughtUp {
+				caughtUpCount++
+			}
+		}
+		m.runLocked(func() { m.maxWritesPerCall = 0 })
+		if !readPage(1000).CaughtUp || caughtUpCount == 0 {
+			t.Errorf("seed %d: the feed caught up %d times under writes, or not after them", seed, caughtUpCount)
+		}
+		m.runLocked(func() { m.appendCount = 0 })
+		for range 3 {
+			if page := readPage(10); !page.CaughtUp || len(page.Changes) > 0 {
+				t.Errorf("seed %d: idle page = %+v", seed, page)
+			}
+		}
+		m.runLocked(func() {
+			if m.appendCount != 0 {
+				t.Errorf("seed %d: polling an idle cluster appended %d records", seed, m.appendCount)
+			}
+		})
+	}
+}

@@ -1,0 +1,209 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// searchModel is splitOrg with two documents in each partition, which members of one group read.
+// Its route names generation 2, so the map's guess is wrong.
+type searchModel struct {
+	fakeNode
+	isMember            bool
+	membershipTimestamp uint64
+	aclVersion          int64
+	// documentCount is what each partition reports. A score is the summed count times 1 or 2.
+	documentCount uint64
+	// afterScoring runs at the end of each scoring call.
+	afterScoring func(partitionID uint32, reply *pb.SearchResponse) error
+}
+
+func newSearchModel() *searchModel {
+	m := &searchModel{isMember: true, aclVersion: 1, documentCount: 2, afterScoring: func(uint32, *pb.SearchResponse) error { return nil }}
+	m.onSearch = m.answerSearch
+	m.onResolveUser = func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
+		return &pb.ResolveUserResponse{Principals: m.getPrincipals()}, nil
+	}
+	return m
+}
+
+func (m *searchModel) getPrincipals() *pb.Principals {
+	principals := &pb.Principals{MembershipTimestamp: m.membershipTimestamp}
+	if m.isMember {
+		principals.Names = []string{"group:readers"}
+	}
+	return principals
+}
+
+func (m *searchModel) answerSearch(request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	if request.GenerationId != 2 && (request.GenerationId != 0 || request.PartitionId != 1) {
+		return nil, apierror.New(apierror.GenerationGone, "generation %d is dropped", request.GenerationId)
+	}
+	reply := &pb.SearchResponse{Range: getPartitionRange(request.PartitionId), GenerationId: 2, GenerationName: "g2"}
+	if request.StatisticsOnly {
+		reply.Statistics, reply.Principals = &pb.Statistics{DocumentCount: m.documentCount}, m.getPrincipals()
+		return reply, nil
+	}
+	for factor := 2; factor > 0 && len(request.Principals.Names) > 0; factor-- {
+		hit := &pb.Hit{Id: fmt.Sprintf("%d-%d", factor, request.PartitionId), Version: 1, AclVersion: m.aclVersion,
+			Score: float64(factor) * float64(request.Statistics.DocumentCount)}
+		if after := request.After; after == nil || hit.Score < after.Score || hit.Score == after.Score && hit.Id > after.Id {
+			reply.Hits = append(reply.Hits, hit)
+		}
+	}
+	return reply, m.afterScoring(request.PartitionId, reply)
+}
+
+var splitQuery = client.SearchRequest{Query: "q", User: "u", Limit: 4}
+
+func TestPagesKeepTheStatisticsOfTheFirst(t *testing.T) {
+	m := newSearchModel()
+	f := startFixture(t, &m.fakeNode)
+	var hits []string
+	query := splitQuery
+	for pageIndex := range 2 {
+		page, err := f.client.Search(t.Context(), splitOrg, query)
+		requireNoError(t, err)
+		if page.Generation != "g2" || page.Stale || (page.NextCursor == "") != (pageIndex == 1) {
+			t.Errorf("page %d = %+v", pageIndex, page)
+		}
+		for _, hit := range page.Hits {
+			hits = append(hits, fmt.Sprint(hit.ID, "=", hit.Score))
+		}
+		query.Cursor += page.NextCursor
+		m.runLocked(func() { m.documentCount = 100 })
+	}
+	if actual, expected := strings.Join(hits, " "), "2-1=12 2-2=12 2-3=12 1-1=6 1-2=6 1-3=6"; actual != expected {
+		t.Errorf("hits = %s, expected %s", actual, expected)
+	}
+	formatBody := func(text, more string) *strings.Reader {
+		return strings.NewReader(fmt.Sprintf(`{"query":%q,"user":"u","cursor":%q%s}`, text, query.Cursor, more))
+	}
+	f.expectProblem("POST /v1/orgs/other/search", formatBody("q", ""), 400, "cursor")
+	f.expectProblem("POST /v1/orgs/split/search", formatBody("other", ""), 400, "cursor")
+	f.expectProblem("POST /v1/orgs/split/search", formatBody("q", `,"generation":"g1"`), 400, "cursor")
+	m.runLocked(func() { m.isMember = false })
+	if page, err := f.client.Search(t.Context(), splitOrg, query); err != nil || len(page.Hits) != 0 {
+		t.Errorf("page after a revocation = %+v, %v", page, err)
+	}
+}
+
+func TestInconsistentRepliesAreNotMerged(t *testing.T) {
+	for name, corrupt := range map[string]func(*pb.SearchResponse){
+		"generation": func(reply *pb.SearchResponse) { reply.GenerationId = 1 },
+		"range":      func(reply *pb.SearchResponse) { reply.Range.Last.DocumentHash-- },
+	} {
+		m := newSearchModel()
+		m.afterScoring = func(partitionID uint32, reply *pb.SearchResponse) error {
+			if partitionID == 2 {
+				corrupt(reply)
+			}
+			return nil
+		}
+		startFixture(t, &m.fakeNode).expectProblem("POST /v1/orgs/split/search", strings.NewReader(`{"query":"q","user":"u"}`), 503, name)
+	}
+}
+
+func TestSearchRestartsWhileAGenerationIsDelivered(t *testing.T) {
+	m := newSearchModel()
+	refusalCount := 0
+	m.afterScoring = func(partitionID uint32, reply *pb.SearchResponse) error {
+		if partitionID == 3 && refusalCount < 2 {
+			refusalCount++
+			return apierror.New(apierror.GenerationNotReady, "not delivered")
+		}
+		reply.Stale = partitionID == 2
+		return nil
+	}
+	page, err := startFixture(t, &m.fakeNode).client.Search(t.Context(), splitOrg, splitQuery)
+	if err != nil || len(page.Hits) != 4 || !page.Stale {
+		t.Errorf("page = %+v, %v, expected 4 stale hits", page, err)
+	}
+}
+
+func TestOldMembershipsNeverMeetNewContent(t *testing.T) {
+	m := newSearchModel()
+	m.afterScoring = func(uint32, *pb.SearchResponse) error {
+		m.isMember, m.membershipTimestamp = false, 1
+		return nil
+	}
+	page, err := startFixture(t, &m.fakeNode).client.Search(t.Context(), splitOrg, splitQuery)
+	if err != nil || len(page.Hits) != 0 || page.Stale {
+		t.Errorf("page = %+v, %v, expected a fresh one without hits", page, err)
+	}
+}
+
+func TestSearchEndsUnderConstantMembershipChanges(t *testing.T) {
+	t.Parallel()
+	m := newSearchModel()
+	m.afterScoring = func(uint32, *pb.SearchResponse) error {
+		m.membershipTimestamp++
+		return nil
+	}
+	f := startFixture(t, &m.fakeNode)
+	if page, err := f.client.Search(t.Context(), splitOrg, splitQuery); err != nil || len(page.Hits) != 4 || !page.Stale {
+		t.Errorf("page = %+v, %v, expected 4 stale hits", page, err)
+	}
+	// If the ACLs change in every round too, no instant is known at which the user could read a hit.
+	m.runLocked(func() {
+		m.afterScoring = func(uint32, *pb.SearchResponse) error {
+			m.membershipTimestamp++
+			m.aclVersion++
+			return nil
+		}
+	})
+	if page, err := f.client.Search(t.Context(), splitOrg, splitQuery); !client.HasCode(err, client.CodeUnavailable) {
+		t.Errorf("page = %+v, %v, expected unavailable", page, err)
+	}
+}
+
+func TestGetDocumentRechecksMemberships(t *testing.T) {
+	id := "d"
+	for keyspace.DecodeRange(getPartitionRange(1)).Contains(keyspace.GetDocumentKey(splitOrg, id)) {
+		id += "d"
+	}
+	for _, staysMember := range []bool{false, true} {
+		m := newSearchModel()
+		m.onGetDocument = func(request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+			m.isMember = staysMember
+			m.membershipTimestamp++
+			if request.Principals != nil && len(request.Principals.Names) == 0 {
+				return &pb.GetDocumentResponse{}, nil
+			}
+			return &pb.GetDocumentResponse{Document: &pb.Operation{Version: 1, Content: &pb.Content{Text: []byte{0}}}}, nil
+		}
+		_, err := startFixture(t, &m.fakeNode).client.GetDocumentAsUser(t.Context(), splitOrg, id, "u")
+		if staysMember && err != nil || !staysMember && !client.HasCode(err, client.CodeNotFound) {
+			t.Errorf("staysMember=%t: error = %v", staysMember, err)
+		}
+	}
+}
+
+func FuzzDecodeCursor(f *testing.F) {
+	key := cursorKey("key")
+	original := cursor{7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}}
+	valid, err := key.encodeCursor("org", "query", original)
+	requireNoError(f, err)
+	f.Add("org", "query", valid)
+	f.Add("or", "gquery", valid)
+	f.Add("org", "query", valid[:len(valid)-1])
+	f.Add("org", "query", valid[:5]+"_"+valid[6:])
+	f.Fuzz(func(t *testing.T, org, query, text string) {
+		decoded, err := key.decodeCursor(org, query, text)
+		// The base64 decoder skips line breaks.
+		isValid := slices.Equal([]string{org, query, strings.NewReplacer("\r", "", "\n", "").Replace(text)}, []string{"org", "query", valid})
+		if isValid != (err == nil) {
+			t.Fatalf("decodeCursor(%q, %q, %q): error = %v", org, query, text, err)
+		}
+		if isValid && (decoded.generationID != 7 || !decoded.statistics.EqualVT(original.statistics) || !decoded.after.EqualVT(original.after)) {
+			t.Fatalf("cursor = %+v, expected %+v", decoded, original)
+		}
+	})
+}

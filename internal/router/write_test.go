@@ -1,0 +1,178 @@
+package router
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/go-json-experiment/json"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+var errNodeOverloaded = apierror.New(apierror.Overloaded, "node is overloaded")
+
+func refuseAllButPermissions(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+	if request.Class != pb.WriteClass_WRITE_CLASS_PERMISSION {
+		return nil, errNodeOverloaded
+	}
+	return acknowledgeWrite(request), nil
+}
+
+func summarizeItems(items []client.BulkItem) string {
+	var parts []string
+	for _, item := range items {
+		parts = append(parts, fmt.Sprintf("%d:%d", item.Line, item.Status))
+	}
+	return strings.Join(parts, " ")
+}
+
+func TestBulkReportsEachLine(t *testing.T) {
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		reply := acknowledgeWrite(request)
+		for i, operation := range request.Operations {
+			if operation.Id == "conflict" {
+				reply.Results[i].Outcome = pb.Outcome_OUTCOME_VERSION_CONFLICT
+			}
+		}
+		return reply, nil
+	}})
+	result, err := f.client.WriteBulkLines(t.Context(), []byte("\uFEFF"+strings.Join([]string{
+		`{"op":"put","org":"o","id":"a","version":1,"body":"text","position":"ignored"}`,
+		` `,
+		`{"op":"put","org":"o","id":"a","version":1`,
+		`{"op":"put","org":"o","id":"a","version":1,"deny":["everyone"]}`,
+		`{"op":"put","org":"o","id":"conflict","version":1}`,
+		``,
+		`{"op":"","org":"o","id":"a","version":1}`,
+		`{"op":"delete","org":"o","id":"` + strings.Repeat("x", 257) + `","version":1}`,
+		`{"op":"set_acl","org":"o","id":"a","version":"4","allow":["everyone"]}`,
+		`{"op":"add_member","org":"o","group":"g","version":1}`,
+		`{"op":"remove_member","org":"o","group":"g","principal":"user:u","version":1}`,
+	}, "\r\n")))
+	requireNoError(t, err)
+	const expected = "1:200 3:400 4:400 5:409 7:400 8:413 9:200 10:400 11:200"
+	if actual := summarizeItems(result.Items); actual != expected || !result.Errors || result.Items[6].Version != 4 {
+		t.Errorf("items = %s, expected %s: %+v", actual, expected, result)
+	}
+	if _, text := f.sendRequest("POST /v1/bulk", nil); text != `{"errors":false,"items":[]}` {
+		t.Errorf("empty bulk = %s", text)
+	}
+}
+
+func TestBulkKeepsTheOrderOfEachDocument(t *testing.T) {
+	lastVersions := map[string]int64{}
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		reply := acknowledgeWrite(request)
+		for i, operation := range request.Operations {
+			if version := reply.Results[i].Version; version < lastVersions[operation.Id] {
+				t.Errorf("document %s: line %d arrived after line %d", operation.Id, version, lastVersions[operation.Id])
+			}
+			lastVersions[operation.Id] = reply.Results[i].Version
+			if operation.Kind == kindPut && request.Class != pb.WriteClass_WRITE_CLASS_BULK || len(request.Operations) > maxRecordOperations {
+				t.Errorf("record of class %s has %d operations, one of kind %s", request.Class, len(request.Operations), operation.Kind)
+			}
+		}
+		return reply, nil
+	}})
+	random := rand.New(rand.NewPCG(1, 2))
+	operations := make([]client.Operation, 20000)
+	for i := range operations {
+		op := []string{client.OpPut, client.OpDelete, client.OpSetACL}[random.IntN(3)]
+		operations[i] = client.Operation{Op: op, Org: splitOrg, ID: fmt.Sprint(random.IntN(2000)), Version: int64(i + 1)}
+	}
+	result, err := f.client.WriteBulk(t.Context(), operations)
+	requireNoError(t, err)
+	for i, item := range result.Items {
+		if item.Version != int64(i+1) {
+			t.Fatalf("item %d = %+v", i, item)
+		}
+	}
+}
+
+func TestOverloadedBulkStillRevokes(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, &fakeNode{onWrite: refuseAllButPermissions})
+	result, err := f.client.WriteBulk(t.Context(), []client.Operation{
+		{Op: client.OpPut, Org: "o", ID: "a", Version: 1},
+		{Op: client.OpSetACL, Org: "o", ID: "a", Version: 1},
+		{Op: client.OpDelete, Org: "o", ID: "b", Version: 1},
+	})
+	requireNoError(t, err)
+	if actual, expected := summarizeItems(result.Items), "1:429 2:200 3:200"; actual != expected {
+		t.Errorf("items = %s, expected %s", actual, expected)
+	}
+}
+
+func TestRefusalAfterUnknownOutcomeIsUnavailable(t *testing.T) {
+	attempted := map[string]bool{}
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		if id := request.Operations[0].Id; !attempted[id] {
+			attempted[id] = true
+			return nil, apierror.New(apierror.Unavailable, "leadership was lost")
+		}
+		return nil, errNodeOverloaded
+	}})
+	f.expectProblem("PUT /v1/orgs/o/documents/a", strings.NewReader(`{"version":1}`), 503, "")
+	result, err := f.client.WriteBulk(t.Context(), []client.Operation{{Op: client.OpPut, Org: "o", ID: "b", Version: 1}})
+	if err != nil || result.Items[0].Code != client.CodeUnavailable {
+		t.Errorf("bulk = %+v, %v, expected unavailable", result, err)
+	}
+}
+
+func TestOnlyRevokingPutsPassAnOverload(t *testing.T) {
+	current := &pb.Operation{Acl: &pb.ACL{Version: 5, Allow: []string{"user:a", "user:b"}}}
+	f := startFixture(t, &fakeNode{onWrite: refuseAllButPermissions, onGetDocument: func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+		return &pb.GetDocumentResponse{Document: current}, nil
+	}})
+	checkPuts := func() {
+		for acl, expected := range map[string]int{
+			`null`: 429,
+			`{"version":6,"allow":["user:a","user:b","user:c"]}`:          429,
+			`{"version":4,"allow":["user:a"]}`:                            429,
+			`{"version":6,"allow":["user:a"]}`:                            200,
+			`{"version":6,"allow":["user:a","user:b"],"deny":["user:a"]}`: 200,
+		} {
+			reply, _ := f.sendRequest("PUT /v1/orgs/o/documents/d", strings.NewReader(`{"version":1,"acl":`+acl+`}`))
+			if reply.StatusCode != expected || (reply.Header.Get("Retry-After") != "") != (expected == 429) {
+				t.Errorf("put with acl %s: status %d and header %v, expected %d", acl, reply.StatusCode, reply.Header, expected)
+			}
+		}
+	}
+	checkPuts()
+	// Now the router itself refuses edits, because permission changes are congested.
+	permissions := f.server.limiters[classPermission]
+	for _, org := range []string{"a", "b"} {
+		_, err := permissions.acquire(t.Context(), org, permissions.capacity.byteCount*2/5)
+		requireNoError(t, err)
+	}
+	checkPuts()
+	f.expectProblem("POST /v1/bulk", strings.NewReader(`{}`), 429, "bulk")
+}
+
+func FuzzParseLine(f *testing.F) {
+	f.Add([]byte(`{"op":"put","org":"o","id":"a","version":"7","title":"t","body":"b","attributes":{"a":[1.0]},"acl":{"version":1,"deny":["user:u"]}}`))
+	f.Add([]byte(`{"op":"set_acl","org":"o","id":"a","version":1,"allow":["everyone"]}`))
+	f.Add([]byte(`{"op":"delete","org":"o","id":"a","version":1}`))
+	f.Add([]byte(`{"op":"add_member","org":"o","group":"g","principal":"group:h","version":1}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		operation, err := parseLine(data)
+		if err != nil {
+			if status, _ := classifyError(err); !slices.Contains([]int{400, 413}, status) {
+				t.Fatalf("status = %d for %v", status, err)
+			}
+			return
+		}
+		line, err := formatLine(operation)
+		requireNoError(t, err)
+		encoded, err := json.Marshal(line, encodeOptions)
+		requireNoError(t, err)
+		if again, err := parseLine(encoded); err != nil || !again.EqualVT(operation) {
+			t.Fatalf("%s is formatted as %s, which parses as %v, %v", data, encoded, again, err)
+		}
+	})
+}
