@@ -27,6 +27,9 @@ const (
 	ReplicaUnreachable ReplicaState = "unreachable"
 )
 
+// IsHealthy reports whether the replica is a proven voter that knows its leader.
+func (s ReplicaState) IsHealthy() bool { return s == ReplicaLeader || s == ReplicaFollower }
+
 // Status is the body of GET /v1/cluster.
 type Status struct {
 	// ControlLeader is an address, or empty.
@@ -140,7 +143,7 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions) GroupS
 		if descriptions[node.ID] != nil {
 			replica.State = ClassifyReplica(node.ID, info)
 		}
-		replica.Healthy = replica.State == ReplicaLeader || replica.State == ReplicaFollower
+		replica.Healthy = replica.State.IsHealthy()
 		for _, id := range info.GetAwaitedNodeIds() {
 			replica.AwaitedNodes = append(replica.AwaitedNodes, m.GetNodeName(NodeID(id)))
 		}

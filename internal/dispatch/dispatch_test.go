@@ -1,0 +1,243 @@
+package dispatch
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/transport/transporttest"
+)
+
+// fakeNode replies with its ID. The test's leader accepts writes, and the others name it.
+type fakeNode struct {
+	pb.UnimplementedDataServer
+	pb.UnimplementedNodeServer
+	pb.UnimplementedControlServer
+	id        uint64
+	leader    *atomic.Uint64
+	silent    atomic.Bool
+	refusal   atomic.Pointer[apierror.Error]
+	callCount atomic.Int64
+}
+
+func (n *fakeNode) admitCall(ctx context.Context) error {
+	n.callCount.Add(1)
+	if n.silent.Load() {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	if refusal := n.refusal.Load(); refusal != nil {
+		return refusal
+	}
+	return nil
+}
+
+func (n *fakeNode) Search(ctx context.Context, _ *pb.SearchRequest) (*pb.SearchResponse, error) {
+	return &pb.SearchResponse{GenerationId: n.id}, n.admitCall(ctx)
+}
+
+func (n *fakeNode) Append(ctx context.Context, _ *pb.AppendRequest) (*pb.AppendResponse, error) {
+	err := n.admitCall(ctx)
+	if leader := n.leader.Load(); err == nil && leader != n.id {
+		err = &apierror.Error{Code: apierror.NotLeader, LeaderNodeID: leader}
+	}
+	return &pb.AppendResponse{Timestamp: n.id}, err
+}
+
+// VerifyGeneration outlasts CallTimeout.
+func (n *fakeNode) VerifyGeneration(ctx context.Context, _ *pb.VerifyGenerationRequest) (*pb.GateResult, error) {
+	if _, err := n.Append(ctx, nil); err != nil {
+		return nil, err
+	}
+	time.Sleep(CallTimeout + time.Second)
+	return &pb.GateResult{Passed: true}, nil
+}
+
+func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
+	if n.silent.Load() {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return &pb.DescribeNodeResponse{Node: &pb.NodeInfo{Id: n.id}, Groups: []*pb.GroupInfo{{LeaderNodeId: n.leader.Load()}}}, nil
+}
+
+type fixture struct {
+	*Dispatcher
+	t      *testing.T
+	nodes  map[uint64]*fakeNode
+	leader atomic.Uint64
+}
+
+// startFixture starts the nodes 1 to 3, of which 1 leads.
+func startFixture(t *testing.T) *fixture {
+	t.Parallel()
+	f := &fixture{t: t, nodes: map[uint64]*fakeNode{}}
+	f.leader.Store(1)
+	credentials := transporttest.CreateCredentials(t)
+	placement := &pb.Placement{NodeIds: []uint64{1, 2, 3}}
+	encoded := &pb.ClusterMap{Control: placement, Partitions: []*pb.PartitionInfo{{Id: 1, Range: keyspace.FullRange.Encode(), Placement: placement}}}
+	for _, id := range placement.NodeIds {
+		node := &fakeNode{id: id, leader: &f.leader}
+		f.nodes[id] = node
+		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server *grpc.Server) {
+			pb.RegisterDataServer(server, node)
+			pb.RegisterNodeServer(server, node)
+			pb.RegisterControlServer(server, node)
+		})})
+	}
+	clusterMap, err := clustermap.Decode(encoded)
+	if err != nil {
+		t.Fatal(err)
+	}
+	pool := transport.NewPool(credentials)
+	t.Cleanup(pool.Close)
+	f.Dispatcher = New(pool, func() *clustermap.Map { return clusterMap })
+	t.Cleanup(f.Close)
+	return f
+}
+
+func (f *fixture) callRead() (uint64, error) {
+	response, err := CallAnyReplica(f.t.Context(), f.Dispatcher, 1, func(ctx context.Context, client pb.DataClient) (*pb.SearchResponse, error) {
+		return client.Search(ctx, &pb.SearchRequest{})
+	})
+	return response.GetGenerationId(), err
+}
+
+func (f *fixture) callWrite() (uint64, error) {
+	response, err := CallLeader(f.t.Context(), f.Dispatcher, 1, transport.BulkTraffic, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
+		return client.Append(ctx, &pb.AppendRequest{})
+	})
+	return response.GetTimestamp(), err
+}
+
+func (f *fixture) callControl() (*pb.GateResult, error) {
+	return CallControl(f.t.Context(), f.Dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.GateResult, error) {
+		return client.VerifyGeneration(ctx, &pb.VerifyGenerationRequest{})
+	})
+}
+
+func (f *fixture) expectReply(call func() (uint64, error), expectedID uint64) {
+	f.t.Helper()
+	if id, err := call(); err != nil || id != expectedID {
+		f.t.Fatalf("node %d replied (error %v), expected node %d", id, err, expectedID)
+	}
+}
+
+func (f *fixture) expectCode(call func() (uint64, error), expected apierror.Code) {
+	f.t.Helper()
+	if _, err := call(); !apierror.HasCode(err, expected) {
+		f.t.Fatalf("error is %v, expected %s", err, expected)
+	}
+}
+
+func TestReadAvoidsSilentNodesUntilTheyAnswerProbes(t *testing.T) {
+	f := startFixture(t)
+	f.nodes[1].silent.Store(true)
+	f.nodes[2].silent.Store(true)
+	for range 200 {
+		f.expectReply(f.callRead, 3)
+	}
+	// A suspected node is still a last resort for a hedge, if node 3 is slow.
+	if count := f.nodes[1].callCount.Load() + f.nodes[2].callCount.Load(); count > 20 {
+		t.Fatalf("the silent nodes got %d of 200 reads", count)
+	}
+	f.nodes[1].silent.Store(false)
+	for id := uint64(3); id != 1; {
+		var err error
+		if id, err = f.callRead(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestReadRetriesOnlyRefusalsThatAnotherReplicaMayNotGive(t *testing.T) {
+	f := startFixture(t)
+	f.nodes[1].refusal.Store(apierror.New(apierror.ReplicaNotReady, ""))
+	f.nodes[2].refusal.Store(apierror.New(apierror.Overloaded, ""))
+	for range 10 {
+		f.expectReply(f.callRead, 3)
+	}
+	for _, code := range []apierror.Code{apierror.Overloaded, apierror.GenerationGone} {
+		for _, node := range f.nodes {
+			node.refusal.Store(apierror.New(code, ""))
+		}
+		f.expectCode(f.callRead, code)
+	}
+}
+
+func TestReplyThatIsNotPreferredIsStillReturned(t *testing.T) {
+	f := startFixture(t)
+	response, err := CallPreferredReplica(t.Context(), f.Dispatcher, 1, func(*pb.SearchResponse) bool { return false },
+		func(ctx context.Context, client pb.DataClient) (*pb.SearchResponse, error) {
+			return client.Search(ctx, &pb.SearchRequest{})
+		})
+	if err != nil || response.GenerationId == 0 {
+		t.Fatalf("response is %v, error is %v", response, err)
+	}
+}
+
+func TestWriteFollowsHintsAndLeavesSilentLeader(t *testing.T) {
+	f := startFixture(t)
+	f.expectReply(f.callWrite, 1)
+	f.leader.Store(2)
+	f.expectReply(f.callWrite, 2)
+	f.nodes[2].silent.Store(true)
+	f.leader.Store(3)
+	f.expectReply(f.callWrite, 3)
+	before := f.nodes[2].callCount.Load()
+	f.expectReply(f.callWrite, 3)
+	if after := f.nodes[2].callCount.Load(); after != before {
+		t.Fatalf("the silent node got %d more writes", after-before)
+	}
+}
+
+func TestWriteIsNeverOverloadedAfterUnknownOutcome(t *testing.T) {
+	f := startFixture(t)
+	f.expectReply(f.callWrite, 1)
+	for _, node := range f.nodes {
+		node.refusal.Store(apierror.New(apierror.Overloaded, ""))
+	}
+	f.expectCode(f.callWrite, apierror.Overloaded)
+
+	f.nodes[1].refusal.Store(apierror.New(apierror.Unavailable, ""))
+	f.expectCode(f.callWrite, apierror.Unavailable)
+
+	f.recordLeader(1, 1)
+	f.nodes[1].silent.Store(true)
+	f.leader.Store(2)
+	f.expectCode(f.callWrite, apierror.Unavailable)
+}
+
+func TestControlCallOutlastsTimeoutOnlyWithLeader(t *testing.T) {
+	f := startFixture(t)
+	orphaned := make(chan error)
+	go func() {
+		// Partition 1 stands in for a group that never elects a leader.
+		_, err := CallLeader(t.Context(), f.Dispatcher, 1, transport.InteractiveTraffic, func(context.Context, pb.DataClient) (any, error) {
+			return nil, apierror.New(apierror.NotLeader, "")
+		})
+		orphaned <- err
+	}()
+	if result, err := f.callControl(); err != nil || !result.Passed {
+		t.Errorf("result is %v, error is %v", result, err)
+	}
+	if err := <-orphaned; !apierror.HasCode(err, apierror.Unavailable) {
+		t.Errorf("error is %v, expected unavailable", err)
+	}
+}
+
+func TestControlCallEndsIfLeaderIsSilent(t *testing.T) {
+	f := startFixture(t)
+	f.nodes[1].silent.Store(true)
+	if _, err := f.callControl(); !apierror.HasCode(err, apierror.Unavailable) {
+		t.Fatalf("error is %v, expected unavailable", err)
+	}
+}

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/changelog"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/statefile"
+)
+
+// The entries of a data directory. docs/formats/node.md describes them.
+const (
+	lockFileName  = "LOCK"
+	mapFileName   = "cluster-map"
+	stateName     = "state"
+	discardedName = "discarded"
+
+	// Under stateName, so that one rename discards an identity with all its data.
+	identityFileName = "identity"
+	controlFileName  = "control"
+	logName          = "log"
+	replicasName     = "replicas"
+)
+
+const (
+	identityMagic statefile.Magic = "GSID"
+	mapMagic      statefile.Magic = "GSCM"
+)
+
+// dataDirectory is a node's locked data directory.
+type dataDirectory struct {
+	filesystem vfs.FS
+	root       string
+	lock       io.Closer
+	logger     *slog.Logger
+}
+
+func openDataDirectory(filesystem vfs.FS, root string, logger *slog.Logger) (*dataDirectory, error) {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return nil, err
+	}
+	if err := createDirectory(filesystem, root); err != nil {
+		return nil, err
+	}
+	lock, err := filesystem.Lock(filepath.Join(root, lockFileName))
+	if err != nil {
+		return nil, fmt.Errorf("lock the data directory %s, which another node may be using: %w", root, err)
+	}
+	return &dataDirectory{filesystem: filesystem, root: root, lock: lock, logger: logger}, nil
+}
+
+func createDirectory(filesystem vfs.FS, path string) error {
+	if err := filesystem.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return statefile.SyncDirectory(filesystem, filepath.Dir(path))
+}
+
+func (d *dataDirectory) getStatePath(name string) string {
+	return filepath.Join(d.root, stateName, name)
+}
+
+// loadIdentity returns the identity that the data belongs to, or else a new one with no data.
+//
+// An identity that has not joined does not survive a restart. Otherwise a copy of the directory
+// from before `init` could return as a voter that remembers nothing of its groups.
+func (d *dataDirectory) loadIdentity() (*pb.NodeIdentity, error) {
+	identity := &pb.NodeIdentity{}
+	err := statefile.Read(d.filesystem, d.getStatePath(identityFileName), identityMagic, identity)
+	switch {
+	case err == nil && identity.Joined:
+		return identity, nil
+	case errors.Is(err, statefile.ErrCorrupt):
+		d.logger.Error("the identity file is corrupt", "error", err)
+	case err != nil && !errors.Is(err, fs.ErrNotExist):
+		return nil, err
+	}
+	if err := d.discardState(); err != nil {
+		return nil, err
+	}
+	if err := createDirectory(d.filesystem, filepath.Join(d.root, stateName)); err != nil {
+		return nil, err
+	}
+	identity = &pb.NodeIdentity{NodeId: uint64(changelog.NewNodeID())}
+	return identity, d.saveIdentity(identity)
+}
+
+func (d *dataDirectory) saveIdentity(identity *pb.NodeIdentity) error {
+	return statefile.Write(d.filesystem, d.getStatePath(identityFileName), identityMagic, identity)
+}
+
+// loadMap returns nil if there is no intact copy of the map, which other nodes can then supply.
+func (d *dataDirectory) loadMap() (*pb.ClusterMap, error) {
+	encoded := &pb.ClusterMap{}
+	err := statefile.Read(d.filesystem, filepath.Join(d.root, mapFileName), mapMagic, encoded)
+	switch {
+	case errors.Is(err, statefile.ErrCorrupt):
+		d.logger.Warn("ignoring the stored cluster map", "error", err)
+		return nil, nil
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, nil
+	}
+	return encoded, err
+}
+
+func (d *dataDirectory) saveMap(encoded *pb.ClusterMap) error {
+	return statefile.Write(d.filesystem, filepath.Join(d.root, mapFileName), mapMagic, encoded)
+}
+
+// discardState moves the identity and its data aside, if there are any. They may hold the last
+// copy of acknowledged writes, so only deleteDiscardedState deletes them.
+func (d *dataDirectory) discardState() error {
+	source, parent := filepath.Join(d.root, stateName), filepath.Join(d.root, discardedName)
+	if _, err := d.filesystem.Stat(source); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	if err := createDirectory(d.filesystem, parent); err != nil {
+		return err
+	}
+	for number := 1; ; number++ {
+		target := filepath.Join(parent, fmt.Sprint(number))
+		if _, err := d.filesystem.Stat(target); err == nil {
+			continue
+		}
+		if err := d.filesystem.Rename(source, target); err != nil {
+			return err
+		}
+		d.logger.Warn("moved the previous identity's data aside", "path", target)
+		return errors.Join(statefile.SyncDirectory(d.filesystem, parent), statefile.SyncDirectory(d.filesystem, d.root))
+	}
+}
+
+func (d *dataDirectory) deleteDiscardedState() error {
+	return d.filesystem.RemoveAll(filepath.Join(d.root, discardedName))
+}

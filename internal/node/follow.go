@@ -1,0 +1,163 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/changelog"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/control"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// followInterval is how soon a replica that a leader created here learns its placement, and how
+// often failed steps are repeated.
+const followInterval = 250 * time.Millisecond
+
+// followMap makes the member agree with each new cluster map. It returns when ctx ends or the
+// identity is retired.
+func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error {
+	current, err := m.watcher.WaitForMap(ctx, 0)
+	if err != nil {
+		return err
+	}
+	if !identity.Joined {
+		if err := m.bootstrapGroups(current); err != nil {
+			return fmt.Errorf("bootstrap the groups: %w", err)
+		}
+		if err := m.directory.saveIdentity(&pb.NodeIdentity{NodeId: identity.NodeId, Joined: true}); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { m.keepRegistered(ctx) })
+	tasks.Go(func() { m.keepMapSaved(ctx) })
+	tasks.Go(func() { m.deleteDiscardedOnceHealed(ctx) })
+
+	for followedVersion := uint64(0); ctx.Err() == nil; {
+		current := m.watcher.GetMap()
+		if current.Version != followedVersion {
+			if err := m.removeRetiredMarks(current); err != nil {
+				return err
+			}
+			followedVersion = current.Version
+		}
+		if current.IsRetired(m.id) {
+			return errIdentityRetired
+		}
+		for _, group := range m.host.Load().GetGroups() {
+			if placement := current.GetGroup(keyspace.PartitionID(group.GetStatus().ID)); placement != nil {
+				group.SetPlacement(placement.PlacementVersion, getReplicaIDs(placement))
+			}
+		}
+		waitContext, cancelWait := context.WithTimeout(ctx, followInterval)
+		// The loop repeats after a new map and after the timeout alike.
+		_, _ = m.watcher.WaitForMap(waitContext, current.Version)
+		cancelWait()
+	}
+	return ctx.Err()
+}
+
+// removeRetiredMarks keeps the disk of a replaced identity from proving itself if it returns to
+// this machine. Two such disks would be a majority of a membership that no longer exists.
+func (m *member) removeRetiredMarks(current *clustermap.Map) error {
+	for _, id := range current.Encoded.RetiredNodeIds {
+		if err := changelog.RemoveMark(m.MarkDirectory, changelog.NodeID(id)); err != nil {
+			return fmt.Errorf("remove the mark of the retired node %s: %w", clustermap.NodeID(id), err)
+		}
+	}
+	return nil
+}
+
+// bootstrapGroups creates the groups that `init` placed on this node. The identity was drawn by
+// this process and has not registered, so nothing but `init` can have put it in a map: an empty
+// disk that returns to a cluster finds no such group.
+func (m *member) bootstrapGroups(current *clustermap.Map) error {
+	groups := map[changelog.GroupID][]changelog.NodeID{}
+	for _, group := range current.GetGroups() {
+		if group.PlacementVersion == control.FirstMapVersion && group.HasReplica(m.id) {
+			groups[changelog.GroupID(group.ID)] = getReplicaIDs(group)
+		}
+	}
+	if len(groups) == 0 {
+		return nil
+	}
+	return m.host.Load().Bootstrap(groups)
+}
+
+func getReplicaIDs(group *clustermap.Partition) []changelog.NodeID {
+	ids := make([]changelog.NodeID, len(group.Replicas))
+	for i, node := range group.Replicas {
+		ids[i] = changelog.NodeID(node.ID)
+	}
+	return ids
+}
+
+// keepRegistered registers the member whenever the map lacks it or has another address for it.
+func (m *member) keepRegistered(ctx context.Context) {
+	for ctx.Err() == nil {
+		current := m.watcher.GetMap()
+		if node, _ := current.FindNode(m.id); node.Address == m.Advertise {
+			if _, err := m.watcher.WaitForMap(ctx, current.Version); err != nil {
+				return
+			}
+			continue
+		}
+		updated, err := dispatch.CallControl(ctx, m.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.ClusterMap, error) {
+			return client.RegisterNode(ctx, &pb.RegisterNodeRequest{Node: m.getNodeInfo()})
+		})
+		if err == nil {
+			err = m.watcher.OfferMap(updated)
+		}
+		if sleepFor(ctx, followInterval) && err != nil {
+			m.Logger.Warn("cannot register with the control group", "error", err)
+		}
+	}
+}
+
+// keepMapSaved stores each new map. A failure, such as a full disk, is not fatal: an older map is
+// still a committed one.
+func (m *member) keepMapSaved(ctx context.Context) {
+	for savedVersion := uint64(0); ctx.Err() == nil; {
+		current, err := m.watcher.WaitForMap(ctx, savedVersion)
+		if err != nil {
+			return
+		}
+		if err := m.directory.saveMap(current.Encoded); err != nil {
+			m.Logger.Warn("cannot store the cluster map", "version", current.Version, "error", err)
+			sleepFor(ctx, time.Second)
+			continue
+		}
+		savedVersion = current.Version
+	}
+}
+
+// deleteDiscardedOnceHealed frees the data of earlier identities once this one is a voter with a
+// leader in all its groups.
+func (m *member) deleteDiscardedOnceHealed(ctx context.Context) {
+	for sleepFor(ctx, followInterval) {
+		if m.isHealed(m.watcher.GetMap()) {
+			if err := m.directory.deleteDiscardedState(); err != nil {
+				m.Logger.Warn("cannot delete the data of earlier identities", "error", err)
+			}
+			return
+		}
+	}
+}
+
+func (m *member) isHealed(current *clustermap.Map) bool {
+	for _, group := range current.GetGroups() {
+		if group.HasReplica(m.id) && !clustermap.ClassifyReplica(m.id, describeGroup(m.getGroup(changelog.GroupID(group.ID)))).IsHealthy() {
+			return false
+		}
+	}
+	_, isMember := current.FindNode(m.id)
+	return isMember
+}

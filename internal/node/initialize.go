@@ -1,0 +1,175 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/control"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+const (
+	commandRetryDelay = 50 * time.Millisecond
+	bootstrapTimeout  = 5 * time.Second
+)
+
+// InitializeConfig describes a new cluster. control.Layout documents the counts and SplitOrgs.
+type InitializeConfig struct {
+	// Join lists all nodes of the new cluster.
+	Join           []string
+	Credentials    *transport.Credentials
+	PartitionCount int
+	ReplicaCount   int
+	SplitOrgs      map[string]int
+}
+
+// InitializeResult describes the cluster that the nodes belong to.
+type InitializeResult struct {
+	// Created is false if an earlier call had created the cluster, whose layout then stays.
+	Created                                 bool
+	NodeCount, PartitionCount, ReplicaCount int
+}
+
+// InitializeCluster creates a cluster from nodes of which none knows one yet. It waits for the
+// nodes to start, and then until every partition is initialized, or until ctx ends. If any of the
+// nodes knows a cluster, it only waits for that one, so a retry is safe.
+func InitializeCluster(ctx context.Context, config InitializeConfig) (*InitializeResult, error) {
+	layout := control.Layout{PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, SplitOrgs: config.SplitOrgs}
+	if err := layout.Validate(); err != nil {
+		return nil, err
+	}
+	if len(config.Join) == 0 {
+		return nil, errors.New("the list of nodes to join is empty")
+	}
+	pool := transport.NewPool(config.Credentials)
+	defer pool.Close()
+
+	// created is the map that this call offered last.
+	var created, current *pb.ClusterMap
+	err := retryUntilSuccess(ctx, func() (err error) {
+		if current, err = fetchNewestMap(ctx, pool, config.Join); current != nil {
+			if current.DeliveredConfiguration == nil {
+				return errors.New("the partitions are not initialized yet")
+			}
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		nodes, err := identifyNodes(ctx, pool, config.Join)
+		if err != nil {
+			return err
+		}
+		if created, err = control.BuildFirstMap(nodes, layout); err != nil {
+			return err
+		}
+		return cmp.Or(distributeFirstMap(ctx, pool, created), errors.New("the nodes are starting their groups"))
+	})
+	if err != nil {
+		return nil, fmt.Errorf("initialize the cluster: %w", err)
+	}
+	return &InitializeResult{
+		Created:   created != nil && created.ClusterId == current.ClusterId,
+		NodeCount: len(current.Nodes), PartitionCount: len(current.Partitions), ReplicaCount: int(current.ReplicaCount),
+	}, nil
+}
+
+// fetchNewestMap returns the newest map on the nodes that answer, if any, and the others' errors.
+func fetchNewestMap(ctx context.Context, pool *transport.Pool, addresses []string) (*pb.ClusterMap, error) {
+	maps, err := callEachAddress(addresses, func(address string) (*pb.ClusterMap, error) {
+		return clustermap.FetchMap(ctx, pool, address, 0, 0)
+	})
+	var newest *pb.ClusterMap
+	for _, candidate := range maps {
+		if candidate.GetVersion() > newest.GetVersion() {
+			newest = candidate
+		}
+	}
+	return newest, err
+}
+
+// identifyNodes returns the distinct nodes at addresses, in that order.
+func identifyNodes(ctx context.Context, pool *transport.Pool, addresses []string) ([]*pb.NodeInfo, error) {
+	described, err := callEachAddress(addresses, func(address string) (*pb.NodeInfo, error) {
+		response, err := clustermap.DescribeNode(ctx, pool, address, &pb.DescribeNodeRequest{})
+		return response.GetNode(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	var nodes []*pb.NodeInfo
+	for _, node := range described {
+		i := slices.IndexFunc(nodes, func(other *pb.NodeInfo) bool { return other.Address == node.Address })
+		if i < 0 {
+			nodes = append(nodes, node)
+		} else if nodes[i].Id != node.Id {
+			return nil, fmt.Errorf("two nodes advertise the address %s", node.Address)
+		}
+	}
+	return nodes, nil
+}
+
+// distributeFirstMap offers the map to the node with the least ID before any other. That node
+// accepts one cluster only, which decides between concurrent calls.
+func distributeFirstMap(ctx context.Context, pool *transport.Pool, first *pb.ClusterMap) error {
+	offerMap := func(address string) (*pb.BootstrapResponse, error) {
+		return transport.Call(ctx, pool, address, bootstrapTimeout, pb.NewNodeClient,
+			func(ctx context.Context, client pb.NodeClient) (*pb.BootstrapResponse, error) {
+				return client.Bootstrap(ctx, &pb.BootstrapRequest{Map: first})
+			})
+	}
+	arbiter := slices.MinFunc(first.Nodes, func(a, b *pb.NodeInfo) int { return cmp.Compare(a.Id, b.Id) })
+	if _, err := offerMap(arbiter.Address); err != nil {
+		return fmt.Errorf("node %s: %w", arbiter.Address, err)
+	}
+	_, err := callEachAddress(getAddresses(first), offerMap)
+	return err
+}
+
+func getAddresses(m *pb.ClusterMap) []string {
+	addresses := make([]string, len(m.Nodes))
+	for i, node := range m.Nodes {
+		addresses[i] = node.Address
+	}
+	return addresses
+}
+
+// callEachAddress runs all calls in parallel, and returns their replies and the first error.
+func callEachAddress[Reply any](addresses []string, call func(address string) (Reply, error)) ([]Reply, error) {
+	replies := make([]Reply, len(addresses))
+	var calls errgroup.Group
+	for i, address := range addresses {
+		calls.Go(func() (err error) {
+			if replies[i], err = call(address); err != nil {
+				return fmt.Errorf("node %s: %w", address, err)
+			}
+			return nil
+		})
+	}
+	return replies, calls.Wait()
+}
+
+// retryUntilSuccess returns the last error that the end of ctx did not cause, if ctx ends first.
+func retryUntilSuccess(ctx context.Context, attempt func() error) error {
+	var lastErr error
+	for {
+		err := attempt()
+		if err == nil {
+			return nil
+		}
+		if lastErr == nil || ctx.Err() == nil {
+			lastErr = err
+		}
+		if !sleepFor(ctx, commandRetryDelay) {
+			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
+		}
+	}
+}

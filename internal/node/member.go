@@ -1,0 +1,125 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/changelog"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/control"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/replica"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+// member is the node under one identity: its log, its replicas and its services.
+type member struct {
+	pb.UnimplementedNodeServer
+	*process
+	id clustermap.NodeID
+	// host is nil while the log is being opened, when state machines can already run.
+	host atomic.Pointer[changelog.Host]
+}
+
+// runMember opens the data, and serves until ctx ends or something fails that the member cannot
+// repair. Everything is closed on return.
+func (p *process) runMember(parent context.Context) (err error) {
+	listener, err := p.openListener()
+	if err != nil {
+		return err
+	}
+	// The server closes the listener too, if it gets to run.
+	defer func() { _ = listener.Close() }()
+	identity, err := p.directory.loadIdentity()
+	if err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancelCause(parent)
+	defer stop(nil)
+	m := &member{process: p, id: clustermap.NodeID(identity.NodeId)}
+
+	controlState, err := control.OpenStateMachine(p.directory.filesystem, p.directory.getStatePath(controlFileName), p.watcher.OfferMap)
+	if err != nil {
+		return fmt.Errorf("open the control state: %w", err)
+	}
+	replicas, err := replica.Open(replica.Config{
+		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
+		GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the replicas: %w", err)
+	}
+	defer func() { err = errors.Join(err, replicas.Close()) }()
+	host, err := changelog.Open(changelog.Config{
+		NodeID: changelog.NodeID(m.id), Address: p.Advertise,
+		FS: p.directory.filesystem, Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
+		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, OnFatalError: stop, Logger: p.Logger,
+		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
+			if id == changelog.ControlGroupID {
+				return controlState, nil
+			}
+			return replicas.OpenStateMachine(id)
+		},
+	})
+	if err != nil {
+		return fmt.Errorf("open the change log: %w", err)
+	}
+	defer func() { err = errors.Join(err, host.Close()) }()
+	m.host.Store(host)
+
+	controlService := control.NewService(control.Config{
+		GetLog: m.getControlLog, State: controlState,
+		Watcher: p.watcher, Pool: p.pool, Dispatcher: p.dispatcher, Logger: p.Logger,
+	})
+	server := transport.NewServer(p.Credentials)
+	host.RegisterService(server)
+	pb.RegisterDataServer(server, replicas)
+	pb.RegisterControlServer(server, controlService)
+	pb.RegisterNodeServer(server, m)
+
+	var tasks sync.WaitGroup
+	tasks.Go(func() { stop(server.Serve(listener)) })
+	tasks.Go(func() { controlService.Run(ctx) })
+	tasks.Go(func() { stop(m.followMap(ctx, identity)) })
+	p.Logger.Info("node is serving", "node_id", m.id.String(), "listen", p.Listen, "advertise", p.Advertise)
+	<-ctx.Done()
+	server.Stop()
+	tasks.Wait()
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+func (m *member) getGroup(id changelog.GroupID) *changelog.Group {
+	if host := m.host.Load(); host != nil {
+		return host.GetGroup(id)
+	}
+	return nil
+}
+
+func (m *member) getControlLog() control.Log {
+	if group := m.getGroup(changelog.ControlGroupID); group != nil {
+		return group
+	}
+	return nil
+}
+
+// dialForLog keeps replication off the connection that carries probes and the controller's calls.
+func (p *process) dialForLog(address string) (grpc.ClientConnInterface, error) {
+	return p.pool.DialTraffic(address, transport.BulkTraffic)
+}
+
+func (p *process) resolveAddress(id changelog.NodeID) (string, bool) {
+	current := p.watcher.GetMap()
+	if current == nil {
+		return "", false
+	}
+	node, found := current.FindNode(clustermap.NodeID(id))
+	return node.Address, found
+}

@@ -1,0 +1,135 @@
+// Package node runs a data node, and holds the operator's commands that address nodes directly.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/changelog"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/fault"
+	"github.com/genswitch/genswitch/internal/replica"
+	"github.com/genswitch/genswitch/internal/statefile"
+	"github.com/genswitch/genswitch/internal/transport"
+)
+
+// rejoinDelay keeps a disk that corrupts everything from exhausting identities in a tight loop.
+const rejoinDelay = 500 * time.Millisecond
+
+// errIdentityRetired ends a member whose identity the cluster has replaced or removed.
+var errIdentityRetired = errors.New("the cluster has retired this node's identity")
+
+// Config describes a data node.
+type Config struct {
+	DataDirectory string
+	// MarkDirectory is volatile and outside DataDirectory. Empty means changelog's default.
+	MarkDirectory string
+	// Listen is a TCP address. Without a host, it is on loopback.
+	Listen string
+	// Advertise is the address at which others reach the node. It defaults to Listen.
+	Advertise string
+	// Join lists nodes from which to learn the cluster map. It may include this one.
+	Join        []string
+	Credentials *transport.Credentials
+	Logger      *slog.Logger
+}
+
+// process holds what outlives a change of identity.
+type process struct {
+	Config
+	directory  *dataDirectory
+	pool       *transport.Pool
+	watcher    *clustermap.Watcher
+	dispatcher *dispatch.Dispatcher
+}
+
+// Run serves until ctx ends, and then returns nil. If the node's data is corrupt or its identity
+// is retired, it moves the data aside and rejoins under a new identity.
+func Run(ctx context.Context, config Config) (err error) {
+	if config.Logger == nil {
+		config.Logger = slog.Default()
+	}
+	directory, err := openDataDirectory(fault.WrapFilesystem(vfs.Default), config.DataDirectory, config.Logger)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, directory.lock.Close()) }()
+
+	p := &process{Config: config, directory: directory, pool: transport.NewPool(config.Credentials)}
+	defer p.pool.Close()
+	p.watcher = clustermap.NewWatcher(p.pool, config.Join, config.Logger)
+	p.dispatcher = dispatch.New(p.pool, p.watcher.GetMap)
+	defer p.dispatcher.Close()
+	stored, err := directory.loadMap()
+	if err == nil && stored != nil {
+		err = p.watcher.OfferMap(stored)
+	}
+	if err != nil {
+		return err
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	defer cancel()
+	tasks.Go(func() { p.watcher.Run(ctx) })
+	for {
+		err := p.runMember(ctx)
+		if ctx.Err() != nil || !isCorruption(err) && !errors.Is(err, errIdentityRetired) {
+			return err
+		}
+		if current := p.watcher.GetMap(); isCorruption(err) && current != nil && current.Encoded.ReplicaCount == 1 {
+			return fmt.Errorf("the cluster has no other replica to rebuild from: %w", err)
+		}
+		config.Logger.Error("rejoining under a new identity", "cause", err)
+		if err := directory.discardState(); err != nil {
+			return err
+		}
+		if !sleepFor(ctx, rejoinDelay) {
+			return nil
+		}
+	}
+}
+
+func isCorruption(err error) bool {
+	return errors.Is(err, changelog.ErrCorrupt) || errors.Is(err, statefile.ErrCorrupt) || replica.IsCorruption(err)
+}
+
+// openListener binds the listen address, and fixes it and the advertised one for later identities.
+func (p *process) openListener() (net.Listener, error) {
+	listener, err := transport.Listen(p.Listen)
+	if err != nil {
+		return nil, err
+	}
+	bound := listener.Addr().(*net.TCPAddr)
+	if p.Advertise == "" {
+		if bound.IP.IsUnspecified() {
+			return nil, errors.Join(fmt.Errorf("listen address %q names no host, so an advertised address is required", p.Listen), listener.Close())
+		}
+		p.Advertise = bound.String()
+		// A host name is kept, since its address can change.
+		if host, _, _ := net.SplitHostPort(p.Listen); host != "" {
+			p.Advertise = net.JoinHostPort(host, fmt.Sprint(bound.Port))
+		}
+	}
+	p.Listen = bound.String()
+	return listener, nil
+}
+
+// sleepFor reports false if ctx ends first.
+func sleepFor(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
