@@ -1,0 +1,158 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+// bodyMatch is an occurrence of a query term in the best chunk.
+type bodyMatch struct {
+	isFound         bool
+	chunk, position uint32
+}
+
+// chunkScore is the partial score of one chunk.
+type chunkScore struct {
+	score    float64
+	position uint32 // of the first term that contributed, which is the rarest
+}
+
+// evaluateDocument offers document to the collector if it matches. driverBound bounds the
+// contribution of the first driverCount terms of s.probeOrder. The tests run from cheap to costly.
+func (s *searcher) evaluateDocument(document uint32, driverCount int, driverBound float64) error {
+	if !s.source.isLive(document) {
+		return nil
+	}
+	// Without a threshold or a required term, probing rejects nothing.
+	filtersFirst := !s.isConjunctive && !s.collector.isFull()
+	if filtersFirst && !s.isAccepted(document) {
+		return nil
+	}
+	bound := driverBound
+	for _, term := range s.probeOrder[driverCount:] {
+		if !s.probeTerm(term, document) && term.isRequired {
+			return nil
+		}
+		if bound += term.titleWeight + term.chunkBound; bound+term.followingBound < s.collector.threshold {
+			return nil
+		}
+	}
+	if !filtersFirst && !s.isAccepted(document) {
+		return nil
+	}
+	for _, term := range s.probeOrder[:driverCount] {
+		s.probeTerm(term, document)
+	}
+	phraseStart, isMatch, err := s.matchPhrases(document)
+	if !isMatch {
+		return err
+	}
+	next := candidate{source: s.source, document: document}
+	next.score, next.match = s.computeScore(document)
+	if next.score < s.collector.threshold {
+		return nil
+	}
+	next.id = s.source.segment.GetID(int(document))
+	if s.collector.isCompetitive(&next) {
+		s.locateMatch(&next, phraseStart)
+		s.collector.addCandidate(&next)
+	}
+	return nil
+}
+
+func (s *searcher) isAccepted(document uint32) bool {
+	return s.accept == nil || s.accept(s.source.ordinals[document], s.source.segment.GetTextTimestamp(int(document)))
+}
+
+// probeTerm loads the term's posting and bounds for document, and reports whether it has one.
+func (s *searcher) probeTerm(term *termScorer, document uint32) bool {
+	if term.cursor.Seek(document) != document {
+		term.posting, term.titleWeight, term.chunkBound = segment.Posting{}, 0, 0
+		return false
+	}
+	term.posting = term.cursor.GetPosting()
+	titleLength, maxChunkLength := s.source.segment.GetLengths(document)
+	term.titleWeight, term.chunkBound = term.computePostingBounds(term.posting, titleLength, maxChunkLength)
+	return true
+}
+
+func (s *searcher) loadLayout(document uint32) *segment.Layout {
+	if s.layoutDocument != document {
+		s.layout.Reset(s.source.segment, document)
+		s.layoutDocument = document
+	}
+	return &s.layout
+}
+
+// computeScore returns the score of a document whose terms have all been probed, or some value below
+// the threshold if the score is. The match has no position yet if the body has only one chunk.
+func (s *searcher) computeScore(document uint32) (float64, bodyMatch) {
+	titleScore, hasSeveralChunks := 0.0, false
+	s.present = s.present[:0]
+	for _, term := range s.ranked {
+		if term.posting.TitleFrequency != 0 {
+			titleScore += term.titleWeight
+		}
+		if term.posting.BodyFrequency != 0 {
+			s.present = append(s.present, term)
+			hasSeveralChunks = term.posting.Peak != 0
+		}
+	}
+	if hasSeveralChunks {
+		bodyScore, match := s.findBestChunk(document, titleScore)
+		return titleScore + bodyScore, match
+	}
+	bodyScore := 0.0
+	_, length := s.source.segment.GetLengths(document)
+	for _, term := range s.present {
+		bodyScore += term.chunk.computeWeight(term.posting.BodyFrequency, length)
+	}
+	return titleScore + bodyScore, bodyMatch{}
+}
+
+// findBestChunk returns the highest chunk score. It adds the rarest terms first, and stops before it
+// reads the positions of the frequent ones if they cannot lift any chunk to the threshold.
+func (s *searcher) findBestChunk(document uint32, titleScore float64) (float64, bodyMatch) {
+	remainingBound := 0.0
+	for _, term := range slices.Backward(s.present) {
+		remainingBound += term.chunkBound
+		term.remainingBound = remainingBound
+	}
+	layout := s.loadLayout(document)
+	s.chunkScores = append(s.chunkScores[:0], make([]chunkScore, layout.GetChunkCount())...)
+	bestScore, bestChunk := -1.0, uint32(0)
+	for i, term := range s.present {
+		if i > 0 && titleScore+bestScore+term.remainingBound < s.collector.threshold {
+			break
+		}
+		positions := term.cursor.GetPositions()
+		for _, occurrences := range layout.ComputeChunkFrequencies(&positions) {
+			chunk := &s.chunkScores[occurrences.Chunk]
+			if chunk.score == 0 {
+				chunk.position = occurrences.FirstPosition
+			}
+			chunk.score += term.chunk.computeWeight(occurrences.Frequency, occurrences.Length)
+			if chunk.score > bestScore {
+				bestScore, bestChunk = chunk.score, occurrences.Chunk
+			}
+		}
+	}
+	return bestScore, bodyMatch{true, bestChunk, s.chunkScores[bestChunk].position}
+}
+
+// locateMatch completes next.match. It prefers the phrase at phraseStart if that is in the best
+// chunk, and otherwise takes the chunk's rarest term.
+func (s *searcher) locateMatch(next *candidate, phraseStart uint32) {
+	if len(s.present) == 0 {
+		return
+	}
+	if !next.match.isFound {
+		rarest := s.present[0]
+		positions := rarest.cursor.GetPositions()
+		next.match = bodyMatch{isFound: true, position: positions.Get(int(rarest.posting.TitleFrequency))}
+	}
+	if len(s.query.phrases) > 0 && s.loadLayout(next.document).ContainsPosition(next.match.chunk, phraseStart) {
+		next.match.position = phraseStart
+	}
+}

@@ -1,0 +1,207 @@
+// Package search keeps the segments of one organization in one generation, and answers ranked
+// queries over them.
+//
+// Statistics count live documents only, and a document's score is computed in an order that depends
+// only on the query and the statistics. So scores are bit-identical for every segment layout.
+package search
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+// Ordinal is the caller's dense document number within the organization. It may be reused after
+// its document has been removed.
+type Ordinal uint32
+
+// NoOrdinal marks a document that is dead when its segment is added.
+const NoOrdinal Ordinal = math.MaxUint32
+
+// membership relates a segment's documents to the index. Views share it with the index.
+type membership struct {
+	id       uint64    // unique in the process
+	ordinals []Ordinal // by document; immutable
+	// deleteNumbers holds, for each document, 0 or its index in the segment's delete list plus 1.
+	// An element is written once.
+	deleteNumbers []atomic.Uint32
+}
+
+var lastMembershipID atomic.Uint64
+
+// snapshot is the state of one segment at one time.
+type snapshot struct {
+	*membership
+	segment *segment.Segment
+	deleted []uint32 // a prefix of the append-only delete list
+}
+
+func (s *snapshot) isLive(document uint32) bool {
+	// A delete number of 0 wraps around to the highest value.
+	return len(s.deleted) == 0 || s.deleteNumbers[document].Load()-1 >= uint32(len(s.deleted))
+}
+
+// member is the current state of one segment of an Index.
+type member struct {
+	snapshot
+	live      segment.Counts
+	total     segment.Counts
+	slot      uint32 // index in Index.slots plus 1; 0 if the member is not in the index
+	isMerging bool
+	isCorrupt bool
+}
+
+func newMember(s *segment.Segment, ordinals []Ordinal) *member {
+	shared := &membership{lastMembershipID.Add(1), ordinals, make([]atomic.Uint32, len(ordinals))}
+	totals := s.GetTotals()
+	return &member{snapshot: snapshot{membership: shared, segment: s}, live: totals, total: totals}
+}
+
+// deleteDocument marks a live document as dead.
+func (m *member) deleteDocument(document uint32) {
+	m.deleted = append(m.deleted, document)
+	m.deleteNumbers[document].Store(uint32(len(m.deleted)))
+	m.live.Subtract(m.segment.GetCounts(int(document)))
+}
+
+// location is the address of a live document. The zero location means that there is none.
+type location struct {
+	slot, document uint32
+}
+
+// Index is the mutable set of an organization's segments. It holds 16 pointer-free bytes of heap
+// per document. It is not safe for concurrent use, but its views are.
+type Index struct {
+	slots     []*member  // nil elements are free; every member has a live document
+	locations []location // by Ordinal
+	view      *View      // nil after a change
+}
+
+// NewIndex returns an empty index.
+func NewIndex() *Index { return &Index{} }
+
+// Add inserts s, whose document i has ordinals[i], or is dead if that is NoOrdinal. Each document
+// replaces any earlier one with its ordinal. Add does not retain ordinals.
+func (x *Index) Add(s *segment.Segment, ordinals []Ordinal) {
+	if len(ordinals) != s.GetDocumentCount() {
+		panic(fmt.Sprintf("search: len(ordinals)=%d, expected documentCount=%d", len(ordinals), s.GetDocumentCount()))
+	}
+	m := newMember(s, slices.Clone(ordinals))
+	x.attachMember(m)
+	for document, ordinal := range ordinals {
+		if ordinal == NoOrdinal {
+			m.deleteDocument(uint32(document))
+			continue
+		}
+		x.Remove(ordinal)
+		if missing := int(ordinal) + 1 - len(x.locations); missing > 0 {
+			x.locations = append(x.locations, make([]location, missing)...)
+		}
+		x.locations[ordinal] = location{m.slot, uint32(document)}
+	}
+	if m.live.Documents == 0 {
+		x.detachMember(m)
+	}
+}
+
+// Remove deletes the document with ordinal, if there is one.
+func (x *Index) Remove(ordinal Ordinal) {
+	m, document := x.findDocument(ordinal)
+	if m == nil {
+		return
+	}
+	x.locations[ordinal], x.view = location{}, nil
+	m.deleteDocument(document)
+	if m.live.Documents == 0 {
+		x.detachMember(m)
+	}
+}
+
+// GetTextTimestamp returns the text timestamp of the document with ordinal, or 0 if there is none.
+func (x *Index) GetTextTimestamp(ordinal Ordinal) uint64 {
+	m, document := x.findDocument(ordinal)
+	if m == nil {
+		return 0
+	}
+	return m.segment.GetTextTimestamp(int(document))
+}
+
+// ReplaceSegment substitutes replacement, which has the same bytes, for old. It does nothing if old
+// is no longer in the index, and may be called while old is being merged.
+func (x *Index) ReplaceSegment(old, replacement *segment.Segment) {
+	if m := x.findMember(old); m != nil {
+		m.segment, x.view = replacement, nil
+	}
+}
+
+// RemoveSegment drops s without reading it, and returns the ordinals of its live documents. An
+// unfinished merge of s will be discarded.
+func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
+	m := x.findMember(s)
+	if m == nil {
+		return nil
+	}
+	var lost []Ordinal
+	for document, ordinal := range m.ordinals {
+		if m.isLive(uint32(document)) {
+			x.locations[ordinal] = location{}
+			lost = append(lost, ordinal)
+		}
+	}
+	m.isCorrupt = true
+	x.detachMember(m)
+	return lost
+}
+
+// GetView returns an immutable view of the current documents, in time proportional to the number of
+// segments.
+func (x *Index) GetView() *View {
+	if x.view == nil {
+		x.view = &View{segments: make([]snapshot, 0, len(x.slots))}
+		for _, m := range x.slots {
+			if m != nil {
+				x.view.segments = append(x.view.segments, m.snapshot)
+				x.view.counts.Add(m.live)
+			}
+		}
+	}
+	return x.view
+}
+
+func (x *Index) findDocument(ordinal Ordinal) (*member, uint32) {
+	if int(ordinal) >= len(x.locations) || x.locations[ordinal].slot == 0 {
+		return nil, 0
+	}
+	return x.slots[x.locations[ordinal].slot-1], x.locations[ordinal].document
+}
+
+func (x *Index) findMember(s *segment.Segment) *member {
+	for _, m := range x.slots {
+		if m != nil && m.segment == s {
+			return m
+		}
+	}
+	return nil
+}
+
+func (x *Index) attachMember(m *member) {
+	index := slices.Index(x.slots, nil)
+	if index < 0 {
+		index, x.slots = len(x.slots), append(x.slots, nil)
+	}
+	x.slots[index], m.slot, x.view = m, uint32(index+1), nil
+}
+
+// detachMember frees m's slot, if it has one. No location may refer to the slot afterwards.
+func (x *Index) detachMember(m *member) {
+	if m.slot == 0 {
+		return
+	}
+	x.slots[m.slot-1], m.slot, x.view = nil, 0, nil
+	for len(x.slots) > 0 && x.slots[len(x.slots)-1] == nil {
+		x.slots = x.slots[:len(x.slots)-1]
+	}
+}

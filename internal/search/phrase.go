@@ -1,0 +1,89 @@
+package search
+
+import "github.com/genswitch/genswitch/internal/segment"
+
+// stepsPerCancellationCheck bounds the work between two checks of the context. A repetitive phrase
+// in a repetitive document takes up to the product of their lengths.
+const stepsPerCancellationCheck = 1 << 16
+
+// phraseCursor walks the positions of one token of a phrase.
+type phraseCursor struct {
+	positions segment.Positions
+	index     int
+	offset    uint32
+}
+
+// matchPhrases reports whether document contains every required phrase and no excluded one. start is
+// the position of an occurrence of the last required phrase.
+func (s *searcher) matchPhrases(document uint32) (start uint32, isMatch bool, err error) {
+	for _, required := range s.query.phrases {
+		if start, isMatch, err = s.findPhrase(required, document); !isMatch {
+			return 0, false, err
+		}
+	}
+	for _, excluded := range s.query.exclusions {
+		if _, isExcluded, err := s.findPhrase(excluded, document); isExcluded || err != nil {
+			return 0, false, err
+		}
+	}
+	return start, true, nil
+}
+
+// findPhrase looks for tokens within the title or within the body of document. It returns the first
+// position at which they start, or 0 for a single token.
+func (s *searcher) findPhrase(tokens phrase, document uint32) (start uint32, found bool, err error) {
+	for _, token := range tokens {
+		if term := &s.terms[token.term]; !term.isInSegment || term.cursor.Seek(document) != document {
+			return 0, false, nil
+		}
+	}
+	if len(tokens) == 1 {
+		return 0, true, nil
+	}
+	cursors := s.phraseCursors[:0]
+	for i, token := range tokens {
+		cursors = append(cursors, phraseCursor{positions: s.terms[token.term].cursor.GetPositions(), offset: token.offset})
+		if cursors[i].positions.Count < cursors[0].positions.Count {
+			cursors[0], cursors[i] = cursors[i], cursors[0]
+		}
+	}
+	s.phraseCursors = cursors
+	lastOffset := tokens[len(tokens)-1].offset
+	// cursors[:next] have a position for a phrase at start. cursors[0] is the rarest.
+	for next, stepCount := 0, 1; ; stepCount++ {
+		if stepCount%stepsPerCancellationCheck == 0 && s.ctx.Err() != nil {
+			return 0, false, s.ctx.Err()
+		}
+		earliest, exists := cursors[next].seekStart(start)
+		switch {
+		case !exists:
+			return 0, false, nil
+		case earliest != start && next > 0:
+			start, next = earliest, 0
+		case next+1 < len(cursors):
+			start, next = earliest, next+1
+		default:
+			bodyStart := s.loadLayout(document).BodyStart
+			if start >= bodyStart || start+lastOffset < bodyStart {
+				return start, true, nil
+			}
+			start, next = bodyStart, 0
+		}
+	}
+}
+
+// seekStart returns the lowest start of a phrase, from start on, for which the token has a position.
+func (c *phraseCursor) seekStart(start uint32) (earliest uint32, exists bool) {
+	const stride = 8
+	target, index := start+c.offset, c.index
+	for index+stride < c.positions.Count && c.positions.Get(index+stride) <= target {
+		index += stride
+	}
+	for ; index < c.positions.Count; index++ {
+		if position := c.positions.Get(index); position >= target {
+			c.index = index
+			return position - c.offset, true
+		}
+	}
+	return 0, false
+}

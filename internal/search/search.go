@@ -1,0 +1,206 @@
+package search
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+// After is the last hit of the previous page.
+type After struct {
+	Score float64
+	ID    string
+}
+
+// Options are the parameters of one search.
+type Options struct {
+	// Statistics are those of the whole organization, which may span several views.
+	Statistics Statistics
+	Limit      int
+	After      *After
+	// Accept filters documents before they are ranked; nil accepts all. It is called at most once
+	// for a document, and not for those that cannot enter the page.
+	Accept func(ordinal Ordinal, textTimestamp uint64) bool
+}
+
+// Hit is a matching document.
+type Hit struct {
+	Ordinal Ordinal
+	ID      string
+	Score   float64
+	// ChunkStart and ChunkEnd delimit a short byte range of the best chunk, in which a match
+	// starts. Both are 0 if only the title matches.
+	ChunkStart, ChunkEnd uint32
+}
+
+// maxPooledTerms limits the size of the searchers that are kept for reuse.
+const maxPooledTerms = 512
+
+// termScorer is the state of one query term during a search.
+type termScorer struct {
+	termWeight
+	*queryTerm
+	isInSegment bool
+
+	// Bounds of the term's contribution within the current window.
+	windowBound    float64
+	followingBound float64 // sum of windowBound over the later elements of searcher.probeOrder
+	boundedBlock   int     // the block that blockBound describes, or -1
+	blockBound     float64
+
+	// The term in the document that is being evaluated.
+	posting        segment.Posting // zero if the document does not contain the term
+	titleWeight    float64
+	chunkBound     float64
+	remainingBound float64 // sum of chunkBound over this and the later elements of searcher.present
+
+	cursor segment.Cursor
+}
+
+// searcher holds the state and the buffers of one search.
+type searcher struct {
+	ctx       context.Context
+	query     *Query
+	accept    func(Ordinal, uint64) bool
+	collector collector
+	terms     []termScorer // parallel to query.terms
+	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
+	ranked []*termScorer
+
+	// The segment that is being searched.
+	source        *snapshot
+	probeOrder    []*termScorer // scored terms in the segment: required ones by frequency, then the others by rank
+	isConjunctive bool          // probeOrder[0] is required
+	window        window
+
+	// The document that is being evaluated.
+	present        []*termScorer // its scored terms, by rank
+	layout         segment.Layout
+	layoutDocument uint32 // the document that layout describes, or segment.NoDocument
+	chunkScores    []chunkScore
+	phraseCursors  []phraseCursor
+}
+
+var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
+
+// Search returns the best options.Limit accepted documents after options.After, by descending score
+// and then by ID. A damaged segment causes a *segment.CorruptionError.
+func (v *View) Search(ctx context.Context, q *Query, options Options) ([]Hit, error) {
+	statistics := &options.Statistics
+	if len(statistics.TitleFrequencies) != q.scoredCount || len(statistics.ChunkFrequencies) != q.scoredCount {
+		return nil, fmt.Errorf("%w: titleFrequencyCount=%d, chunkFrequencyCount=%d, termCount=%d",
+			ErrStatisticsMismatch, len(statistics.TitleFrequencies), len(statistics.ChunkFrequencies), q.scoredCount)
+	}
+	if q.scoredCount == 0 || options.Limit <= 0 {
+		return nil, nil
+	}
+	s := searcherPool.Get().(*searcher)
+	s.prepareQuery(ctx, q, &options)
+	for i := range v.segments {
+		s.source = &v.segments[i]
+		// After an error the buffers may hold partial sums, so s is not reused.
+		if err := s.source.segment.Read(s.searchSegment); err != nil {
+			return nil, err
+		}
+	}
+	hits, err := s.buildHits()
+	s.release()
+	return hits, err
+}
+
+func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options) {
+	s.ctx, s.query, s.accept = ctx, q, options.Accept
+	s.collector.reset(options.Limit, options.After)
+	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
+	scorer, statistics := &q.scheme.Scorer, &options.Statistics
+	for i := range s.terms {
+		term := &s.terms[i]
+		term.queryTerm = &q.terms[i]
+		if i < q.scoredCount {
+			term.title = newFieldWeight(scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies[i])
+			term.chunk = newFieldWeight(scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies[i])
+			s.ranked = append(s.ranked, term)
+		}
+	}
+	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
+}
+
+// release returns s to the pool without any reference to the query or the view.
+func (s *searcher) release() {
+	if len(s.terms) > maxPooledTerms {
+		return
+	}
+	for i := range s.terms {
+		s.terms[i].queryTerm = nil
+		s.terms[i].cursor.Release()
+	}
+	s.layout.Release()
+	s.collector.reset(0, nil)
+	clear(s.phraseCursors[:cap(s.phraseCursors)])
+	s.ctx, s.query, s.accept, s.source = nil, nil, nil, nil
+	searcherPool.Put(s)
+}
+
+// openTerm positions the term's cursor in the current segment, and reports whether it occurs there.
+func (s *searcher) openTerm(term *termScorer) bool {
+	var location segment.Term
+	location, term.isInSegment = s.source.segment.FindTerm(term.text)
+	term.posting, term.boundedBlock = segment.Posting{}, -1
+	if term.isInSegment {
+		term.cursor.Reset(s.source.segment, location)
+	}
+	return term.isInSegment
+}
+
+// prepareSegment opens the terms in the current segment, and reports whether it can hold a match.
+func (s *searcher) prepareSegment() bool {
+	s.probeOrder, s.layoutDocument = s.probeOrder[:0], segment.NoDocument
+	for _, term := range s.ranked {
+		if term.isRequired {
+			if !s.openTerm(term) {
+				return false
+			}
+			s.probeOrder = append(s.probeOrder, term)
+		}
+	}
+	s.isConjunctive = len(s.probeOrder) > 0
+	slices.SortFunc(s.probeOrder, func(left, right *termScorer) int {
+		return cmp.Compare(left.cursor.GetPostingCount(), right.cursor.GetPostingCount())
+	})
+	for _, term := range s.ranked {
+		if !term.isRequired && s.openTerm(term) {
+			s.probeOrder = append(s.probeOrder, term)
+		}
+	}
+	if len(s.probeOrder) == 0 {
+		return false
+	}
+	for i := s.query.scoredCount; i < len(s.terms); i++ {
+		s.openTerm(&s.terms[i])
+	}
+	return true
+}
+
+func (s *searcher) buildHits() ([]Hit, error) {
+	candidates := s.collector.sortCandidates()
+	hits := make([]Hit, len(candidates))
+	for i := range candidates {
+		best, hit := &candidates[i], &hits[i]
+		err := best.source.segment.Read(func() error {
+			*hit = Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.id), Score: best.score}
+			if best.match.isFound {
+				s.layout.Reset(best.source.segment, best.document)
+				hit.ChunkStart, hit.ChunkEnd = s.layout.GetByteRange(best.match.chunk, best.match.position)
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return hits, nil
+}

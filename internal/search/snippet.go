@@ -1,0 +1,171 @@
+package search
+
+import (
+	"sync"
+	"unicode/utf8"
+
+	"github.com/genswitch/genswitch/internal/analysis"
+)
+
+const (
+	snippetBytes = 200
+	// leadingBytes is the context before the match, unless the body ends soon after it.
+	leadingBytes = 60
+	// maxMatchBytes limits the part of one token that a snippet holds.
+	maxMatchBytes = 256
+	// maxWordSearch is the distance over which a snippet shrinks to end at whitespace.
+	maxWordSearch = 24
+	// maxContextSearch is the distance over which analyzed text grows to end at whitespace, so that
+	// the tokens inside it equal those of the whole body.
+	maxContextSearch = 300
+	// maxCachedTerms bounds the stem cache of one snippetAnalyzer.
+	maxCachedTerms = 1 << 15
+)
+
+// byteRange is a half-open range of a body.
+type byteRange struct {
+	start, end int
+}
+
+// snippetAnalyzer finds the tokens of a query's terms in short texts.
+type snippetAnalyzer struct {
+	analyzer *analysis.Analyzer
+	field    analysis.Field
+	matches  []byteRange
+}
+
+// snippetAnalyzers maps a scheme's canonical JSON to a *sync.Pool of *snippetAnalyzer.
+var snippetAnalyzers sync.Map
+
+func (q *Query) getAnalyzerPool() *sync.Pool {
+	q.poolLookup.Do(func() {
+		key := string(q.scheme.EncodeJSON())
+		pool, exists := snippetAnalyzers.Load(key)
+		if !exists {
+			scheme := q.scheme
+			pool, _ = snippetAnalyzers.LoadOrStore(key, &sync.Pool{
+				New: func() any { return &snippetAnalyzer{analyzer: analysis.NewAnalyzer(scheme)} },
+			})
+		}
+		q.analyzerPool = pool.(*sync.Pool)
+	})
+	return q.analyzerPool
+}
+
+// BuildSnippet returns about 200 bytes of body around a match in the best chunk of hit, or the start
+// of body if only the title matches. highlights are the increasing, disjoint byte ranges of the
+// query's terms in snippet. Only the text around the match is analyzed.
+func (q *Query) BuildSnippet(hit Hit, body []byte) (snippet string, highlights [][2]int) {
+	target := byteRange{min(int(hit.ChunkStart), len(body)), min(int(hit.ChunkEnd), len(body))}
+	if target.start >= target.end {
+		cut := selectSnippet(body, byteRange{})
+		return string(body[cut.start:cut.end]), nil
+	}
+	pool := q.getAnalyzerPool()
+	a := pool.Get().(*snippetAnalyzer)
+	analyzed := expandToWhitespace(body, byteRange{target.start - leadingBytes, target.end + snippetBytes - leadingBytes})
+	matches := a.findMatches(q, body, analyzed)
+	cut := selectSnippet(body, selectMatch(matches, target, body))
+	if cut.start < analyzed.start || cut.end > analyzed.end {
+		matches = a.findMatches(q, body, expandToWhitespace(body, cut))
+	}
+	highlights = buildHighlights(matches, cut)
+	if a.analyzer.GetTermCount() <= maxCachedTerms {
+		pool.Put(a)
+	}
+	return string(body[cut.start:cut.end]), highlights
+}
+
+// findMatches returns the tokens of scored terms in the given part of body, by increasing start.
+func (a *snippetAnalyzer) findMatches(q *Query, body []byte, part byteRange) []byteRange {
+	a.analyzer.AnalyzeField(body[part.start:part.end], &a.field)
+	a.matches = a.matches[:0]
+	for i, term := range a.field.Terms {
+		if index, exists := q.termIndexes[string(a.analyzer.GetTerm(term))]; exists && index < q.scoredCount {
+			start := part.start + int(a.field.Starts[i])
+			end := min(part.start+int(a.field.Ends[i]), alignToRune(body, start+maxMatchBytes))
+			a.matches = append(a.matches, byteRange{start, end})
+		}
+	}
+	return a.matches
+}
+
+// selectMatch returns the longest match that starts in target, since long words tend to be rare.
+func selectMatch(matches []byteRange, target byteRange, body []byte) byteRange {
+	start := alignToRune(body, target.start)
+	best := byteRange{start, start}
+	for _, match := range matches {
+		if target.start <= match.start && match.start < target.end && match.end-match.start > best.end-best.start {
+			best = match
+		}
+	}
+	return best
+}
+
+// selectSnippet returns a range that contains match, and ends at whitespace where some is near.
+func selectSnippet(body []byte, match byteRange) byteRange {
+	start := max(min(match.start-leadingBytes, len(body)-snippetBytes), 0)
+	start = min(max(start, match.end-snippetBytes), match.start)
+	cut := byteRange{alignToRune(body, start), max(alignToRune(body, start+snippetBytes), match.end)}
+	if cut.start > 0 {
+		for i := cut.start; i <= min(cut.start+maxWordSearch, match.start); i++ {
+			if isWhitespace(body[i-1]) {
+				cut.start = i
+				break
+			}
+		}
+	}
+	if cut.end < len(body) {
+		for i := cut.end; i >= max(cut.end-maxWordSearch, match.end); i-- {
+			if isWhitespace(body[i]) {
+				cut.end = i
+				break
+			}
+		}
+	}
+	return cut
+}
+
+// expandToWhitespace clamps part to body, and moves each end outward to whitespace if some is near.
+func expandToWhitespace(body []byte, part byteRange) byteRange {
+	start, end := max(part.start, 0), min(part.end, len(body))
+	for limit := max(start-maxContextSearch, 0); start > limit && !isWhitespace(body[start-1]); {
+		start--
+	}
+	for limit := min(end+maxContextSearch, len(body)); end < limit && !isWhitespace(body[end]); {
+		end++
+	}
+	return byteRange{alignToRune(body, start), alignToRune(body, end)}
+}
+
+// buildHighlights returns the matches inside cut, relative to it. Overlapping matches are joined.
+func buildHighlights(matches []byteRange, cut byteRange) [][2]int {
+	var highlights [][2]int
+	for _, match := range matches {
+		if match.start < cut.start || match.end > cut.end {
+			continue
+		}
+		start, end := match.start-cut.start, match.end-cut.start
+		if last := len(highlights) - 1; last >= 0 && start < highlights[last][1] {
+			highlights[last][1] = max(highlights[last][1], end)
+		} else {
+			highlights = append(highlights, [2]int{start, end})
+		}
+	}
+	return highlights
+}
+
+// alignToRune returns the last rune boundary of body at or before offset.
+func alignToRune(body []byte, offset int) int {
+	if offset >= len(body) {
+		return len(body)
+	}
+	for limit := max(offset-utf8.UTFMax+1, 0); offset > limit && !utf8.RuneStart(body[offset]); {
+		offset--
+	}
+	return offset
+}
+
+func isWhitespace(character byte) bool {
+	return character == ' ' || '\t' <= character && character <= '\r'
+}

@@ -1,0 +1,242 @@
+package segment
+
+import "math"
+
+// NoDocument is above every document number.
+const NoDocument = math.MaxUint32
+
+// seekStride is the number of postings that Seek passes in one step.
+const seekStride = 8
+
+// Cursor reads the postings of one term, one block at a time. It decodes a block's documents when
+// it enters the block, and the other columns only when they are read. It is reused between terms.
+type Cursor struct {
+	segment      *Segment
+	data         []byte // from the skip table, or the only block, to the end of the segment
+	postingCount int
+	blockCount   int
+	counts       TermCounts
+	lastDocument uint32
+
+	block                 int
+	blockStart, blockLast uint32 // Seek finds every target in this inclusive range in block
+	length                int    // postings in block
+	index                 int    // current posting in block
+	widths                uint
+	columnsOffset         uint // bit offset of the columns after the documents
+	hasColumns            bool
+
+	positionsOffset uint // bit offset of the block's positions
+	offsetIndex     int  // a posting in block whose positions start at positionsOffset+indexOffset
+	indexOffset     uint
+
+	documents                            [BlockSize + seekStride]uint32 // followed by NoDocument
+	frequencies, titleFrequencies, peaks [BlockSize]uint32
+}
+
+// Positions is the increasing sequence of a term's positions in one document.
+type Positions struct {
+	array packedArray
+	Count int
+}
+
+// Get returns the position at index.
+func (p *Positions) Get(index int) uint32 { return p.array.get(index) }
+
+func (p *Positions) unpack(buffer []uint32) []uint32 {
+	_ = p.array.data[p.Count>>3] // A damaged count must fail before it is allocated.
+	buffer = resize(buffer, p.Count)
+	p.array.unpack(buffer)
+	return buffer
+}
+
+// Reset moves c to the first posting of term in s.
+func (c *Cursor) Reset(s *Segment, term Term) {
+	c.segment = s
+	c.postingCount, c.counts, c.data = s.readTermHeader(term)
+	c.blockCount = (c.postingCount + BlockSize - 1) / BlockSize
+	c.loadBlock(0)
+	c.lastDocument = c.GetBlockLastDocument(c.blockCount - 1)
+}
+
+// Release drops c's references to its segment.
+func (c *Cursor) Release() { c.segment, c.data = nil, nil }
+
+// GetPostingCount returns the number of documents that contain the term.
+func (c *Cursor) GetPostingCount() int { return c.postingCount }
+
+// GetBlockCount returns the number of blocks.
+func (c *Cursor) GetBlockCount() int { return c.blockCount }
+
+func (c *Cursor) getSkipField(block, field int) uint32 {
+	return getUint32(c.data, block*skipFieldCount+field)
+}
+
+// GetBlockLastDocument returns the highest document in block.
+func (c *Cursor) GetBlockLastDocument(block int) uint32 {
+	if c.blockCount == 1 {
+		return c.blockLast
+	}
+	return c.getSkipField(block, skipLastDocument)
+}
+
+// GetBlockBounds returns the bounds of block in titles and in chunks. They are stored for a term of
+// several blocks, and computed otherwise.
+func (c *Cursor) GetBlockBounds(block int) (title, chunk Bound) {
+	if c.blockCount == 1 {
+		postings := c.LoadPostings(0)
+		return postings.computeBounds(&c.segment.documents)
+	}
+	return decodeBound(c.getSkipField(block, skipTitleBound)), decodeBound(c.getSkipField(block, skipChunkBound))
+}
+
+func (c *Cursor) getWidth(column uint) uint {
+	return c.widths >> (column * widthBits) & (1<<widthBits - 1)
+}
+
+func (c *Cursor) loadBlock(block int) {
+	var bitOffset uint
+	c.blockStart = 0
+	if c.blockCount > 1 {
+		bitOffset = uint(c.getSkipField(block, skipBlockOffset))
+		if block > 0 {
+			c.blockStart = c.getSkipField(block-1, skipLastDocument) + 1
+		}
+	}
+	length := min(BlockSize, c.postingCount-block*BlockSize)
+	c.block, c.length, c.index, c.hasColumns, c.offsetIndex, c.indexOffset = block, length, 0, false, 0, 0
+	c.widths = uint(loadBits(c.data, bitOffset))
+	gaps := packedArray{c.data, bitOffset + blockHeaderBits, c.getWidth(0)}
+	documents := c.documents[:length]
+	gaps.unpack(documents)
+	document := c.blockStart - 1
+	for i, gap := range documents {
+		document += gap + 1
+		documents[i] = document
+	}
+	c.blockLast = document
+	*(*[seekStride]uint32)(c.documents[length:]) = [seekStride]uint32{
+		NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument,
+	}
+	c.columnsOffset = gaps.bitOffset + uint(length)*gaps.width
+	if c.blockCount > 1 {
+		c.positionsOffset = uint(c.getSkipField(block, skipPositionOffset))
+	} else {
+		c.positionsOffset = (c.columnsOffset + uint(length)*(c.getWidth(1)+c.getWidth(2)+c.getWidth(3)) + 7) &^ 7
+	}
+}
+
+func (c *Cursor) loadColumns() {
+	frequencies := c.frequencies[:c.length]
+	column := packedArray{c.data, c.columnsOffset, c.getWidth(1)}
+	column.unpack(frequencies)
+	for i := range frequencies {
+		frequencies[i]++
+	}
+	column = column.getFollowing(c.length, c.getWidth(2))
+	column.unpack(c.titleFrequencies[:c.length])
+	column = column.getFollowing(c.length, c.getWidth(3))
+	column.unpack(c.peaks[:c.length])
+	c.hasColumns = true
+}
+
+// LoadPostings moves c into block and returns its postings, which are valid until c leaves it.
+func (c *Cursor) LoadPostings(block int) Postings {
+	if block != c.block {
+		c.loadBlock(block)
+	}
+	if !c.hasColumns {
+		c.loadColumns()
+	}
+	return Postings{c.documents[:c.length], c.frequencies[:c.length], c.titleFrequencies[:c.length], c.peaks[:c.length]}
+}
+
+// FindBlock returns the first block whose last document is at least target, or GetBlockCount.
+func (c *Cursor) FindBlock(target uint32) int {
+	if target > c.lastDocument {
+		return c.blockCount
+	}
+	low, high := 0, c.block
+	if target > c.blockLast {
+		low, high = min(c.block+1, c.blockCount-1), c.blockCount-1
+		if target <= c.GetBlockLastDocument(low) {
+			return low
+		}
+	} else if target >= c.blockStart {
+		return c.block
+	}
+	for low < high {
+		if middle := int(uint(low+high) >> 1); c.getSkipField(middle, skipLastDocument) < target {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
+
+// Seek moves c, in either direction, to the first posting whose document is at least target, and
+// returns that document. If there is none, it returns NoDocument and c has no current posting.
+func (c *Cursor) Seek(target uint32) uint32 {
+	if target > c.blockLast || target < c.blockStart {
+		if target > c.lastDocument {
+			return NoDocument
+		}
+		c.loadBlock(c.FindBlock(target))
+	}
+	index := c.index
+	if index > 0 && c.documents[index-1] >= target {
+		index = 0
+	}
+	for c.documents[index+seekStride-1] < target {
+		index += seekStride
+	}
+	// The sign bits count the documents below target without a branch.
+	stride, wide := (*[seekStride]uint32)(c.documents[index:]), uint64(target)
+	index += int((uint64(stride[0])-wide)>>63 + (uint64(stride[1])-wide)>>63 + (uint64(stride[2])-wide)>>63 +
+		(uint64(stride[3])-wide)>>63 + (uint64(stride[4])-wide)>>63 + (uint64(stride[5])-wide)>>63 + (uint64(stride[6])-wide)>>63)
+	c.index = index
+	return c.documents[index]
+}
+
+// GetPosting returns the current posting.
+func (c *Cursor) GetPosting() Posting {
+	if !c.hasColumns {
+		c.loadColumns()
+	}
+	titleFrequency := c.titleFrequencies[c.index]
+	return Posting{c.frequencies[c.index] - titleFrequency, titleFrequency, c.peaks[c.index]}
+}
+
+// getPositionsOffset returns the bit offset of the positions of the block's posting index, which may
+// be the block's length. The columns must be loaded.
+func (c *Cursor) getPositionsOffset(index int) uint {
+	if index < c.offsetIndex {
+		c.offsetIndex, c.indexOffset = 0, 0
+	}
+	c.indexOffset += countPositionBits(c.documents[c.offsetIndex:index], c.frequencies[c.offsetIndex:index], c.segment.documents.positionWidths)
+	c.offsetIndex = index
+	return c.positionsOffset + c.indexOffset
+}
+
+// GetPositions returns the positions of the current posting, those in the title first.
+func (c *Cursor) GetPositions() Positions {
+	if !c.hasColumns {
+		c.loadColumns()
+	}
+	width := uint(c.segment.documents.positionWidths[c.documents[c.index]])
+	return Positions{packedArray{c.data, c.getPositionsOffset(c.index), width}, int(c.frequencies[c.index])}
+}
+
+// ComputeTermCounts returns the current posting's contribution to the term's document frequencies.
+// It overwrites layout.
+func (c *Cursor) ComputeTermCounts(layout *Layout) TermCounts {
+	posting := c.GetPosting()
+	counts := TermCounts{Titles: uint64(min(posting.TitleFrequency, 1)), Chunks: uint64(min(posting.BodyFrequency, 1))}
+	if posting.Peak != 0 {
+		positions := c.GetPositions()
+		layout.Reset(c.segment, c.documents[c.index])
+		counts.Chunks = uint64(len(layout.ComputeChunkFrequencies(&positions)))
+	}
+	return counts
+}

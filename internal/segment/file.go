@@ -1,0 +1,156 @@
+package segment
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"runtime"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sys/unix"
+)
+
+const (
+	fileMagic      = "GSSF"
+	fileVersion    = 1
+	fileHeaderSize = 8
+	// fileFooterSize is the size of the directory's offset and checksum.
+	fileFooterSize = 16
+	// writeBufferSize batches the writes of small segments.
+	writeBufferSize = 64 << 10
+)
+
+// Entry is a segment of a file and its organization.
+type Entry struct {
+	Org     string
+	Segment *Segment
+}
+
+// File is a memory-mapped segment file. It is unmapped after it and all its segments have become
+// unreachable, and may be deleted before that.
+type File struct {
+	path string
+	size int
+}
+
+// GetPath returns the path that was given to OpenFile.
+func (f *File) GetPath() string { return f.path }
+
+// GetSize returns the file's size in bytes.
+func (f *File) GetSize() int { return f.size }
+
+// WriteFile writes a segment file with a verbatim copy of each entry. The caller makes it durable.
+func WriteFile(w io.Writer, entries []Entry) error {
+	// A bufio.Writer keeps its first error and returns it from every later call.
+	output := bufio.NewWriterSize(w, writeBufferSize)
+	_, _ = output.Write(binary.LittleEndian.AppendUint32([]byte(fileMagic), fileVersion))
+	var directory []byte
+	offset := fileHeaderSize
+	for _, entry := range entries {
+		err := entry.Segment.Read(func() error {
+			_, err := output.Write(entry.Segment.data)
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("writing segment: org=%q: %w", entry.Org, err)
+		}
+		directory = append(binary.AppendUvarint(directory, uint64(len(entry.Org))), entry.Org...)
+		directory = binary.AppendUvarint(directory, uint64(entry.Segment.GetSize()))
+		offset += entry.Segment.GetSize()
+	}
+	directory = binary.LittleEndian.AppendUint64(directory, uint64(offset))
+	_, _ = output.Write(binary.LittleEndian.AppendUint64(directory, xxh3.Hash(directory)))
+	return output.Flush()
+}
+
+// OpenFile maps the file at path and returns its entries in written order. It checks the directory
+// and each segment's document table, and returns a *CorruptionError if one is damaged. The rest of
+// a segment is checked on first use.
+func OpenFile(path string) (*File, []Entry, error) {
+	data, err := mapFile(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	file := &File{path: path, size: len(data)}
+	var entries []Entry
+	err = recoverFaults(func() (err error) {
+		entries, err = parseFile(data, file)
+		return err
+	})
+	if err != nil {
+		unmapFile(data)
+		return nil, nil, &CorruptionError{Path: path, Detail: err.Error()}
+	}
+	runtime.AddCleanup(file, unmapFile, data)
+	return file, entries, nil
+}
+
+func mapFile(path string) ([]byte, error) {
+	descriptor, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { _ = descriptor.Close() }() // read-only, and the mapping outlives it
+	info, err := descriptor.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if info.Size() == 0 {
+		return nil, &CorruptionError{Path: path, Detail: "file is empty"}
+	}
+	data, err := unix.Mmap(int(descriptor.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	if err != nil {
+		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
+	}
+	return data, nil
+}
+
+func unmapFile(data []byte) {
+	if err := unix.Munmap(data); err != nil {
+		slog.Error("unmapping a segment file failed", "size", len(data), "error", err)
+	}
+}
+
+func parseFile(data []byte, file *File) ([]Entry, error) {
+	if len(data) < fileHeaderSize+fileFooterSize || string(data[:len(fileMagic)]) != fileMagic {
+		return nil, fmt.Errorf("no file header: size=%d", len(data))
+	}
+	if version := getUint32(data, 1); version != fileVersion {
+		return nil, fmt.Errorf("file version=%d, expected %d", version, fileVersion)
+	}
+	footerOffset := len(data) - fileFooterSize
+	directoryOffset := binary.LittleEndian.Uint64(data[footerOffset:])
+	if directoryOffset < fileHeaderSize || directoryOffset > uint64(footerOffset) {
+		return nil, fmt.Errorf("invalid directoryOffset=%d: size=%d", directoryOffset, len(data))
+	}
+	checksumOffset := len(data) - wordSize
+	if err := checkChecksum("directory", data[directoryOffset:checksumOffset], data[checksumOffset:]); err != nil {
+		return nil, err
+	}
+	var entries []Entry
+	segments, directory := data[fileHeaderSize:directoryOffset], data[directoryOffset:footerOffset]
+	for len(directory) > 0 {
+		orgLength, orgOffset := readUvarint(directory, 0)
+		if orgLength > uint64(len(directory)-orgOffset) {
+			return nil, fmt.Errorf("entry %d: invalid orgLength=%d", len(entries), orgLength)
+		}
+		orgEnd := orgOffset + int(orgLength)
+		size, next := readUvarint(directory, orgEnd)
+		if size > uint64(len(segments)) {
+			return nil, fmt.Errorf("entry %d: size=%d exceeds the remaining %d bytes", len(entries), size, len(segments))
+		}
+		s, err := parseSegment(segments[:size:size], file)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d: %w", len(entries), err)
+		}
+		entries = append(entries, Entry{string(directory[orgOffset:orgEnd]), s})
+		segments, directory = segments[size:], directory[next:]
+	}
+	if len(segments) > 0 {
+		return nil, fmt.Errorf("%d bytes belong to no entry", len(segments))
+	}
+	return entries, nil
+}

@@ -1,0 +1,184 @@
+// Package segment builds, merges, stores and reads immutable inverted indexes. A segment indexes
+// documents of one organization under one scheme, and is a self-contained byte slice;
+// docs/formats/segment.md specifies it.
+//
+// A term has one posting per document. The title and the body share one position space, title
+// first, and chunk frequencies are derived from positions and the document's chunk table, so
+// overlapping chunks cost no postings.
+package segment
+
+import (
+	"encoding/binary"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+)
+
+const (
+	segmentMagic   = "GSSG"
+	segmentVersion = 1
+	// maxSegmentSize keeps every bit offset within 32 bits.
+	maxSegmentSize = 1 << 29
+)
+
+// Byte offsets of the header's fields.
+const (
+	headerVersion          = 4
+	headerTableChecksum    = 8
+	headerDocumentCount    = 16 // the table checksum covers the bytes from here to the postings
+	headerPostingsOffset   = 20
+	headerDictionaryOffset = 24
+	headerTermIndexOffset  = 28
+	headerTitleTokenCount  = 32
+	headerChunkCount       = 40
+	headerChunkTokenCount  = 48
+	headerSize             = 56
+)
+
+// Segment is an immutable index, safe for concurrent use. Documents are numbered from 0.
+//
+// The document accessors read only what OpenFile has checked. Terms, cursors and layouts must be
+// read inside Read.
+type Segment struct {
+	data       []byte
+	file       *File // keeps data mapped; nil if data is on the heap
+	documents  documentTable
+	dictionary dictionary
+	postings   []byte // extends to the end of data
+
+	verification      sync.Once
+	verificationError error // written once, under verification
+}
+
+// CorruptionError reports that stored bytes are damaged.
+type CorruptionError struct {
+	Segment *Segment // nil if the damage prevented opening the file
+	Path    string   // empty for a heap-backed segment
+	Detail  string
+}
+
+func (e *CorruptionError) Error() string {
+	return fmt.Sprintf("corrupt segment data: path=%q: %s", e.Path, e.Detail)
+}
+
+// parseSegment checks the header and the document table of data.
+func parseSegment(data []byte, file *File) (*Segment, error) {
+	if len(data) < headerSize+wordSize || len(data) > maxSegmentSize || string(data[:headerVersion]) != segmentMagic {
+		return nil, fmt.Errorf("no segment header: size=%d", len(data))
+	}
+	readField := func(offset int) int { return int(binary.LittleEndian.Uint32(data[offset:])) }
+	if version := readField(headerVersion); version != segmentVersion {
+		return nil, fmt.Errorf("segment version=%d, expected %d", version, segmentVersion)
+	}
+	documentCount, end := readField(headerDocumentCount), len(data)-wordSize
+	postings, terms, termIndex := readField(headerPostingsOffset), readField(headerDictionaryOffset), readField(headerTermIndexOffset)
+	if headerSize+documentCount*documentRowSize > postings || postings > terms || terms > termIndex ||
+		termIndex > end || (end-termIndex)%termIndexEntrySize != 0 {
+		return nil, fmt.Errorf("invalid section offsets: documentCount=%d, postings=%d, dictionary=%d, termIndex=%d, size=%d",
+			documentCount, postings, terms, termIndex, len(data))
+	}
+	if err := checkChecksum("document table", data[headerDocumentCount:postings], data[headerTableChecksum:]); err != nil {
+		return nil, err
+	}
+	return &Segment{
+		data:       data,
+		file:       file,
+		documents:  parseDocumentTable(data[headerSize:], documentCount),
+		dictionary: parseDictionary(data[terms:termIndex], data[termIndex:end]),
+		postings:   data[postings:],
+	}, nil
+}
+
+func checkChecksum(section string, content, stored []byte) error {
+	if actual, expected := xxh3.Hash(content), binary.LittleEndian.Uint64(stored); actual != expected {
+		return fmt.Errorf("%s checksum=%016x, expected %016x", section, actual, expected)
+	}
+	return nil
+}
+
+// GetSize returns the encoded size in bytes.
+func (s *Segment) GetSize() int { return len(s.data) }
+
+// GetFile returns the file that holds the segment, or nil if the segment is on the heap.
+func (s *Segment) GetFile() *File { return s.file }
+
+// GetTotals returns the sum of GetCounts over all documents.
+func (s *Segment) GetTotals() Counts {
+	defer runtime.KeepAlive(s)
+	return Counts{
+		Documents:   uint64(s.documents.count),
+		TitleTokens: binary.LittleEndian.Uint64(s.data[headerTitleTokenCount:]),
+		Chunks:      binary.LittleEndian.Uint64(s.data[headerChunkCount:]),
+		ChunkTokens: binary.LittleEndian.Uint64(s.data[headerChunkTokenCount:]),
+	}
+}
+
+// Verify recomputes the checksum of the whole segment, and returns a *CorruptionError if it differs.
+func (s *Segment) Verify() error {
+	end := len(s.data) - wordSize
+	err := recoverFaults(func() error { return checkChecksum("segment", s.data[:end], s.data[end:]) })
+	if err == nil {
+		return nil
+	}
+	corruption := &CorruptionError{Segment: s, Detail: err.Error()}
+	if s.file != nil {
+		corruption.Path = s.file.path
+	}
+	return corruption
+}
+
+// Read calls read, which may use the segment's terms, cursors and layouts. The first call verifies
+// a file-backed segment. Decoders do not validate their input, so bytes that are damaged later can
+// cause a runtime error or a memory fault in read: Read returns it as a *CorruptionError if the
+// checksum confirms the damage, and as a plain error otherwise.
+func (s *Segment) Read(read func() error) error {
+	if s.file != nil {
+		s.verification.Do(func() { s.verificationError = s.Verify() })
+		if s.verificationError != nil {
+			return s.verificationError
+		}
+	}
+	return explainFault(recoverFaults(read), s)
+}
+
+// faultError is a recovered runtime error.
+type faultError struct {
+	cause runtime.Error
+	stack []byte
+}
+
+func (e *faultError) Error() string {
+	return fmt.Sprintf("reading segment data: %v\n%s", e.cause, e.stack)
+}
+
+// recoverFaults returns the error of read, or a *faultError if read causes a runtime error, which
+// includes an access to a mapped page that the file system cannot provide.
+func recoverFaults(read func() error) (err error) {
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case runtime.Error:
+			err = &faultError{cause, debug.Stack()}
+		default:
+			panic(cause)
+		}
+	}()
+	return read()
+}
+
+// explainFault replaces a *faultError by the *CorruptionError of the first damaged segment, if any.
+// It also keeps segments mapped until err has been computed.
+func explainFault(err error, segments ...*Segment) error {
+	if _, isFault := err.(*faultError); isFault {
+		for _, s := range segments {
+			if corruption := s.Verify(); corruption != nil {
+				return corruption
+			}
+		}
+	}
+	return err
+}
