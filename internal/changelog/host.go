@@ -32,6 +32,8 @@ type Host struct {
 	wal       *wal.Log
 	transport *transport
 	backlog   nodeBacklog
+	// lowestClass is the lowest Class for which the disk has space.
+	lowestClass atomic.Int32
 	// isBehindMark means that Open found a mark that the log does not contain.
 	isBehindMark bool
 	// Semaphores that bound concurrent snapshot transfers.
@@ -76,6 +78,8 @@ func Open(config Config) (*Host, error) {
 		}
 	})
 	h.startPeriodicTask(retryTicks, h.compactLog)
+	h.measureDiskSpace()
+	h.startPeriodicTask(retryTicks, h.measureDiskSpace)
 	return h, nil
 }
 

@@ -17,6 +17,8 @@ type peerState struct {
 	// healthySinceTick starts the period in which the peer has been responsive and caught up.
 	healthySinceTick int64
 	isCatchingUp     bool
+	// lowestClass is the lowest class for which the peer's disk has space.
+	lowestClass Class
 	// absentCount is the number of consecutive reports that the peer's node does not have it.
 	absentCount       int
 	isSendingSnapshot bool
@@ -51,7 +53,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return // This replica's log may lack entries that it acknowledged.
 	}
 	body := convertFromRaftMessage(message)
-	body.IsCatchingUp = g.isCatchingUp()
+	body.IsCatchingUp, body.LowestClass = g.isCatchingUp(), g.host.lowestClass.Load()
 	// A forwarded MsgReadIndex names its origin, not this member.
 	outgoing := &pb.RaftMessage{GroupId: uint32(g.id), FromMemberId: message.GetFrom(), ToMemberId: uint64(recipient), Body: &pb.RaftMessage_Protocol{Protocol: body}}
 	if messageType != raftpb.MsgApp {
@@ -106,7 +108,8 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		return
 	}
 	peer := g.getPeer(sender)
-	peer.contactTick, peer.absentCount, peer.isCatchingUp = g.tick, 0, body.IsCatchingUp
+	peer.contactTick, peer.absentCount = g.tick, 0
+	peer.isCatchingUp, peer.lowestClass = body.IsCatchingUp, Class(body.LowestClass)
 	isCurrentTerm := body.Term >= g.state.Term
 	switch raftpb.MessageType(body.Type) {
 	case raftpb.MsgHeartbeat:

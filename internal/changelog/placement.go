@@ -53,10 +53,10 @@ func (g *Group) isMemberPlaced(member uint64) bool {
 	return slices.Contains(g.placement.nodes, memberID(member).getNodeID()) && g.getPeer(memberID(member)).absentCount < absentReportLimit
 }
 
-func (g *Group) findPlacedMember(members []uint64, nodeID NodeID) (member memberID, isPresent bool) {
+func (g *Group) findPlacedMember(members []uint64, nodeID NodeID) (member uint64, isPresent bool) {
 	for _, member := range members {
 		if memberID(member).getNodeID() == nodeID && g.isMemberPlaced(member) {
-			return memberID(member), true
+			return member, true
 		}
 	}
 	return 0, false
@@ -80,10 +80,14 @@ func (g *Group) updatePeerHealth() {
 // convergePlacement takes the next step toward the placement. It runs on the leader at every tick.
 func (g *Group) convergePlacement() {
 	g.updatePeerHealth()
+	current := g.state.Membership
+	if g.isDiskStalled() {
+		g.transferLeadership(current.Voters) // This replica cannot apply, so it answers no proposal.
+		return
+	}
 	if !g.canChangeMembership() {
 		return
 	}
-	current := g.state.Membership
 	for _, learner := range current.Learners {
 		isPlaced := g.isMemberPlaced(learner)
 		if isPlaced && g.countHealthyTicks(memberID(learner)) < retryTicks {
@@ -96,7 +100,7 @@ func (g *Group) convergePlacement() {
 		g.proposeMembership(next)
 		return
 	}
-	var placedVoters []memberID
+	var placedVoters []uint64
 	for _, nodeID := range g.placement.nodes {
 		if voter, isPresent := g.findPlacedMember(current.Voters, nodeID); isPresent {
 			placedVoters = append(placedVoters, voter)
@@ -104,9 +108,13 @@ func (g *Group) convergePlacement() {
 			g.startReplicaCreation(nodeID)
 		}
 	}
-	if len(placedVoters) == len(g.placement.nodes) && !g.removeUnplacedVoter() {
-		g.transferLeadership(placedVoters)
+	if len(placedVoters) < len(g.placement.nodes) || g.removeUnplacedVoter() {
+		return
 	}
+	if slices.Contains(placedVoters, uint64(g.memberID)) {
+		placedVoters = placedVoters[:1]
+	}
+	g.transferLeadership(placedVoters)
 }
 
 // removeUnplacedVoter proposes a removal that leaves a healthy majority. The leader never removes
@@ -132,20 +140,17 @@ func (g *Group) removeUnplacedVoter() (isProposed bool) {
 	return false
 }
 
-// transferLeadership moves the leadership to the first of placedVoters, or to any of them if this
-// member is to be removed.
-func (g *Group) transferLeadership(placedVoters []memberID) {
+// transferLeadership moves the leadership to the first other candidate that has been healthy for long
+// enough, if there is one.
+func (g *Group) transferLeadership(candidates []uint64) {
 	p := &g.placement
-	if slices.Contains(placedVoters, g.memberID) {
-		placedVoters = placedVoters[:1]
-	}
 	if p.transferDelayTicks == 0 || g.tick-p.lastTransferTick > 2*maxTransferDelayTicks {
 		p.transferDelayTicks = minTransferDelayTicks
 	}
-	for _, voter := range placedVoters {
-		if voter != g.memberID && min(g.countHealthyTicks(voter), g.tick-p.lastTransferTick) >= p.transferDelayTicks {
+	for _, voter := range candidates {
+		if memberID(voter) != g.memberID && min(g.countHealthyTicks(memberID(voter)), g.tick-p.lastTransferTick) >= p.transferDelayTicks {
 			p.lastTransferTick, p.transferDelayTicks = g.tick, min(2*p.transferDelayTicks, maxTransferDelayTicks)
-			g.node.TransferLeader(uint64(voter))
+			g.node.TransferLeader(voter)
 			return
 		}
 	}

@@ -109,21 +109,21 @@ func (g *Group) queryPeers() {
 // answerQuery replies for this node's replica, proven or not. A tombstone replies as no member, with
 // only its membership.
 func (h *Host) answerQuery(query *pb.RaftMessage) {
-	reply := &pb.RaftStateReply{Nonce: query.GetQuery().Nonce}
-	message := &pb.RaftMessage{GroupId: query.GroupId, ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply}}
-	if group, tombstone := h.findReplica(GroupID(query.GroupId)); group == nil {
-		reply.Membership = tombstone.GetMembership()
-	} else {
-		group.update(func() {
-			last := group.log.getLastID()
-			message.FromMemberId = uint64(group.memberID)
-			reply.Term, reply.LastTerm, reply.LastIndex = group.state.Term, last.term, last.index
-			reply.Membership = group.findCommittedMembership()
+	group, tombstone := h.findReplica(GroupID(query.GroupId))
+	sender, reply := memberID(0), &pb.RaftStateReply{Membership: tombstone.GetMembership()}
+	if group != nil {
+		group.update(func() { sender, reply = group.memberID, group.buildStateReply() })
+	}
+	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil {
+		h.transport.sendMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
+			GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
 		})
 	}
-	if reply.Membership != nil {
-		h.transport.sendMessage(memberID(query.FromMemberId).getNodeID(), controlLane, message)
-	}
+}
+
+func (g *Group) buildStateReply() *pb.RaftStateReply {
+	last := g.log.getLastID()
+	return &pb.RaftStateReply{Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: g.findCommittedMembership()}
 }
 
 func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {

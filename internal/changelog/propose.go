@@ -52,6 +52,8 @@ func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*p
 		isRunning := g.update(func() {
 			if !g.isLeader() {
 				err = g.newNotLeaderError(g.leader)
+			} else if err = g.checkDiskSpace(class); err != nil {
+				return
 			} else if backlogReduced = g.checkCapacity(class); backlogReduced == nil {
 				appended, err = g.appendProposal(data, class)
 			}

@@ -9,6 +9,7 @@ import (
 
 // pendingWrite is an append to the write-ahead log that is not durable yet.
 type pendingWrite struct {
+	startTick int64
 	// responses must not be delivered before this write and all earlier ones are durable.
 	responses []*raftpb.Message
 	// snapshot is restored once this write has made its acceptance durable.
@@ -90,7 +91,7 @@ func (g *Group) writeState(entries []*raftpb.Entry) *pendingWrite {
 	for _, entry := range entries {
 		records = append(records, encodeEntryRecord(g.id, entry))
 	}
-	write := &pendingWrite{}
+	write := &pendingWrite{startTick: g.tick}
 	g.pendingWrites = append(g.pendingWrites, write)
 	g.host.wal.Append(append(records, encodeStateRecord(g.id, g.state)), func(locations []wal.Location) {
 		g.update(func() { g.finishWrite(entries, locations) })

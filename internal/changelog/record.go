@@ -99,8 +99,8 @@ func (r replayedReplicas) replayRecord(location wal.Location, payload []byte) er
 
 // collectSlots returns the retained entries in index order.
 func (r *replayedReplica) collectSlots() ([]logSlot, error) {
-	if r.state == nil {
-		return nil, fmt.Errorf("%w: entries have no state record", ErrCorrupt)
+	if r.state == nil || r.state.TruncatedIndex > r.state.LastIndex {
+		return nil, fmt.Errorf("%w: the state record is missing or invalid: %v", ErrCorrupt, r.state)
 	}
 	var slots []logSlot
 	for index := r.state.TruncatedIndex; index < r.state.LastIndex; index++ {

@@ -20,7 +20,8 @@ type Config struct {
 	SegmentBytes int64
 	// OnSync runs after each fsync, before the callbacks of the appends that it covers.
 	OnSync func(Position) error
-	// OnError receives the error after which the log accepts no more appends.
+	// OnError receives the error after which the log accepts no more appends. A full disk is not
+	// an error: appends wait until it has space.
 	OnError func(error)
 }
 
@@ -56,11 +57,12 @@ type Log struct {
 // ErrCorrupt for other damage. Damage to the last batch is indistinguishable from a torn tail: the
 // caller detects it by passing the last position that OnSync received to ContainsPosition.
 func Open(config Config, visit Visitor) (*Log, error) {
-	l := &Log{config: config, firstSequence: 1}
+	l := &Log{config: config, firstSequence: 1, isStopped: true}
 	l.hasRequests.L, l.hasCapacity.L = &l.queueMutex, &l.queueMutex
 	if err := l.recoverSegments(visit); err != nil {
 		return nil, errors.Join(fmt.Errorf("open write-ahead log %s: %w", config.Directory, err), l.closeFiles())
 	}
+	l.isStopped = false
 	l.goroutines.Go(l.writeBatches)
 	return l, nil
 }
@@ -147,6 +149,12 @@ func (l *Log) ReleaseSegments(first Sequence) {
 	l.segmentsMutex.Lock()
 	defer l.segmentsMutex.Unlock()
 	l.firstSequence = max(l.firstSequence, first)
+}
+
+func (l *Log) isRunning() bool {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	return !l.isStopped
 }
 
 func (l *Log) stopWrites() {

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,11 +20,13 @@ const (
 	maxBatchBytes = 8 << 20
 	// minRecordCharge is the least that a record counts toward SegmentBytes. It bounds the number
 	// of records in a segment, and so the memory of the caller's index.
-	minRecordCharge = 256
+	minRecordCharge       = 256
+	fullDiskRetryInterval = 100 * time.Millisecond
 )
 
 // segmentWriter appends to the last segment.
 type segmentWriter struct {
+	log          *Log
 	file         vfs.File
 	position     Position // Includes buffered bytes.
 	syncedLength int64
@@ -49,7 +52,12 @@ func (w *segmentWriter) writeBytes(data []byte) {
 
 func (w *segmentWriter) flushBuffer() {
 	if w.err == nil && len(w.buffer) > 0 {
-		_, w.err = w.file.Write(w.buffer)
+		remaining := w.buffer
+		w.err = w.log.retryWhileDiskIsFull(func() error {
+			count, err := w.file.Write(remaining)
+			remaining = remaining[max(count, 0):]
+			return err
+		})
 	}
 	w.buffer = w.buffer[:0]
 }
@@ -78,8 +86,18 @@ func (w *segmentWriter) syncFile() error {
 	return w.err
 }
 
-// writeBatches runs until Close or the first error. It never retries: after a failed fsync, the
-// kernel may have discarded the data.
+// retryWhileDiskIsFull repeats operation until the disk has space or the log is closed. Open does not
+// wait. An fsync must not be repeated: after its failure, the kernel may have discarded the data.
+func (l *Log) retryWhileDiskIsFull(operation func() error) error {
+	for {
+		if err := operation(); !errors.Is(err, syscall.ENOSPC) || !l.isRunning() {
+			return err
+		}
+		time.Sleep(fullDiskRetryInterval)
+	}
+}
+
+// writeBatches runs until Close or the first error.
 func (l *Log) writeBatches() {
 	var batchBytes int64
 	for {
@@ -159,16 +177,21 @@ func (l *Log) rotateSegment() error {
 	l.segmentsMutex.RUnlock()
 
 	temporaryPath := l.config.FS.PathJoin(l.config.Directory, temporaryName)
-	file, err := l.config.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	var file vfs.File
+	err := l.retryWhileDiskIsFull(func() (err error) {
+		file, err = l.config.FS.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+		return err
+	})
 	if err != nil {
 		return err
 	}
-	l.writer = segmentWriter{file: file, position: Position{Segment: header.sequence, Salt: header.salt}, buffer: l.writer.buffer}
+	l.writer = segmentWriter{log: l, file: file, position: Position{Segment: header.sequence, Salt: header.salt}, buffer: l.writer.buffer}
 	l.writer.writeBytes(header.encode())
 	if err := l.writer.syncFile(); err != nil {
 		return err
 	}
-	if err := l.config.FS.Rename(temporaryPath, l.getSegmentPath(header.sequence)); err != nil {
+	err = l.retryWhileDiskIsFull(func() error { return l.config.FS.Rename(temporaryPath, l.getSegmentPath(header.sequence)) })
+	if err != nil {
 		return err
 	}
 	if err := SyncDirectory(l.config.FS, l.config.Directory); err != nil {

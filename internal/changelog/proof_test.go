@@ -1,0 +1,158 @@
+package changelog
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const nodeA, nodeB, nodeC = 0, 1, 2
+
+// startWithOldDisk returns a cluster in which A and B have acknowledged a value while C was cut off,
+// A is dead, and B is stopped with a disk from before that value.
+func startWithOldDisk(t *testing.T) (c *testCluster, acknowledged []uint64) {
+	c = startCluster(t, 1, 3, 3, 1, nil)
+	acknowledged = c.appendValues(1, 3, 0)
+	c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
+	oldDisk := c.copyDisk(nodeB)
+	c.setIsolated(nodeC, true)
+	acknowledged = append(acknowledged, c.appendValues(1, 1, 0)...)
+	c.stopNode(nodeA, nodeB)
+	c.nodes[nodeB].disk = oldDisk
+	c.setIsolated(nodeC, false)
+	return c, acknowledged
+}
+
+func TestOldDiskServesNothingUntilLastVoterReturns(t *testing.T) {
+	for name, isRebooted := range map[string]bool{"mark ahead of the disk": false, "no mark": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c, acknowledged := startWithOldDisk(t)
+			if isRebooted {
+				c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeB].id))
+			}
+			// The second start finds a mark that matches the old disk.
+			for range 2 {
+				c.stopNode(nodeB)
+				c.startNode(nodeB)
+				c.requireNoService(1, nodeB, nodeC)
+				c.waitUntil("B waits for A only", func() bool {
+					status := c.getStatus(nodeB, 1)
+					return status.Unproven && slices.Equal(status.AwaitedNodes, c.collectNodeIDs(nodeA))
+				})
+			}
+			c.startNode(nodeA)
+			c.requireValues(1, acknowledged, nodeB, nodeC, nodeA)
+		})
+	}
+}
+
+func TestOldDiskSupportsNoCandidateThatIsBehind(t *testing.T) {
+	t.Parallel()
+	c, acknowledged := startWithOldDisk(t)
+	// A can only answer B's query: its own vote requests and entries do not arrive.
+	c.startNode(nodeB)
+	groupB, _ := c.findReplica(nodeB, 1)
+	c.setIsolated(nodeA, true)
+	c.startNode(nodeA)
+	groupA, _ := c.findReplica(nodeA, 1)
+	var reply *pb.RaftStateReply
+	groupA.update(func() { reply = groupA.buildStateReply() })
+	groupB.update(func() {
+		reply.Nonce = groupB.proof.nonce
+		groupB.receiveStateReply(groupA.memberID, reply)
+	})
+	c.waitUntil("B has all replies", func() bool { return len(c.getStatus(nodeB, 1).AwaitedNodes) == 0 })
+	c.requireNoService(1, nodeB, nodeC)
+	c.setIsolated(nodeA, false)
+	c.requireValues(1, acknowledged, nodeB, nodeC, nodeA)
+}
+
+func TestProcessRestartNeedsNoPeer(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	c.setIsolated(nodeC, true)
+	acknowledged := c.appendValues(1, 3, 0)
+	c.stopNode(nodeA, nodeB)
+	c.setIsolated(nodeC, false)
+	c.startNode(nodeB)
+	c.requireValues(1, acknowledged, nodeB, nodeC)
+}
+
+func TestOldDiskRejoinsLeaderThatRemembersItsLog(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	follower := (c.waitForLeader(1) + 1) % 3
+	oldDisk := c.copyDisk(follower)
+	acknowledged := c.appendValues(1, 10, 0)
+	c.requireValues(1, acknowledged, follower)
+	c.stopNode(follower)
+	c.nodes[follower].disk = oldDisk
+	c.startNode(follower)
+	c.requireValues(1, acknowledged, follower)
+}
+
+func TestFullPowerCutRecoversByItself(t *testing.T) {
+	for _, replicaCount := range []int{1, 3, 5} {
+		c := startCluster(t, 1, replicaCount, replicaCount, 1, nil)
+		allNodes := []int{0, 1, 2, 3, 4}[:replicaCount]
+		var acknowledged []uint64
+		for range 3 {
+			acknowledged = append(acknowledged, c.appendValues(1, 5, 0)...)
+			c.cutPower(allNodes...)
+			c.startNode(allNodes...)
+			c.requireValues(1, acknowledged, allNodes...)
+		}
+	}
+}
+
+func (c *testCluster) recoverGroups(nodeIndex int, lostIndexes ...int) (actions []RecoveryAction) {
+	report, err := c.getHost(nodeIndex).RecoverGroups(context.Background(), c.collectNodeIDs(lostIndexes...))
+	c.requireNoError(err)
+	for _, recovery := range report {
+		actions = append(actions, recovery.Action)
+	}
+	return actions
+}
+
+func TestRecoveryEndsWaitForLostVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	acknowledged := c.appendValues(1, 3, 0)
+	c.cutPower(nodeA, nodeB, nodeC)
+	c.startNode(nodeB, nodeC)
+	c.requireNoService(1, nodeB, nodeC)
+	for _, nodeIndex := range []int{nodeB, nodeC} {
+		if actions := c.recoverGroups(nodeIndex, nodeA); !slices.Equal(actions, []RecoveryAction{RecoveryStoppedWaiting}) {
+			t.Fatalf("actions are %v, expected %s", actions, RecoveryStoppedWaiting)
+		}
+	}
+	c.requireValues(1, acknowledged, nodeB, nodeC)
+}
+
+func TestRecoveryReplacesLostMajority(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		c := startCluster(t, 1, replicaCount, replicaCount, 1, nil)
+		allNodes := []int{0, 1, 2, 3, 4}[:replicaCount]
+		survivors, lost := allNodes[:replicaCount/2], allNodes[replicaCount/2:]
+		acknowledged := c.appendValues(1, 3, 0)
+		c.requireValues(1, acknowledged, allNodes...)
+		c.stopNode(lost...)
+		for _, nodeIndex := range survivors {
+			c.waitUntil("the group has no leader", func() bool {
+				return !slices.Contains(c.recoverGroups(nodeIndex, lost...), RecoveryRefused)
+			})
+		}
+		acknowledged = append(acknowledged, c.appendValues(1, 3, 0)...)
+		c.stopNode(survivors...)
+		for _, nodeIndex := range lost {
+			c.eraseDisk(nodeIndex)
+		}
+		c.startNode(allNodes...)
+		c.setPlacement(allNodes...)
+		c.waitUntilPlaced(allNodes...)
+		c.requireValues(1, acknowledged, allNodes...)
+	}
+}
