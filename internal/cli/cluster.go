@@ -1,10 +1,10 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -20,42 +20,46 @@ func newClusterCommand() *cobra.Command {
 		ValidArgs: []string{"status"},
 		Args:      cobra.MatchAll(cobra.MaximumNArgs(1), cobra.OnlyValidArgs),
 	}
-	command.Flags().BoolVar(&requireHealthy, "check", false, "exit with status 1 unless every leader and replica is healthy")
+	command.Flags().BoolVar(&requireHealthy, "check", false, "exit with status 1 unless every node and replica is healthy")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
 		cluster, err := call.client.GetCluster(ctx)
 		if err != nil {
 			return err
 		}
-		rows, healthy := formatCluster(cluster)
-		if err := call.printResult(cluster, rows); err != nil || healthy || !requireHealthy {
+		if err := call.printResult(cluster, formatCluster(cluster)); err != nil || cluster.Healthy || !requireHealthy {
 			return err
 		}
 		return errors.New("the cluster is not fully healthy")
 	})
 }
 
-func formatCluster(cluster *client.Cluster) (rows table, healthy bool) {
-	healthy = cluster.ControlLeader != ""
-	rows = table{{"Control leader: " + cmp.Or(cluster.ControlLeader, "NONE")}, nil, {"NODE", "ID", "HEALTH"}}
+func formatCluster(cluster *client.Cluster) table {
+	rows := table{{"NODE", "ID", "HEALTH", "REPLICAS", "LEADERS"}}
 	for _, node := range cluster.Nodes {
-		health := "healthy"
-		if !node.Healthy {
-			health, healthy = "UNHEALTHY", false
-		}
-		rows = append(rows, []string{node.Address, node.ID, health})
+		rows = append(rows, []string{node.Address, node.ID, formatHealth(node.Healthy), strconv.Itoa(node.ReplicaCount), strconv.Itoa(node.LeaderCount)})
 	}
-	rows = append(rows, nil, []string{"PARTITION", "LEADER", "REPLICAS"})
+	rows = append(rows, nil, []string{"GROUP", "HEALTH", "REPLICAS"}, formatGroup("control", cluster.Control))
 	for _, partition := range cluster.Partitions {
-		healthy = healthy && partition.Leader != ""
-		replicas := make([]string, len(partition.Replicas))
-		for i, replica := range partition.Replicas {
-			replicas[i] = replica.Address
-			if !replica.Healthy {
-				replicas[i] += " (UNHEALTHY)"
-				healthy = false
-			}
-		}
-		rows = append(rows, []string{fmt.Sprint(partition.ID), cmp.Or(partition.Leader, "NONE"), strings.Join(replicas, ", ")})
+		rows = append(rows, formatGroup(fmt.Sprint("partition ", partition.ID), partition))
 	}
-	return rows, healthy
+	return rows
+}
+
+func formatGroup(name string, group client.Partition) []string {
+	row := []string{name, formatHealth(group.Healthy)}
+	for _, replica := range group.Replicas {
+		cell := replica.Address + " " + replica.State
+		if len(replica.AwaitedNodes) > 0 {
+			cell += " (waits for " + strings.Join(replica.AwaitedNodes, ", ") + ")"
+		}
+		row = append(row, cell)
+	}
+	return row
+}
+
+func formatHealth(healthy bool) string {
+	if healthy {
+		return "healthy"
+	}
+	return "UNHEALTHY"
 }

@@ -18,7 +18,7 @@ type partitioningFlags struct {
 
 func (f *partitioningFlags) registerFlags(command *cobra.Command) {
 	f.splitOrgs = splitOrgFlag{}
-	command.Flags().IntVar(&f.partitionCount, "partitions", 0, "number of partitions before --split-org (default chosen from the number of nodes)")
+	command.Flags().IntVar(&f.partitionCount, "partitions", 0, "number of partitions, raised if --split-org needs more (default by node count)")
 	command.Flags().Var(f.splitOrgs, "split-org", "spread an organization over N partitions from the start (repeatable)")
 }
 

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"encoding/base64"
 	"os"
 	"path/filepath"
 	"strings"
@@ -143,6 +144,46 @@ func TestEmptyDiskRejoinsWithBothGenerations(t *testing.T) {
 	org.requireStoredDocuments()
 	f.rollBack()
 	org.requireActiveAnswers(oldGeneration)
+}
+
+func TestLongAbsenceIsRepairedBySnapshot(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, NodeArguments: []string{"--log-retention-mib", "1"}})
+	org := f.newOrganization("acme")
+	org.loadDocuments(300)
+	absent := f.Nodes[2]
+	f.runOnReplica(absent, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
+	f.killProcesses(absent)
+
+	// The absent node misses deletes, revocations, a whole rebuild and a cutover. Then incompressible
+	// writes exceed what the log retains even for a lagging follower.
+	org.writeRange(100, 400, org.newChange)
+	f.buildNewGeneration()
+	f.cutOver()
+	filler := f.newOrganization("filler")
+	for range 64 {
+		put := filler.newPut("attachment")
+		data := make([]byte, 256<<10)
+		for i := range data {
+			data[i] = byte(filler.random.Uint32())
+		}
+		put.Body = base64.StdEncoding.EncodeToString(data)
+		filler.writeOperations(put)
+	}
+
+	f.restartProcesses(absent)
+	requireCurrentAnswers := func(api *client.Client) {
+		org.requireReferenceAnswers(api, newGeneration, true)
+		org.requireReferenceAnswers(api, oldGeneration, false)
+	}
+	f.runOnReplica(absent, requireCurrentAnswers)
+	waitForOutput(t, absent, "restored snapshot")
+
+	// The snapshot is durable, and the replica makes a majority.
+	f.killProcesses(absent, f.Nodes[0])
+	f.restartProcesses(absent)
+	org.writeRange(0, 20, org.newChange)
+	f.runOnReplica(absent, requireCurrentAnswers)
+	org.requireStoredDocuments()
 }
 
 func TestRecoverContinuesAfterLossOfMajority(t *testing.T) {

@@ -124,7 +124,7 @@ func callUntilAnswered[Result any](ctx context.Context, call func() (Result, err
 	return result, err
 }
 
-// waitUntilHealthy waits until every partition has a leader and replicaCount healthy replicas.
+// waitUntilHealthy waits until every group has a leader and replicaCount healthy replicas.
 func (f *fixture) waitUntilHealthy() {
 	f.t.Helper()
 	const replicaCount = 3
@@ -133,12 +133,9 @@ func (f *fixture) waitUntilHealthy() {
 		if err != nil {
 			return err
 		}
-		healthy := cluster.ControlLeader != "" && len(cluster.Partitions) > 0
-		for _, partition := range cluster.Partitions {
-			healthy = healthy && partition.Leader != "" && len(partition.Replicas) == replicaCount
-			for _, replica := range partition.Replicas {
-				healthy = healthy && replica.Healthy
-			}
+		healthy := cluster.Healthy
+		for _, group := range append(cluster.Partitions, cluster.Control) {
+			healthy = healthy && len(group.Replicas) == replicaCount
 		}
 		if !healthy {
 			return fmt.Errorf("cluster status: %+v", cluster)

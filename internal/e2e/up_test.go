@@ -19,7 +19,7 @@ import (
 	"github.com/genswitch/genswitch/internal/testcluster"
 )
 
-const upLogBytes = 1 << 16
+const maxOutputBytes = 1 << 20
 
 // upDirectory is a directory and a port range for `genswitch up`.
 type upDirectory struct {
@@ -63,7 +63,7 @@ func waitForOutput(t *testing.T, process *localcluster.Process, expected string)
 	t.Helper()
 	waitUntil(t, "the output has "+expected, func() error {
 		running := process.IsRunning()
-		output := process.ReadLogTail(upLogBytes)
+		output := process.ReadLogTail(maxOutputBytes)
 		if strings.Contains(output, expected) {
 			return nil
 		}

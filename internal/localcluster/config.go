@@ -40,6 +40,8 @@ type Config struct {
 
 	// CPUs restricts every process to these logical CPUs (Linux only). Empty means no restriction.
 	CPUs []int
+	// NodeArguments are extra flags for every node.
+	NodeArguments []string
 	// Environment returns extra KEY=VALUE entries for the process with a name such as "node1".
 	Environment func(processName string) []string
 	// EnableFaults gives each process a fault file. Only a binary built with the tag "faults" reads it.

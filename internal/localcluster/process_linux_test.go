@@ -3,6 +3,7 @@ package localcluster
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -41,7 +42,9 @@ func TestProcessKeepsAffinityAndReportsOnlyUnrequestedExit(t *testing.T) {
 
 	requireNoError(t, process.Restart())
 	requireNoError(t, syscall.Kill(process.GetPID(), syscall.SIGKILL))
-	<-exits
+	if err := <-exits; !strings.Contains(err.Error(), "killed") {
+		t.Fatalf("reported exit is %v, expected it to name the signal", err)
+	}
 	if cpuTime, err := process.GetCPUTime(); err != nil || cpuTime <= 0 {
 		t.Fatalf("CPU time of three runs is %s (error %v), expected a positive value", cpuTime, err)
 	}

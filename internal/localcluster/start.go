@@ -182,6 +182,7 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 		node.DataDirectory = filepath.Join(c.Directory, node.Name)
 		node.MarkDirectory = filepath.Join(getMarkRoot(c.Directory), node.Name)
 		node.Argv = append(node.Argv, "--data-dir", node.DataDirectory, "--mark-dir", node.MarkDirectory)
+		node.Argv = append(node.Argv, c.config.NodeArguments...)
 		c.Nodes = append(c.Nodes, node)
 	}
 
