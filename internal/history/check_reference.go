@@ -1,0 +1,127 @@
+package history
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/reference"
+)
+
+// maxReferenceIndexes bounds the memory of the comparison: an index is many times its text.
+const maxReferenceIndexes = 8
+
+// stillPeriod identifies one state of an organization's documents under one scheme.
+type stillPeriod struct {
+	org      OrgIndex
+	gapIndex int
+	scheme   *analysis.Scheme
+}
+
+// getSpanStart returns the time from which the documents must not have changed for search to be
+// comparable: a cursor carries the statistics of its first page.
+func (s *Search) getSpanStart() Time {
+	if s.FirstPage != nil {
+		return s.FirstPage.Start
+	}
+	return s.Start
+}
+
+// findChangingPeriods returns the times at which the content of some document of org is uncertain.
+func (c *checker) findChangingPeriods(org OrgIndex) intervalSet {
+	bounds := c.header.Orgs[org]
+	var periods []interval
+	for _, document := range c.documents[bounds.FirstDocument:][:bounds.DocumentCount] {
+		for _, content := range document.content {
+			if content.sent != never && content.sent <= content.settled {
+				periods = append(periods, interval{content.sent, content.settled})
+			}
+		}
+	}
+	return mergeIntervals(periods)
+}
+
+// compareWithReference compares those searches during which no document changed.
+func (c *checker) compareWithReference(searches []*Search, total tally) error {
+	changingPeriods := map[OrgIndex]intervalSet{}
+	groups := map[stillPeriod][]*Search{}
+	for _, search := range searches {
+		if _, found := changingPeriods[search.Org]; !found {
+			changingPeriods[search.Org] = c.findChangingPeriods(search.Org)
+		}
+		gapIndex, isStill := changingPeriods[search.Org].findGap(search.getSpanStart(), search.End)
+		scheme := c.timeline.findScheme(search.Generation, search.End)
+		if isStill && scheme != nil && scheme == c.timeline.findScheme(search.Generation, search.Start) {
+			key := stillPeriod{search.Org, gapIndex, scheme}
+			groups[key] = append(groups[key], search)
+		}
+	}
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(min(runtime.GOMAXPROCS(0), maxReferenceIndexes))
+	for period, group := range groups {
+		workers.Go(func() error {
+			source, err := c.getSource()
+			if err != nil {
+				return err
+			}
+			counts := c.compareGroup(source, period, group)
+			mutex.Lock()
+			defer mutex.Unlock()
+			total.mergeTally(counts)
+			return nil
+		})
+	}
+	return workers.Wait()
+}
+
+func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searches []*Search) tally {
+	bounds := c.header.Orgs[period.org]
+	var documents []reference.Document
+	indexes := map[string]DocumentIndex{}
+	for offset := range bounds.DocumentCount {
+		index := DocumentIndex(bounds.FirstDocument + offset)
+		if content := c.documents[index].content.getFloor(searches[0].Start); content.rank.hasValue() {
+			text := GetDocumentText(source, index, content.value.revision)
+			documents = append(documents, reference.Document{ID: text.ID, Title: text.Title, Body: text.Body})
+			indexes[text.ID] = index
+		}
+	}
+	referenceIndex := reference.NewIndex(period.scheme, documents)
+	counts := newTally()
+	for _, search := range searches {
+		user := c.resolveAccess(search.Org, search.User, search.getSpanStart(), search.End)
+		expected := slices.DeleteFunc(referenceIndex.Search(search.Query, search.MatchAny), func(match reference.Hit) bool {
+			return !c.isExpected(search, user, indexes[match.ID])
+		})
+		var actual []reference.Hit
+		for _, hit := range search.Hits {
+			id := ""
+			if c.findDocument(search.Org, hit.Document) != nil {
+				id = source.GetID(int(hit.Document))
+			}
+			actual = append(actual, reference.Hit{ID: id, Score: hit.Score})
+		}
+		err := reference.CompareHits(expected, actual, search.Limit)
+		c.newSearchSubject(search, counts).checkRule(RuleOneGeneration, err == nil, func() string {
+			return fmt.Sprintf("the answer differs from the reference (match_any=%t, cursor=%t): %v", search.MatchAny, search.FirstPage != nil, err)
+		})
+	}
+	return counts
+}
+
+// isExpected reports whether a document that matches the query's text belongs in its ranking.
+// While permissions change, either answer is right, so the answer decides; RuleNoLeak covers it.
+func (c *checker) isExpected(search *Search, user *access, index DocumentIndex) bool {
+	document := &c.documents[index]
+	if !search.Filter.matchAttributes(document.content.getFloor(search.Start).value.Attributes) ||
+		search.FirstPage != nil && slices.Contains(search.FirstPage.Documents, index) {
+		return false
+	}
+	return user.mustRead(document) || slices.ContainsFunc(search.Hits, func(hit Hit) bool { return hit.Document == index })
+}

@@ -1,0 +1,205 @@
+package history
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+const windowLength = 10 * time.Second
+
+// Latency summarizes durations. Percentiles are exact, by the nearest-rank method.
+type Latency struct {
+	Count int           `json:"count"`
+	P50   time.Duration `json:"p50_ns"`
+	P99   time.Duration `json:"p99_ns"`
+	Max   time.Duration `json:"max_ns"`
+}
+
+// Window holds the query latency of 10 s of scheduled time.
+type Window struct {
+	Start             Time    `json:"start_ns"`
+	Queries           Latency `json:"queries"`
+	LargestOrgQueries Latency `json:"largest_org_queries"`
+}
+
+// Figures describes the scheduled traffic of a period. Latency runs from the scheduled time until
+// the last attempt ends, whatever its outcome. Probes are not scheduled, so they count only toward
+// EditVisibility.
+type Figures struct {
+	Queries           Latency `json:"queries"`
+	LargestOrgQueries Latency `json:"largest_org_queries"`
+	Edits             Latency `json:"edits"`
+	// Revocations covers all ACL and membership changes: they take the same path.
+	Revocations Latency `json:"revocations"`
+	// EditVisibility is the time from an edit's acknowledgement until a generation showed it.
+	EditVisibility Latency `json:"edit_visibility"`
+
+	// Windows cover the period. The last overlaps the one before, so that none is short.
+	Windows                  []Window      `json:"windows"`
+	WorstWindowP99           time.Duration `json:"worst_window_p99_ns"`
+	WorstLargestOrgWindowP99 time.Duration `json:"worst_largest_org_window_p99_ns"`
+
+	RequestCount int64 `json:"request_count"`
+	StaleCount   int64 `json:"stale_count"`
+	RefusedCount int64 `json:"refused_count"`
+	// FailedCount counts unknown outcomes and requests that were dropped unsent.
+	FailedCount int64 `json:"failed_count"`
+}
+
+// PhaseFigures are the figures of the requests that were scheduled during one phase.
+type PhaseFigures struct {
+	Name string `json:"name"`
+	Figures
+}
+
+// GetDegradedShare returns the share of requests that were stale, refused or failed.
+func (f *Figures) GetDegradedShare() float64 {
+	return float64(f.StaleCount+f.RefusedCount+f.FailedCount) / float64(max(f.RequestCount, 1))
+}
+
+// WriteText writes the figures as a table.
+func (f *Figures) WriteText(w io.Writer) error {
+	format := func(d time.Duration) string { return fmt.Sprintf("%.1f ms", d.Seconds()*1000) }
+	formatRow := func(name string, l Latency) string {
+		return fmt.Sprintf("%s\t%d\t%s\t%s\t%s\n", name, l.Count, format(l.P50), format(l.P99), format(l.Max))
+	}
+	return writeTable(w, "Latency\tCount\tp50\tp99\tMax\n"+
+		formatRow("Queries", f.Queries)+
+		formatRow("Queries, largest organization", f.LargestOrgQueries)+
+		formatRow("Edits", f.Edits)+
+		formatRow("Permission changes", f.Revocations)+
+		formatRow("Edit visible after acknowledgement", f.EditVisibility)+
+		fmt.Sprintf("Worst query p99 in a 10 s window: %s; largest organization: %s\n",
+			format(f.WorstWindowP99), format(f.WorstLargestOrgWindowP99))+
+		fmt.Sprintf("Of %d requests, %d were stale, %d refused and %d failed (%.4f%%)\n",
+			f.RequestCount, f.StaleCount, f.RefusedCount, f.FailedCount, 100*f.GetDegradedShare()))
+}
+
+type sampleKind uint8
+
+const (
+	kindQuery sampleKind = iota
+	kindLargestOrgQuery
+	kindEdit
+	kindPermission
+	kindVisibility
+)
+
+type sample struct {
+	time                                    Time
+	duration                                time.Duration
+	kind                                    sampleKind
+	isStale, isRefused, isFailed, isDropped bool
+}
+
+// sampleSet collects the measurements of a history.
+type sampleSet struct {
+	samples []sample
+	phases  []*Phase
+}
+
+func (s *sampleSet) addRecord(record Record) {
+	switch search, write := record.Search, record.Write; {
+	case record.Phase != nil:
+		s.phases = append(s.phases, record.Phase)
+	case search != nil && search.Probe != nil && search.Probe.VisibleAfter != nil:
+		s.samples = append(s.samples, sample{time: search.Start, duration: *search.Probe.VisibleAfter, kind: kindVisibility})
+	case search != nil && search.Org == 0:
+		s.addCall(&search.Call, kindLargestOrgQuery, search.Stale)
+	case search != nil:
+		s.addCall(&search.Call, kindQuery, search.Stale)
+	case write != nil && (write.Op == client.OpPut || write.Op == client.OpDelete):
+		s.addCall(&write.Call, kindEdit, false)
+	case write != nil:
+		s.addCall(&write.Call, kindPermission, false)
+	}
+}
+
+func (s *sampleSet) addCall(call *Call, kind sampleKind, isStale bool) {
+	if call.Scheduled != 0 {
+		s.samples = append(s.samples, sample{
+			time: call.Scheduled, duration: call.End - call.Scheduled, kind: kind, isStale: isStale,
+			isRefused: call.Outcome == OutcomeRefused, isFailed: call.Outcome == OutcomeUnknown, isDropped: call.Outcome == OutcomeDropped,
+		})
+	}
+}
+
+func (s *sampleSet) computeFigures() (Figures, []PhaseFigures) {
+	slices.SortFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.time, b.time) })
+	slices.SortFunc(s.phases, func(a, b *Phase) int { return cmp.Compare(a.Start, b.Start) })
+	var phases []PhaseFigures
+	for i, phase := range s.phases {
+		end := never
+		if i+1 < len(s.phases) {
+			end = s.phases[i+1].Start
+		}
+		phases = append(phases, PhaseFigures{phase.Name, summarizeSamples(selectSamples(s.samples, phase.Start, end))})
+	}
+	return summarizeSamples(s.samples), phases
+}
+
+// selectSamples returns those of the sorted samples that lie in [from, to).
+func selectSamples(samples []sample, from, to Time) []sample {
+	findIndex := func(t Time) int {
+		index, _ := slices.BinarySearchFunc(samples, t, func(s sample, t Time) int { return cmp.Compare(s.time, t) })
+		return index
+	}
+	return samples[findIndex(from):findIndex(to)]
+}
+
+func summarizeSamples(samples []sample) Figures {
+	if len(samples) == 0 {
+		return Figures{}
+	}
+	f := Figures{
+		Queries:           computeLatency(samples, kindQuery, kindLargestOrgQuery),
+		LargestOrgQueries: computeLatency(samples, kindLargestOrgQuery),
+		Edits:             computeLatency(samples, kindEdit),
+		Revocations:       computeLatency(samples, kindPermission),
+		EditVisibility:    computeLatency(samples, kindVisibility),
+	}
+	for _, s := range samples {
+		switch {
+		case s.kind == kindVisibility:
+			continue
+		case s.isStale:
+			f.StaleCount++
+		case s.isRefused:
+			f.RefusedCount++
+		case s.isFailed || s.isDropped:
+			f.FailedCount++
+		}
+		f.RequestCount++
+	}
+	first, end := samples[0].time, samples[len(samples)-1].time+1
+	for next := first; next < end; next += windowLength {
+		start := max(first, min(next, end-windowLength))
+		selected := selectSamples(samples, start, start+windowLength)
+		window := Window{start, computeLatency(selected, kindQuery, kindLargestOrgQuery), computeLatency(selected, kindLargestOrgQuery)}
+		f.Windows = append(f.Windows, window)
+		f.WorstWindowP99 = max(f.WorstWindowP99, window.Queries.P99)
+		f.WorstLargestOrgWindowP99 = max(f.WorstLargestOrgWindowP99, window.LargestOrgQueries.P99)
+	}
+	return f
+}
+
+func computeLatency(samples []sample, kinds ...sampleKind) Latency {
+	var durations []time.Duration
+	for _, s := range samples {
+		if !s.isDropped && slices.Contains(kinds, s.kind) {
+			durations = append(durations, s.duration)
+		}
+	}
+	count := len(durations)
+	if count == 0 {
+		return Latency{}
+	}
+	slices.Sort(durations)
+	getPercentile := func(percent int) time.Duration { return durations[(count*percent+99)/100-1] }
+	return Latency{count, getPercentile(50), getPercentile(99), durations[count-1]}
+}

@@ -1,0 +1,226 @@
+package history
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+// contentValue is what a put wrote.
+type contentValue struct {
+	Content
+	revision int32
+	// minACLVersion is the lowest ACL version that came with any put of this content. A put is
+	// atomic, so this content is never visible under an older ACL.
+	minACLVersion int64
+}
+
+// accessList is an ACL without its version, shared by all states that have equal lists.
+type accessList struct{ allow, deny []string }
+
+type documentModel struct {
+	content register[contentValue]
+	acl     register[*accessList]
+}
+
+// membership is the register of one principal in one group.
+type membership struct {
+	// group has the prefix "group:".
+	group  string
+	states register[struct{}]
+}
+
+// orgModel maps each principal to its direct memberships.
+type orgModel map[string][]*membership
+
+// model is what the whole history says about the possible states of the cluster over time. It is
+// built from the records in any order, and is read-only after computeBounds.
+type model struct {
+	header      *Header
+	documents   []documentModel
+	orgs        []orgModel
+	accessLists map[string]*accessList
+	admins      []*Admin
+	faults      []*Fault
+}
+
+func newModel(header *Header) (*model, error) {
+	m := &model{header: header, accessLists: map[string]*accessList{}}
+	documentCount := 0
+	for _, org := range header.Orgs {
+		if org.FirstDocument != documentCount || org.DocumentCount < 0 {
+			return nil, fmt.Errorf("organization %q has %d documents from %d, expected them to start at %d",
+				org.Name, org.DocumentCount, org.FirstDocument, documentCount)
+		}
+		documentCount += org.DocumentCount
+		m.orgs = append(m.orgs, orgModel{})
+	}
+	m.documents = make([]documentModel, documentCount)
+	return m, nil
+}
+
+// findDocument returns nil unless document belongs to org.
+func (m *model) findDocument(org OrgIndex, document DocumentIndex) *documentModel {
+	bounds := m.header.Orgs[org]
+	if offset := int(document) - bounds.FirstDocument; offset < 0 || offset >= bounds.DocumentCount {
+		return nil
+	}
+	return &m.documents[document]
+}
+
+func (m *model) findMembership(org OrgIndex, group, principal string) *membership {
+	for _, candidate := range m.orgs[org][principal] {
+		if candidate.group[len(groupPrefix):] == group {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// validateTarget checks that org exists and has all of documents.
+func (m *model) validateTarget(org OrgIndex, documents ...DocumentIndex) error {
+	if org < 0 || int(org) >= len(m.orgs) {
+		return fmt.Errorf("organization %d is not in the header", org)
+	}
+	for _, document := range documents {
+		if m.findDocument(org, document) == nil {
+			return fmt.Errorf("document %d is not in organization %d", document, org)
+		}
+	}
+	return nil
+}
+
+// addRecord fails if the request in record is malformed. What an answer holds is never an error.
+func (m *model) addRecord(record Record) error {
+	switch {
+	case record.Write != nil:
+		return m.addWrite(record.Write)
+	case record.Search != nil:
+		return m.addSearch(record.Search)
+	case record.Read != nil:
+		return m.addRead(record.Read)
+	case record.Feed != nil:
+		return m.validateTarget(record.Feed.Org)
+	case record.Admin != nil:
+		m.admins = append(m.admins, record.Admin)
+	case record.Fault != nil:
+		m.faults = append(m.faults, record.Fault)
+	case record.Phase == nil:
+		return fmt.Errorf("a record has no known type")
+	}
+	return nil
+}
+
+func isMembershipOp(op string) bool { return op == client.OpAddMember || op == client.OpRemoveMember }
+
+// getRank returns the rank of the content or membership that c writes.
+func (c *Change) getRank() rank {
+	return makeRank(c.Version, c.Op == client.OpDelete || c.Op == client.OpRemoveMember)
+}
+
+func (m *model) addWrite(w *Write) error {
+	if w.Outcome == OutcomeDropped {
+		return nil
+	}
+	if isMembershipOp(w.Op) {
+		return m.addMembershipWrite(w)
+	}
+	if err := m.validateTarget(w.Org, w.Document); err != nil {
+		return err
+	}
+	document := &m.documents[w.Document]
+	switch {
+	case w.Op == client.OpPut && w.Content != nil:
+		value := contentValue{Content: *w.Content, revision: w.Revision}
+		if w.ACL != nil {
+			value.minACLVersion = w.ACL.Version
+		}
+		if earlier, found := document.content.findSent(w.getRank(), never-1); found {
+			value.minACLVersion = min(value.minACLVersion, earlier.value.minACLVersion)
+		}
+		if s := document.content.addWrite(w.getRank(), &w.Call); s != nil {
+			s.value = value
+		}
+		document.content.addObservation(w.ResultVersion, w.End)
+	case w.Op == client.OpDelete:
+		document.content.addWrite(w.getRank(), &w.Call)
+		document.content.addObservation(w.ResultVersion, w.End)
+	case w.Op == client.OpSetACL && w.ACL != nil:
+		document.acl.addObservation(w.ResultVersion, w.End)
+	default:
+		return fmt.Errorf("write of document %d has op %q without the fields of that op", w.Document, w.Op)
+	}
+	if w.ACL != nil {
+		if s := document.acl.addWrite(makeRank(w.ACL.Version, false), &w.Call); s != nil {
+			s.value = m.internAccessList(w.ACL)
+		}
+	}
+	return nil
+}
+
+func (m *model) addMembershipWrite(w *Write) error {
+	if err := m.validateTarget(w.Org); err != nil {
+		return err
+	}
+	target := m.findMembership(w.Org, w.Group, w.Principal)
+	if target == nil {
+		target = &membership{group: groupPrefix + w.Group}
+		m.orgs[w.Org][w.Principal] = append(m.orgs[w.Org][w.Principal], target)
+	}
+	target.states.addWrite(w.getRank(), &w.Call)
+	target.states.addObservation(w.ResultVersion, w.End)
+	return nil
+}
+
+func (m *model) internAccessList(acl *ACL) *accessList {
+	key := strings.Join(acl.Allow, "\x00") + "\x01" + strings.Join(acl.Deny, "\x00")
+	list := m.accessLists[key]
+	if list == nil {
+		list = &accessList{acl.Allow, acl.Deny}
+		m.accessLists[key] = list
+	}
+	return list
+}
+
+func (m *model) addSearch(s *Search) error {
+	var targets []DocumentIndex
+	if s.Probe != nil {
+		targets = append(targets, s.Probe.Document)
+	}
+	if err := m.validateTarget(s.Org, targets...); err != nil {
+		return err
+	}
+	for _, hit := range s.Hits {
+		if document := m.findDocument(s.Org, hit.Document); document != nil {
+			document.content.addObservation(hit.Version, s.End)
+		}
+	}
+	return nil
+}
+
+func (m *model) addRead(r *Read) error {
+	if err := m.validateTarget(r.Org, r.Document); err != nil {
+		return err
+	}
+	m.documents[r.Document].content.addObservation(r.Version, r.End)
+	if r.ACL != nil {
+		m.documents[r.Document].acl.addObservation(r.ACL.Version, r.End)
+	}
+	return nil
+}
+
+func (m *model) computeBounds() {
+	m.accessLists = nil
+	for i := range m.documents {
+		m.documents[i].content.computeBounds()
+		m.documents[i].acl.computeBounds()
+	}
+	for _, org := range m.orgs {
+		for _, memberships := range org {
+			for _, membership := range memberships {
+				membership.states.computeBounds()
+			}
+		}
+	}
+}

@@ -1,0 +1,177 @@
+package workload
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/history"
+)
+
+const (
+	defaultLoadParallelism = 8
+	// A bulk request ends at whichever limit it reaches first.
+	batchTextBytes      = 2 << 20
+	batchOperationCount = 2000
+	// blockDocumentCount consecutive documents are loaded together. Blocks are shuffled, so that
+	// concurrent requests go to different organizations and therefore different partitions.
+	blockDocumentCount = 128
+)
+
+// LoadOptions tunes Load.
+type LoadOptions struct {
+	// Parallelism is the number of bulk requests in flight. The default is 8.
+	Parallelism int
+	// OnProgress, if set, is called after each bulk request, by one goroutine at a time.
+	OnProgress func(LoadProgress)
+}
+
+// LoadProgress counts what the cluster has acknowledged.
+type LoadProgress struct {
+	DocumentsDone, DocumentsTotal int
+	// TextBytes is the size of titles and bodies.
+	TextBytes int64
+	Elapsed   time.Duration
+}
+
+// Load writes every membership and the first revision of every document with its ACL. It retries
+// refused and failed writes until ctx ends.
+func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress, error) {
+	start := time.Now()
+	var mutex sync.Mutex
+	progress := LoadProgress{DocumentsTotal: w.source.GetDocumentCount()}
+	reportBatch := func(b *batch) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		progress.DocumentsDone += b.documentCount
+		progress.TextBytes += b.textBytes
+		progress.Elapsed = time.Since(start)
+		if options.OnProgress != nil {
+			options.OnProgress(progress)
+		}
+	}
+
+	workers, ctx := errgroup.WithContext(ctx)
+	blocks := make(chan []event)
+	for range cmp.Or(options.Parallelism, defaultLoadParallelism) {
+		workers.Go(func() error { return w.loadBlocks(ctx, blocks, reportBatch) })
+	}
+	workers.Go(func() error {
+		defer close(blocks)
+		for block := range w.events.listInitialBlocks() {
+			select {
+			case blocks <- block:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	err := workers.Wait()
+	return progress, err
+}
+
+// listInitialBlocks yields the events of the load.
+func (s *eventSource) listInitialBlocks() iter.Seq[[]event] {
+	return func(yield func([]event) bool) {
+		for index := range s.orgs {
+			var block []event
+			for _, slot := range s.orgs[index].buildMemberships() {
+				if slot.isPresent {
+					block = append(block, buildMembershipEvent(&s.orgs[index], slot))
+				}
+			}
+			if !yield(block) {
+				return
+			}
+		}
+		for _, number := range s.random.Perm((len(s.documents) + blockDocumentCount - 1) / blockDocumentCount) {
+			block := make([]event, 0, blockDocumentCount)
+			for index := number * blockDocumentCount; index < min((number+1)*blockDocumentCount, len(s.documents)); index++ {
+				block = append(block, s.buildInitialPut(history.DocumentIndex(index)))
+			}
+			if !yield(block) {
+				return
+			}
+		}
+	}
+}
+
+// batch holds the unacknowledged operations of one bulk request, parallel to their records.
+type batch struct {
+	operations    []client.Operation
+	writes        []*history.Write
+	documentCount int
+	textBytes     int64
+}
+
+func (w *Workload) loadBlocks(ctx context.Context, blocks <-chan []event, reportBatch func(*batch)) error {
+	var b batch
+	flushBatch := func() error {
+		if len(b.operations) == 0 {
+			return nil
+		}
+		if err := w.retryUntilDone(ctx, "bulk load", isTransient, func() error { return w.sendBatch(ctx, &b) }); err != nil {
+			return err
+		}
+		reportBatch(&b)
+		b = batch{}
+		return nil
+	}
+	for block := range blocks {
+		for i := range block {
+			operation, write := w.prepareWrite(&block[i])
+			b.operations, b.writes = append(b.operations, operation), append(b.writes, write)
+			if operation.Op == client.OpPut {
+				b.documentCount++
+				b.textBytes += int64(len(operation.Title) + len(operation.Body))
+			}
+			if b.textBytes >= batchTextBytes || len(b.operations) >= batchOperationCount {
+				if err := flushBatch(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return flushBatch()
+}
+
+// sendBatch makes one attempt, records it for each operation, and keeps in b those that failed.
+// It returns a permanent failure if there is one, and otherwise any failure.
+func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
+	call := history.Call{Router: w.chooseRouter()}
+	var response *client.BulkResponse
+	requestErr := w.runAttempt(ctx, &call, longAttemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
+		if response, err = router.WriteBulk(ctx, b.operations); err == nil && len(response.Items) != len(b.operations) {
+			return fmt.Errorf("the response has %d items for %d operations", len(response.Items), len(b.operations))
+		}
+		return err
+	})
+	var failure error
+	keptCount := 0
+	for i, write := range b.writes {
+		write.Call = call
+		err := requestErr
+		if err == nil {
+			err = response.Items[i].GetError()
+			setOutcome(&write.Call, err)
+			setResult(write, &response.Items[i].WriteResult)
+		}
+		w.recorder.AddRecord(history.Record{Write: write})
+		if err != nil {
+			b.operations[keptCount], b.writes[keptCount] = b.operations[i], write
+			keptCount++
+			if failure == nil || isTransient(failure) {
+				failure = err
+			}
+		}
+	}
+	b.operations, b.writes = b.operations[:keptCount], b.writes[:keptCount]
+	return failure
+}

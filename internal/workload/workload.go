@@ -1,0 +1,228 @@
+// Package workload drives a cluster through its HTTP API, as a helpdesk would, and records every
+// call in a history. It needs only router URLs and a token, so it can run on any machine.
+//
+// Load, StartTraffic (with its stop function), Audit and Close must be called one after another.
+// All other methods are safe for concurrent use at any time before Close.
+package workload
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/history"
+)
+
+// Config describes the cluster and the corpus. The cluster must not have had any write to the
+// corpus's organizations.
+type Config struct {
+	RouterURLs []string
+	Token      string
+	Corpus     history.Corpus
+	// Seed determines the permissions and the sequence of events.
+	Seed uint64
+	// HistoryPath is the file to record to.
+	HistoryPath string
+	// Logger defaults to one that discards.
+	Logger *slog.Logger
+}
+
+// Counters are running totals of the scheduled traffic.
+type Counters struct {
+	Queries, Edits, PermissionChanges int64
+	Stale, Refused, Failed            int64
+}
+
+// Workload is the client side of one run.
+type Workload struct {
+	logger   *slog.Logger
+	source   corpus.Source
+	orgs     []corpus.Org
+	routers  []*client.Client
+	recorder *history.Recorder
+	// documentIndexes maps hashDocumentID to the document. It holds no pointers, so the garbage
+	// collector does not scan it.
+	documentIndexes map[uint64]history.DocumentIndex
+	events          *eventSource
+	generations     generationSet
+	nextRouter      atomic.Uint64
+
+	mutex      sync.Mutex
+	counters   Counters
+	openFaults map[*history.Fault]bool
+}
+
+// New opens the corpus, reads the cluster's generations and route, and starts the history.
+func New(ctx context.Context, config Config) (*Workload, error) {
+	if len(config.RouterURLs) == 0 || config.HistoryPath == "" {
+		return nil, errors.New("a workload needs RouterURLs and HistoryPath")
+	}
+	source, err := config.Corpus.Open()
+	if err != nil {
+		return nil, fmt.Errorf("open corpus: %w", err)
+	}
+	if source.GetDocumentCount() == 0 {
+		return nil, errors.New("the corpus has no document")
+	}
+	w := &Workload{
+		logger:          config.Logger,
+		source:          source,
+		orgs:            source.GetOrgs(),
+		documentIndexes: make(map[uint64]history.DocumentIndex, source.GetDocumentCount()),
+		events:          newEventSource(config.Seed, source),
+		openFaults:      map[*history.Fault]bool{},
+	}
+	if w.logger == nil {
+		w.logger = slog.New(slog.DiscardHandler)
+	}
+	for _, url := range config.RouterURLs {
+		// The history must see each attempt, so retries are the workload's.
+		w.routers = append(w.routers, client.New([]string{url}, config.Token,
+			client.WithoutRetries(), client.WithAttemptTimeout(longAttemptTimeout)))
+	}
+	for orgIndex, org := range w.orgs {
+		for index := org.FirstDocument; index < org.FirstDocument+org.DocumentCount; index++ {
+			w.documentIndexes[hashDocumentID(history.OrgIndex(orgIndex), source.GetID(index))] = history.DocumentIndex(index)
+		}
+	}
+	header, err := w.readHeader(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	if w.recorder, err = history.NewRecorder(config.HistoryPath, header); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *Workload) readHeader(ctx context.Context, config Config) (history.Header, error) {
+	header := history.Header{Corpus: config.Corpus, Orgs: w.orgs, Routers: config.RouterURLs, Schemes: map[string]json.RawMessage{}}
+	cluster := client.New(config.RouterURLs, config.Token)
+	defer cluster.Close()
+	route, err := cluster.GetRoute(ctx)
+	if err != nil {
+		return header, fmt.Errorf("read the route: %w", err)
+	}
+	if len(route.PendingPartitions) > 0 {
+		return header, fmt.Errorf("the switch to %s is pending on partitions %v", route.Active, route.PendingPartitions)
+	}
+	header.Route = *convertRoute(route)
+	w.generations.setActive(route.Active)
+	generations, err := cluster.ListGenerations(ctx)
+	if err != nil {
+		return header, fmt.Errorf("list the generations: %w", err)
+	}
+	for _, generation := range generations {
+		header.Schemes[generation.Name] = generation.Scheme
+		w.generations.setLive(generation.Name, isLive(&generation))
+	}
+	return header, nil
+}
+
+func hashDocumentID(org history.OrgIndex, id string) uint64 {
+	return xxh3.HashStringSeed(id, uint64(org))
+}
+
+func (w *Workload) findDocument(org history.OrgIndex, id string) history.DocumentIndex {
+	if index, found := w.documentIndexes[hashDocumentID(org, id)]; found {
+		return index
+	}
+	return history.UnknownDocument
+}
+
+// GetSource returns the corpus.
+func (w *Workload) GetSource() corpus.Source { return w.source }
+
+// GetCounters returns the totals so far.
+func (w *Workload) GetCounters() Counters {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.counters
+}
+
+// countCall adds a completed call to *total, a field of w.counters, if it was scheduled.
+func (w *Workload) countCall(total *int64, call *history.Call, isStale bool) {
+	if call.Scheduled == 0 {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	*total++
+	switch {
+	case isStale:
+		w.counters.Stale++
+	case call.Outcome == history.OutcomeRefused:
+		w.counters.Refused++
+	case call.Outcome != history.OutcomeOK:
+		w.counters.Failed++
+	}
+}
+
+// MarkPhase starts a period for which the checker reports separate figures.
+func (w *Workload) MarkPhase(name string) {
+	w.recorder.AddRecord(history.Record{Phase: &history.Phase{Start: w.recorder.GetTime(), Name: name}})
+}
+
+// BeginFault opens a period in which slow and stale answers are excused. Call it before injecting
+// a fault or overload, and call end once that is over. Close ends the periods that are still open.
+func (w *Workload) BeginFault(description string) (end func()) {
+	fault := &history.Fault{Start: w.recorder.GetTime(), Description: description}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.openFaults[fault] = true
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if w.openFaults[fault] {
+			w.endFaultLocked(fault)
+		}
+	}
+}
+
+func (w *Workload) endFaultLocked(fault *history.Fault) {
+	delete(w.openFaults, fault)
+	fault.End = w.recorder.GetTime()
+	w.recorder.AddRecord(history.Record{Fault: fault})
+}
+
+// Close completes the history file. Traffic must have been stopped.
+func (w *Workload) Close() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for fault := range w.openFaults {
+		w.endFaultLocked(fault)
+	}
+	for _, router := range w.routers {
+		router.Close()
+	}
+	return w.recorder.Close()
+}
+
+// forkRandom returns an independent generator for another goroutine.
+func forkRandom(random *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+}
+
+// drawChance returns true with the given probability.
+func drawChance(random *rand.Rand, probability float64) bool { return random.Float64() < probability }
+
+// sleepFor returns ctx.Err() if ctx ends before duration has passed.
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	if duration > 0 {
+		select {
+		case <-ctx.Done():
+		case <-time.After(duration):
+		}
+	}
+	return ctx.Err()
+}
