@@ -7,9 +7,6 @@ import (
 	"github.com/genswitch/genswitch/internal/segment"
 )
 
-// maxTermFactor keeps sums of weights finite under any title boost.
-const maxTermFactor = 1e290
-
 // fieldWeight computes the weight of one term in titles or in chunks. Weights are never negative.
 //
 // Explicit conversions keep the compiler from fusing multiplications with additions in scores,
@@ -25,11 +22,11 @@ type fieldWeight struct {
 func newFieldWeight(scorer *analysis.ScorerConfig, boost float64, unitCount, tokenCount, documentFrequency uint64) fieldWeight {
 	n, df := float64(max(unitCount, documentFrequency)), float64(documentFrequency)
 	if scorer.Type != analysis.ScorerBM25 {
-		return fieldWeight{factor: min(boost*(1+math.Log((n+1)/(df+1))), maxTermFactor)}
+		return fieldWeight{factor: boost * (1 + math.Log((n+1)/(df+1)))}
 	}
 	averageLength := float64(max(tokenCount, 1)) / float64(max(unitCount, 1))
 	return fieldWeight{
-		factor:   min(boost*math.Log1p((n-df+0.5)/(df+0.5)), maxTermFactor),
+		factor:   boost * math.Log1p((n-df+0.5)/(df+0.5)),
 		isBM25:   true,
 		constant: scorer.K1 * (1 - scorer.B),
 		slope:    scorer.K1 * scorer.B / averageLength,

@@ -1,0 +1,234 @@
+package search
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"unicode"
+
+	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+var (
+	corpusPath = flag.String("corpus", "", "NDJSON corpus of the benchmarks; the default is 20,000 synthetic documents")
+	schemeJSON = flag.String("scheme", analysis.BenchmarkSchemeJSON, "scheme of the benchmarks")
+)
+
+const batchBytes = 16 << 20
+
+// benchmarkCorpus holds documents by organization, largest first.
+type benchmarkCorpus struct {
+	orgs      []corpus.Org
+	documents []segment.Document
+	textBytes int
+}
+
+func loadCorpus(source corpus.Source) *benchmarkCorpus {
+	c := &benchmarkCorpus{orgs: source.GetOrgs()}
+	for i := range source.GetDocumentCount() {
+		document := source.GetDocument(i, 0)
+		c.documents = append(c.documents, segment.Document{ID: document.ID, Title: []byte(document.Title), Body: []byte(document.Body)})
+		c.textBytes += len(document.Title) + len(document.Body)
+	}
+	return c
+}
+
+var loadDefaultCorpus = sync.OnceValues(func() (*benchmarkCorpus, error) {
+	if *corpusPath == "" {
+		return loadCorpus(corpus.NewSynthetic(corpus.Config{Seed: 1, DocumentCount: 20_000})), nil
+	}
+	source, err := corpus.OpenFile(*corpusPath)
+	if err != nil {
+		return nil, err
+	}
+	return loadCorpus(source), nil
+})
+
+func prepareBenchmark(b *testing.B) (*benchmarkCorpus, *analysis.Scheme) {
+	c, err := loadDefaultCorpus()
+	requireNoError(b, err)
+	return c, mustParseScheme(b, *schemeJSON)
+}
+
+// buildIndexes indexes each organization in batches of maxBatchBytes, without merges.
+func (c *benchmarkCorpus) buildIndexes(builder *segment.Builder, maxBatchBytes int) []*Index {
+	indexes := make([]*Index, len(c.orgs))
+	for i, org := range c.orgs {
+		indexes[i] = NewIndex()
+		var ordinals []Ordinal
+		byteCount := 0
+		for ordinal, document := range c.documents[org.FirstDocument:][:org.DocumentCount] {
+			builder.Add(document)
+			ordinals, byteCount = append(ordinals, Ordinal(ordinal)), byteCount+len(document.Title)+len(document.Body)
+			if byteCount >= maxBatchBytes || ordinal == org.DocumentCount-1 {
+				indexes[i].Add(builder.Finish(), ordinals)
+				ordinals, byteCount = ordinals[:0], 0
+			}
+		}
+	}
+	return indexes
+}
+
+// applyEdit indexes a random document again as a segment of its own, and runs the merges that are due.
+func (c *benchmarkCorpus) applyEdit(b *testing.B, builder *segment.Builder, indexes []*Index, random *rand.Rand) (mergedBytes int) {
+	number := random.IntN(len(c.documents))
+	org := corpus.FindOrg(c.orgs, number)
+	builder.Add(c.documents[number])
+	indexes[org].Add(builder.Finish(), []Ordinal{Ordinal(number - c.orgs[org].FirstDocument)})
+	indexes[org].GetView()
+	return runMerges(b, indexes[org])
+}
+
+// BenchmarkBuild includes analysis from a cold cache.
+func BenchmarkBuild(b *testing.B) {
+	c, scheme := prepareBenchmark(b)
+	b.SetBytes(int64(c.textBytes))
+	var indexes []*Index
+	for b.Loop() {
+		indexes = c.buildIndexes(segment.NewBuilder(scheme), batchBytes)
+	}
+	indexBytes := 0
+	for _, index := range indexes {
+		for s := range index.GetView().GetSegments() {
+			indexBytes += s.GetSize()
+		}
+	}
+	b.ReportMetric(float64(indexBytes)/float64(c.textBytes), "size/text")
+}
+
+// BenchmarkMerge merges eight segments of the largest organization. Bytes are those of the text.
+func BenchmarkMerge(b *testing.B) {
+	c, scheme := prepareBenchmark(b)
+	largest := benchmarkCorpus{orgs: c.orgs[:1], documents: c.documents[:c.orgs[0].DocumentCount]}
+	for _, document := range largest.documents {
+		largest.textBytes += len(document.Title) + len(document.Body)
+	}
+	var inputs []segment.MergeInput
+	for s := range largest.buildIndexes(segment.NewBuilder(scheme), largest.textBytes/8)[0].GetView().GetSegments() {
+		inputs = append(inputs, segment.MergeInput{Segment: s})
+	}
+	b.SetBytes(int64(largest.textBytes))
+	for b.Loop() {
+		_, _, err := segment.Merge(inputs)
+		requireNoError(b, err)
+	}
+}
+
+// BenchmarkEdit measures one live edit: its segment, the next view and its share of the merges.
+func BenchmarkEdit(b *testing.B) {
+	c, scheme := prepareBenchmark(b)
+	builder, random, mergedBytes := segment.NewBuilder(scheme), rand.New(rand.NewPCG(1, 1)), 0
+	indexes := c.buildIndexes(builder, batchBytes)
+	for b.Loop() {
+		mergedBytes += c.applyEdit(b, builder, indexes, random)
+	}
+	b.ReportMetric(float64(mergedBytes)/float64(b.N), "merged-B/op")
+}
+
+// queryKind draws the text of a query from the words of a document.
+type queryKind struct {
+	name      string
+	matchAny  bool
+	drawQuery func(words []string, random *rand.Rand) string
+}
+
+func drawDistinctWords(words []string, random *rand.Rand) string {
+	var drawn []string
+	for range 1 + random.IntN(4) {
+		if word := selectOne(random, words...); !slices.Contains(drawn, word) {
+			drawn = append(drawn, word)
+		}
+	}
+	return strings.Join(drawn, " ")
+}
+
+func drawConsecutiveWords(words []string, random *rand.Rand, count int) string {
+	count = min(count, len(words))
+	return strings.Join(words[random.IntN(len(words)-count+1):][:count], " ")
+}
+
+var queryKinds = []queryKind{
+	{"or", true, drawDistinctWords},
+	{"and", false, drawDistinctWords},
+	{"phrase", false, func(words []string, random *rand.Rand) string {
+		return `"` + drawConsecutiveWords(words, random, 2+random.IntN(3)) + `"`
+	}},
+	{"paragraph", true, func(words []string, random *rand.Rand) string { return drawConsecutiveWords(words, random, 60) }},
+}
+
+type benchmarkQuery struct {
+	org  int
+	text string
+}
+
+// drawQueries draws words by occurrence from random documents, so frequent words are frequent in queries.
+func (c *benchmarkCorpus) drawQueries(kind queryKind) []benchmarkQuery {
+	random, queries := rand.New(rand.NewPCG(2, 2)), []benchmarkQuery{}
+	for len(queries) < 10_000 {
+		number := random.IntN(len(c.documents))
+		if words := strings.FieldsFunc(string(c.documents[number].Body), func(r rune) bool { return !unicode.IsLetter(r) }); len(words) > 0 {
+			queries = append(queries, benchmarkQuery{corpus.FindOrg(c.orgs, number), kind.drawQuery(words, random)})
+		}
+	}
+	return queries
+}
+
+// measureQueries times parsing, statistics and the top 10 for each kind of query.
+func (c *benchmarkCorpus) measureQueries(b *testing.B, name string, scheme *analysis.Scheme, indexes []*Index, accept func(Ordinal, uint64) bool) {
+	for _, kind := range queryKinds {
+		b.Run(fmt.Sprintf("%s/%s", name, kind.name), func(b *testing.B) {
+			queries, segmentCount := c.drawQueries(kind), 0
+			for i := 0; b.Loop(); i++ {
+				query := queries[i%len(queries)]
+				view := indexes[query.org].GetView()
+				searchView(b, view, ParseQuery(scheme, query.text, kind.matchAny), Options{Limit: 10, Accept: accept})
+				segmentCount += len(view.segments)
+			}
+			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "queries/s")
+			b.ReportMetric(float64(segmentCount)/float64(b.N), "segments")
+		})
+	}
+}
+
+func BenchmarkSearch(b *testing.B) {
+	c, scheme := prepareBenchmark(b)
+	builder, random := segment.NewBuilder(scheme), rand.New(rand.NewPCG(1, 1))
+	indexes := c.buildIndexes(builder, batchBytes)
+	c.measureQueries(b, "static", scheme, indexes, nil)
+	for range len(c.documents) / 4 {
+		c.applyEdit(b, builder, indexes, random)
+	}
+	c.measureQueries(b, "edited", scheme, indexes, nil)
+}
+
+// BenchmarkMillionDocuments searches one organization of short synthetic documents.
+func BenchmarkMillionDocuments(b *testing.B) {
+	c := loadCorpus(corpus.NewSynthetic(corpus.Config{Seed: 1, DocumentCount: 1_000_000, OrgCount: 1, MeanBytes: 300}))
+	scheme := mustParseScheme(b, *schemeJSON)
+	indexes := c.buildIndexes(segment.NewBuilder(scheme), batchBytes)
+	runMerges(b, indexes[0])
+	c.measureQueries(b, "all-readable", scheme, indexes, nil)
+	c.measureQueries(b, "five-readable", scheme, indexes, func(ordinal Ordinal, _ uint64) bool { return ordinal%200_000 == 0 })
+}
+
+func BenchmarkSnippet(b *testing.B) {
+	c, scheme := prepareBenchmark(b)
+	indexes := c.buildIndexes(segment.NewBuilder(scheme), batchBytes)
+	var builds []func()
+	for _, drawn := range c.drawQueries(queryKinds[0]) {
+		query := ParseQuery(scheme, drawn.text, true)
+		for _, hit := range searchView(b, indexes[drawn.org].GetView(), query, Options{Limit: 10}) {
+			body := c.documents[c.orgs[drawn.org].FirstDocument+int(hit.Ordinal)].Body
+			builds = append(builds, func() { query.BuildSnippet(hit, body) })
+		}
+	}
+	for i := 0; b.Loop(); i++ {
+		builds[i%len(builds)]()
+	}
+}
