@@ -21,7 +21,13 @@ import (
 func TestFollowerNamesLeaderAndAppliesLargestEntry(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SegmentBytes, config.TickInterval = 0, 0 })
-	c.requireValues(1, c.appendValues(1, 1, 10<<20), nodeA, nodeB, nodeC)
+	const value = 1 << 40
+	c.waitUntil("the entry is acknowledged", func() bool {
+		group, _ := c.findReplica(c.waitForLeader(1), 1)
+		_, err := group.Propose(context.Background(), encodeValue(value, 10<<20), ClassBulk)
+		return err == nil
+	})
+	c.requireValues(1, []uint64{value}, nodeA, nodeB, nodeC)
 	c.waitUntil("a follower names the leader", func() bool {
 		leader := c.waitForLeader(1)
 		_, _, err := c.proposeValue((leader+1)%3, 1, 0)

@@ -171,7 +171,8 @@ func (g *Group) startReplicaCreation(nodeID NodeID) {
 		}
 		g.update(func() {
 			g.placement.creatingNodes = slices.DeleteFunc(g.placement.creatingNodes, func(other NodeID) bool { return other == nodeID })
-			if err == nil && g.canChangeMembership() && g.state.Membership == membership && !containsMember(membership, member) {
+			isNew := !containsMember(membership, member) && !slices.Contains(membership.Excluded, uint64(member))
+			if err == nil && isNew && g.state.Membership == membership && g.canChangeMembership() {
 				next := membership.CloneVT()
 				next.Learners = append(next.Learners, uint64(member))
 				g.proposeMembership(next)

@@ -1,0 +1,105 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+)
+
+// startBenchmarkCluster starts three nodes with default settings and their logs on a real disk.
+func startBenchmarkCluster(b *testing.B, groupCount int) *testCluster {
+	directory := b.TempDir()
+	c := startCluster(b, 1, 3, 3, groupCount, func(config *Config) {
+		config.FS, config.Directory, config.MarkDirectory = vfs.Default, filepath.Join(directory, config.Address), ""
+		config.TickInterval, config.SegmentBytes, config.SegmentCount = 0, 0, 0
+	})
+	b.Cleanup(func() {
+		for _, node := range c.nodes {
+			c.requireNoError(RemoveMark("", node.id))
+		}
+	})
+	for _, groupID := range c.groupIDs {
+		c.appendValues(groupID, 1, 0)
+	}
+	return c
+}
+
+// runClients shares b.N calls of operation among clientCount goroutines, and reports their latency.
+func runClients(b *testing.B, clientCount int, operation func(number int) error) {
+	var clients sync.WaitGroup
+	var startedCount atomic.Int64
+	latencies := make([]time.Duration, b.N)
+	b.ResetTimer()
+	for range clientCount {
+		clients.Go(func() {
+			for number := int(startedCount.Add(1)) - 1; number < b.N; number = int(startedCount.Add(1)) - 1 {
+				start := time.Now()
+				if err := operation(number); err != nil {
+					b.Error(err)
+					return
+				}
+				latencies[number] = time.Since(start)
+			}
+		})
+	}
+	clients.Wait()
+	b.StopTimer()
+	slices.Sort(latencies)
+	b.ReportMetric(float64(latencies[b.N/2].Microseconds()), "p50-us")
+	b.ReportMetric(float64(latencies[b.N*99/100].Microseconds()), "p99-us")
+}
+
+func BenchmarkPropose(b *testing.B) {
+	for _, load := range []struct{ groupCount, clientCount, size int }{{1, 1, 256}, {1, 256, 256}, {60, 256, 256}, {1, 32, 1 << 20}, {60, 32, 1 << 20}} {
+		b.Run(fmt.Sprintf("groups=%d/clients=%d/bytes=%d", load.groupCount, load.clientCount, load.size), func(b *testing.B) {
+			c, data := startBenchmarkCluster(b, load.groupCount), encodeValue(1, load.size)
+			b.SetBytes(int64(load.size))
+			runClients(b, load.clientCount, func(number int) error {
+				for nodeIndex := 0; ; {
+					group, _ := c.findReplica(nodeIndex, c.groupIDs[number%load.groupCount])
+					if _, err := group.Propose(context.Background(), data, ClassBulk); apierror.HasCode(err, apierror.NotLeader) {
+						nodeIndex = (nodeIndex + 1) % len(c.nodes)
+					} else if !apierror.HasCode(err, apierror.Overloaded) {
+						return err
+					}
+				}
+			})
+		})
+	}
+}
+
+func BenchmarkFollowerReadBarrier(b *testing.B) {
+	for _, clientCount := range []int{1, 64} {
+		b.Run(fmt.Sprint("clients=", clientCount), func(b *testing.B) {
+			c := startBenchmarkCluster(b, 1)
+			group, _ := c.findReplica((c.waitForLeader(1)+1)%3, 1)
+			runClients(b, clientCount, func(int) error { return group.WaitForReadBarrier(context.Background()) })
+		})
+	}
+}
+
+// BenchmarkFailover measures the time from a leader's isolation to the next acknowledged write.
+func BenchmarkFailover(b *testing.B) {
+	c := startBenchmarkCluster(b, 1)
+	runClients(b, 1, func(int) error {
+		leader := c.waitForLeader(1)
+		c.setIsolated(leader, true)
+		c.waitUntil("another node acknowledges a write", func() bool {
+			_, _, firstErr := c.proposeValue((leader+1)%3, 1, 0)
+			_, _, secondErr := c.proposeValue((leader+2)%3, 1, 0)
+			return firstErr == nil || secondErr == nil
+		})
+		c.setIsolated(leader, false)
+		c.waitUntil("the former leader follows", func() bool { _, isServed := c.readValues(leader, 1); return isServed })
+		return nil
+	})
+}
