@@ -44,8 +44,8 @@ type Analyzer struct {
 	scratch scratchBuffers
 }
 
-// An expansion is the cached analysis of a piece: an entry for each token, then a terminator whose
-// position is the number of positions that the piece occupies. Offsets and positions are relative to the piece.
+// expansionEntry is an element of an expansion, the cached analysis of a piece: an entry for each token, then a
+// terminator whose position is the number of positions that the piece occupies. All numbers are relative to the piece.
 type expansionEntry struct {
 	term                 TermID
 	start, end, position uint8
@@ -59,7 +59,7 @@ type scratchBuffers struct {
 	pipeline             pipeline
 }
 
-// NewAnalyzer returns an Analyzer that occupies 15 KiB. Its caches grow on demand.
+// NewAnalyzer returns an Analyzer that occupies about 16 KiB. Its caches grow on demand.
 func NewAnalyzer(scheme *Scheme) *Analyzer {
 	chain := getFilters(scheme.Analyzer.Filters)
 	firstStemmer := len(chain)
@@ -118,7 +118,7 @@ func (a *Analyzer) analyzeWindow(text []byte, offset, position uint32, field *Fi
 	a.scratch.keys = resizeSlice(a.scratch.keys, len(values))
 
 	if a.pieces.isFull() || len(a.expansions) >= maxExpansionCount {
-		// Only here, because values refers to expansions.
+		// Eviction must precede the probe, whose results are indexes in a.expansions.
 		a.pieces.removeAllKeys()
 		a.expansions = a.expansions[:0]
 	}

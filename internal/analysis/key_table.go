@@ -64,7 +64,8 @@ func (t *keyTable) hashInlineKey(head uint64, tail uint32) uint64 {
 	return (high ^ low) * 0x9e3779b97f4a7c15
 }
 
-// encodeKey returns the slot contents for key, except the tail of a long key. Its value is the first index to probe.
+// encodeKey returns the slot contents for key, except the tail of a long key. Its value is the index of the
+// home slot, at which probing starts.
 // It may read key up to its capacity.
 func (t *keyTable) encodeKey(key []byte) (encoded slot) {
 	switch {
@@ -123,8 +124,8 @@ func (t *keyTable) addKey(key []byte, value uint32) {
 	}
 }
 
-// probeHomeSlots sets values[i] to the value of the key text[starts[i]:ends[i]] if that key is inline and in
-// its first slot, and to absentValue otherwise. text must extend inlineKeyBytes past the last key.
+// probeHomeSlots sets values[i] to the value of the key text[starts[i]:ends[i]] if that key is inline and in its
+// home slot, and to absentValue otherwise. text must extend inlineKeyBytes past the last key.
 // keys is scratch space of the same length as values.
 func (t *keyTable) probeHomeSlots(text []byte, starts, ends, values []uint32, keys []slot) {
 	starts, ends, keys = starts[:len(values)], ends[:len(values)], keys[:len(values)]
@@ -141,12 +142,13 @@ func (t *keyTable) probeHomeSlots(text []byte, starts, ends, values []uint32, ke
 	t.prefetchSlots(keys)
 	for i, key := range keys {
 		s := &t.slots[key.value]
+		// Without a branch: the last operand is 1 for a long key, and any difference sets all bits of the value.
 		difference := s.head ^ key.head | uint64(s.tail^key.tail) | (key.head&0xff-1)>>63
 		values[i] = s.value | uint32(int64(difference|-difference)>>63)
 	}
 }
 
-// prefetchSlots loads the first slot of each encoded key into the CPU cache. The loop is so short that dozens of
+// prefetchSlots loads the home slot of each encoded key into the CPU cache. The loop is so short that dozens of
 // cache misses overlap. The result and the directive only keep the compiler from removing the loads.
 //
 //go:noinline

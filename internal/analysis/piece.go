@@ -9,8 +9,7 @@ import (
 )
 
 // A piece is a range of text that is cut only beside ASCII bytes, where no token can cross or depend on the other side.
-// Analyzing each
-// piece by itself therefore gives the tokens of the whole text, and the result for a piece can be cached.
+// Analyzing each piece by itself therefore gives the tokens of the whole text, and its result can be cached.
 
 // byteClass has one bit in each 16-bit lane, so that shifting and combining the classes of 16 bytes
 // yields four bit masks at once. A byte with no bit is a separator.
@@ -92,6 +91,7 @@ func (c *pieceCutter) appendPieces(starts, ends []uint32, text []byte, byteCount
 		// A letter joiner after a byte outside ASCII is always kept: a Hebrew word may end in an apostrophe (WB7a).
 		members := letters | digits | letterJoiners&afterLetter&(beforeLetter|afterDigit) | digitJoiners&afterDigit&beforeDigit
 		afterMember := members<<1 | membersBefore>>63
+		// Both bytes are exactly one of letter and digit, and they differ.
 		digitCuts := (letters ^ digits) & (afterLetter ^ afterDigit) & (letters ^ afterLetter) & c.digitCutMask
 		starts = appendBitIndexes(starts, members&^afterMember|digitCuts, uint32(offset))
 		ends = appendBitIndexes(ends, afterMember&^members|digitCuts, uint32(offset))

@@ -203,7 +203,6 @@ func parseChunker(wire chunkerJSON) (ChunkerConfig, error) {
 }
 
 func parseScorer(wire scorerJSON) (ScorerConfig, error) {
-	// max turns negative zero, which has its own JSON encoding, into zero.
 	var config ScorerConfig
 	if err := checkChoice("scorer.type", wire.Type, ScorerBM25, ScorerTFIDF); err != nil {
 		return config, err
@@ -212,6 +211,7 @@ func parseScorer(wire scorerJSON) (ScorerConfig, error) {
 	if err := checkRange("scorer.title_boost", titleBoost, 0, maxTitleBoost); err != nil {
 		return config, err
 	}
+	// The calls to max turn negative zero, which has its own JSON encoding, into zero.
 	config = ScorerConfig{Type: wire.Type, TitleBoost: max(titleBoost, 0)}
 	if wire.Type != ScorerBM25 {
 		if wire.K1 != nil || wire.B != nil {
