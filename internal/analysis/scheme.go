@@ -6,13 +6,13 @@ package analysis
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
+
+	"github.com/go-json-experiment/json"
 )
 
 // InitialSchemeJSON is the scheme of a new cluster's first generation.
@@ -84,19 +84,19 @@ type schemeJSON struct {
 type analyzerJSON struct {
 	Tokenizer string   `json:"tokenizer"`
 	Filters   []string `json:"filters"`
-	StripHTML bool     `json:"strip_html,omitempty"`
+	StripHTML bool     `json:"strip_html,omitzero"`
 }
 
 type chunkerJSON struct {
 	Type    string `json:"type"`
-	Size    *int   `json:"size,omitempty"`
-	Overlap *int   `json:"overlap,omitempty"`
+	Size    *int   `json:"size,omitzero"`
+	Overlap *int   `json:"overlap,omitzero"`
 }
 
 type scorerJSON struct {
 	Type       string   `json:"type"`
-	K1         *float64 `json:"k1,omitempty"`
-	B          *float64 `json:"b,omitempty"`
+	K1         *float64 `json:"k1,omitzero"`
+	B          *float64 `json:"b,omitzero"`
 	TitleBoost *float64 `json:"title_boost"`
 }
 
@@ -144,23 +144,24 @@ func (s *Scheme) EncodeJSON() []byte {
 // MarshalJSON returns the result of EncodeJSON.
 func (s *Scheme) MarshalJSON() ([]byte, error) { return s.EncodeJSON(), nil }
 
+// decodeSchemeJSON rejects unknown, duplicate and differently capitalized fields.
 func decodeSchemeJSON(data []byte, wire *schemeJSON) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(wire)
-	var typeError *json.UnmarshalTypeError
-	switch {
-	case errors.Is(err, io.EOF):
+	if len(bytes.TrimSpace(data)) == 0 {
 		return errors.New("scheme is required")
-	case errors.As(err, &typeError):
-		return fmt.Errorf("%s cannot be a JSON %s", strings.TrimSuffix("scheme."+typeError.Field, "."), typeError.Value)
-	case err != nil:
-		return fmt.Errorf("scheme: %s", strings.TrimPrefix(err.Error(), "json: "))
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return errors.New("scheme: unexpected data after the JSON object")
+	err := json.Unmarshal(data, wire, json.RejectUnknownMembers(true))
+	var semanticError *json.SemanticError
+	switch {
+	case err == nil:
+		return nil
+	case !errors.As(err, &semanticError):
+		return fmt.Errorf("scheme is not valid JSON: %w", err)
 	}
-	return nil
+	field := "scheme" + strings.ReplaceAll(string(semanticError.JSONPointer), "/", ".")
+	if errors.Is(err, json.ErrUnknownName) {
+		return fmt.Errorf("%.256s is an unknown field", field)
+	}
+	return fmt.Errorf("%s has an invalid type or is out of range", field)
 }
 
 func parseAnalyzer(wire analyzerJSON) (AnalyzerConfig, error) {

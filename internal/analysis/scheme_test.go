@@ -29,13 +29,15 @@ func TestEncodeJSONIsCanonical(t *testing.T) {
 func TestParseSchemeNamesInvalidField(t *testing.T) {
 	const analyzer = `{"analyzer": {"tokenizer": "simple"`
 	for input, expected := range map[string]string{
-		``:                                  "scheme is required",
-		`[]`:                                "scheme cannot be a JSON array",
-		`null`:                              "scheme.analyzer.tokenizer",
-		`{"analyzer": {"tokenizer": 1}}`:    "scheme.analyzer.tokenizer",
-		analyzer + `}} {}`:                  "after the JSON object",
-		analyzer + `, "language": "en"}}`:   `unknown field "language"`,
-		analyzer + `, "strip_html": true}}`: "scheme.analyzer.strip_html",
+		``:                                      "scheme is required",
+		`[]`:                                    "scheme has an invalid type",
+		`null`:                                  "scheme.analyzer.tokenizer",
+		`{"analyzer": {"tokenizer": 1}}`:        "scheme.analyzer.tokenizer",
+		analyzer + `}} {}`:                      "not valid JSON",
+		analyzer + `, "language": "en"}}`:       "scheme.analyzer.language is an unknown field",
+		`{"analyzer": {"Tokenizer": "simple"}}`: "scheme.analyzer.Tokenizer is an unknown field",
+		analyzer + `, "tokenizer": "unicode"}}`: "duplicate",
+		analyzer + `, "strip_html": true}}`:     "scheme.analyzer.strip_html",
 		analyzer + `, "filters": ["lowercase", "stem_klingon"]}}`:                           "scheme.analyzer.filters[1]",
 		analyzer + `, "filters": [` + strings.Repeat(`"lowercase",`, 16) + `"lowercase"]}}`: "at most 16",
 		analyzer + `}, "chunker": {}}`:                                                      "scheme.chunker.type",
