@@ -52,6 +52,9 @@ func newRootCommand() *cobra.Command {
 		newRollbackCommand(),
 		newClusterCommand(),
 		newRecoverCommand(),
+		newCheckCommand(),
+		newDemoCommand(),
+		newBenchCommand(),
 	)
 	return root
 }

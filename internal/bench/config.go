@@ -1,0 +1,92 @@
+// Package bench runs the main job on a real cluster under live traffic, checks every answer and
+// measures it. It uses only the measured binary's public command line and HTTP API, so one
+// version can measure another.
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+)
+
+// Profile is a corpus size and a cluster shape.
+type Profile struct {
+	Name          string `json:"name"`
+	DocumentCount int    `json:"documents"`
+	OrgCount      int    `json:"organizations"`
+	NodeCount     int    `json:"nodes"`
+	RouterCount   int    `json:"routers"`
+	// CoreCount is the number of cores of the whole cluster. It also sets the live load.
+	CoreCount int `json:"cores"`
+	// PartitionCount is passed to `init`. Zero selects the binary's default.
+	PartitionCount int `json:"partitions,omitempty"`
+	// LargestOrgPartitionCount is the number of partitions that the largest organization spans.
+	LargestOrgPartitionCount int `json:"largest_organization_partitions"`
+	// WarmUpDuration is the time under traffic before the rebuild.
+	WarmUpDuration time.Duration `json:"warm_up_ns"`
+	// ServeDuration is the time under traffic after each of the three switches.
+	ServeDuration time.Duration `json:"serve_ns"`
+}
+
+var profiles = []Profile{
+	{Name: "small", DocumentCount: 20_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 4,
+		LargestOrgPartitionCount: 2, WarmUpDuration: 10 * time.Second, ServeDuration: 10 * time.Second},
+	{Name: "standard", DocumentCount: 1_500_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
+		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+}
+
+// FindProfile returns the profile with a name.
+func FindProfile(name string) (Profile, error) {
+	var names []string
+	for _, profile := range profiles {
+		if profile.Name == name {
+			return profile, nil
+		}
+		names = append(names, profile.Name)
+	}
+	return Profile{}, fmt.Errorf("unknown profile %q, expected one of %q", name, names)
+}
+
+// ApplyOverrides returns p with each cluster size, document count and duration that is not zero
+// in overrides. The name shows that there was one.
+func (p Profile) ApplyOverrides(overrides Profile) Profile {
+	original := p
+	p.DocumentCount = cmp.Or(overrides.DocumentCount, p.DocumentCount)
+	p.NodeCount = cmp.Or(overrides.NodeCount, p.NodeCount)
+	p.RouterCount = cmp.Or(overrides.RouterCount, p.RouterCount)
+	p.CoreCount = cmp.Or(overrides.CoreCount, p.CoreCount)
+	p.PartitionCount = cmp.Or(overrides.PartitionCount, p.PartitionCount)
+	p.WarmUpDuration = cmp.Or(overrides.WarmUpDuration, p.WarmUpDuration)
+	p.ServeDuration = cmp.Or(overrides.ServeDuration, p.ServeDuration)
+	if p != original {
+		p.Name += " (modified)"
+	}
+	return p
+}
+
+// Config describes one run.
+type Config struct {
+	Profile Profile
+	Seed    uint64
+	// CorpusPath, if set, is an NDJSON file that replaces the profile's synthetic corpus.
+	CorpusPath string
+	// Binary is the genswitch executable to measure. The default is the running one.
+	Binary string
+	// RouterURLs and Token, if set, select an existing cluster, which must be new and have
+	// Profile.CoreCount cores. Its resources are not measured, and its data is not deleted.
+	RouterURLs []string
+	Token      string
+	// NoTraffic rebuilds an otherwise idle cluster, to measure the cost per CPU-second.
+	NoTraffic bool
+	// EnableProfiling serves pprof from each process and prints the addresses.
+	EnableProfiling bool
+	// TemporaryDirectory is the parent of the run's directory. The default is os.TempDir.
+	TemporaryDirectory string
+	// KeepData keeps the run's directory, with the history, the logs and the nodes' data.
+	KeepData bool
+	// Progress receives a line of text for each step and about every two seconds.
+	Progress io.Writer
+}
+
+func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }

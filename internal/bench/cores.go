@@ -1,0 +1,16 @@
+package bench
+
+// coreAssignment divides the machine's logical CPUs between the cluster and the load generator.
+type coreAssignment struct {
+	clusterCPUs, generatorCPUs []int
+}
+
+// assignCores gives the cluster coreCount of cpus, or fewer if that would leave the load generator
+// less than a quarter of them. With fewer than two CPUs it assigns nothing.
+func assignCores(cpus []int, coreCount int) coreAssignment {
+	if len(cpus) < 2 {
+		return coreAssignment{}
+	}
+	coreCount = min(coreCount, len(cpus)-max(1, len(cpus)/4))
+	return coreAssignment{clusterCPUs: cpus[:coreCount], generatorCPUs: cpus[coreCount:]}
+}

@@ -1,0 +1,80 @@
+package bench
+
+import (
+	"time"
+
+	"github.com/genswitch/genswitch/internal/history"
+	"github.com/genswitch/genswitch/internal/workload"
+)
+
+const (
+	queryLatencyLimit  = 150 * time.Millisecond
+	queryLatencyTarget = 25 * time.Millisecond
+)
+
+// Guard is one figure that must stay within its limit for a run to have a rebuild rate.
+type Guard struct {
+	Name        string  `json:"name"`
+	Description string  `json:"description"`
+	Unit        string  `json:"unit,omitempty"`
+	Value       float64 `json:"value"`
+	// Limit is the promise. It is nil for a figure that has only a target.
+	Limit  *float64 `json:"limit"`
+	Target float64  `json:"target"`
+	// SampleCount is the number of observations behind Value. Without any, a limit has not held.
+	SampleCount int64 `json:"sample_count"`
+	Held        bool  `json:"held"`
+}
+
+func convertToMilliseconds(duration time.Duration) float64 { return duration.Seconds() * 1000 }
+
+func newDurationGuard(name, description string, value time.Duration, sampleCount int, limit, target time.Duration) Guard {
+	return Guard{Name: name, Description: description, Unit: "ms", Value: convertToMilliseconds(value),
+		Limit: new(convertToMilliseconds(limit)), Target: convertToMilliseconds(target), SampleCount: int64(sampleCount)}
+}
+
+func (r *Result) evaluateGuards() []Guard {
+	var checkCount int64
+	for _, rule := range r.Report.Rules {
+		checkCount += rule.CheckCount
+	}
+	guards := []Guard{{Name: "violations", Description: "Violations of any promise",
+		Value: float64(r.Report.GetViolationCount()), Limit: new(0.0), SampleCount: checkCount}}
+	if r.HasTraffic {
+		guards = append(guards, r.buildTrafficGuards()...)
+	}
+	load := r.Load.Revocations
+	guards = append(guards,
+		newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.P99, load.Count, time.Second, 25*time.Millisecond),
+		newDurationGuard("rollback", "Rollback", r.Job.Rollback, 1, 30*time.Second, time.Second))
+	for i, guard := range guards {
+		guards[i].Held = guard.Limit == nil || guard.SampleCount > 0 && guard.Value <= *guard.Limit
+	}
+	return guards
+}
+
+func (r *Result) buildTrafficGuards() []Guard {
+	all, warmUp, build := r.Report.Figures, r.findPhase(warmUpPhase), r.findPhase(string(workload.PhaseBuild))
+	requestCount := all.RequestCount + int64(r.Load.Revocations.Count)
+	degradedCount := all.StaleCount + all.RefusedCount + all.FailedCount + int64(r.Load.Revocations.FailedCount)
+	return []Guard{
+		newDurationGuard("query_p99", "Query p99, worst 10 s window",
+			all.WorstWindowP99, all.Queries.Count, queryLatencyLimit, queryLatencyTarget),
+		newDurationGuard("largest_org_query_p99", "The same for the largest organization",
+			all.WorstLargestOrgWindowP99, all.LargestOrgQueries.Count, queryLatencyLimit, queryLatencyTarget),
+		{Name: "query_p99_ratio", Description: "Worst window's p99 over the p99 with no rebuild", Unit: "x",
+			Value: float64(all.WorstWindowP99) / float64(max(warmUp.Queries.P99, 1)), Target: 1.5, SampleCount: int64(warmUp.Queries.Count)},
+		newDurationGuard("edit_visibility", "Edit visible after acknowledgement, maximum",
+			all.EditVisibility.Max, all.EditVisibility.Count, 5*time.Second, 0),
+		{Name: "degraded_requests", Description: "Stale, refused or failed requests", Unit: "%",
+			Value: 100 * float64(degradedCount) / float64(max(requestCount, 1)), Limit: new(0.1), Target: 0.01, SampleCount: requestCount},
+		newRevocationGuard(all, build),
+	}
+}
+
+// newRevocationGuard takes the worse of the build and the whole run: a short build has few
+// samples, and the whole run alone would dilute a slow build.
+func newRevocationGuard(all, build history.Figures) Guard {
+	return newDurationGuard("revocation_p99", "Revocation p99, worse of the build and the whole run",
+		max(all.Revocations.P99, build.Revocations.P99), all.Revocations.Count, time.Second, 25*time.Millisecond)
+}

@@ -1,0 +1,187 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/genswitch/genswitch/internal/localcluster"
+)
+
+const (
+	memorySampleInterval = 250 * time.Millisecond
+
+	// The cluster is idle once each process uses less than idleCoresPerProcess, on average, for
+	// idleSampleInterval.
+	idleCoresPerProcess = 0.05
+	idleSampleInterval  = time.Second
+	idleTimeout         = 2 * time.Minute
+)
+
+// CPUUsage is user plus system time by kind of process.
+type CPUUsage struct {
+	Nodes         time.Duration `json:"nodes_ns"`
+	Routers       time.Duration `json:"routers_ns"`
+	LoadGenerator time.Duration `json:"load_generator_ns"`
+}
+
+func (u CPUUsage) getClusterTime() time.Duration { return u.Nodes + u.Routers }
+
+func (u CPUUsage) subtract(earlier CPUUsage) CPUUsage {
+	return CPUUsage{u.Nodes - earlier.Nodes, u.Routers - earlier.Routers, u.LoadGenerator - earlier.LoadGenerator}
+}
+
+// MemoryUsage is the peak memory of the largest process of one kind.
+type MemoryUsage struct {
+	// ResidentBytes is the kernel's high-water mark. It includes mapped segment files.
+	ResidentBytes uint64 `json:"resident_bytes"`
+	// AnonymousBytes excludes mapped files. It is sampled every memorySampleInterval.
+	AnonymousBytes uint64 `json:"anonymous_bytes"`
+}
+
+// Resources is what a local cluster used.
+type Resources struct {
+	LoadCPU CPUUsage `json:"load_cpu"`
+	// RebuildCPU runs from the creation of the generation until the rebuild clock stops. Without
+	// traffic it runs on until the cluster is idle, so it includes merges that end after cutover.
+	RebuildCPU   CPUUsage    `json:"rebuild_cpu"`
+	TotalCPU     CPUUsage    `json:"total_cpu"`
+	NodeMemory   MemoryUsage `json:"peak_node_memory"`
+	RouterMemory MemoryUsage `json:"peak_router_memory"`
+	// DiskBytes is the size of the files of all nodes after the main job, by category.
+	DiskBytes map[string]int64 `json:"disk_bytes"`
+}
+
+// resourceMonitor measures a local cluster through procfs. The methods of a nil monitor do nothing.
+type resourceMonitor struct {
+	cluster *localcluster.Cluster
+	// resources belongs to the sampling goroutine until stopSampling returns.
+	resources    Resources
+	stopSampling func()
+	err          error // the failures of readCPUUsage
+}
+
+// startResourceMonitor returns nil if cluster is nil or the system has no procfs.
+func startResourceMonitor(cluster *localcluster.Cluster) *resourceMonitor {
+	if _, err := procfs.Self(); err != nil || cluster == nil {
+		return nil
+	}
+	m := &resourceMonitor{cluster: cluster}
+	m.stopSampling = callPeriodically(memorySampleInterval, m.sampleMemory)
+	return m
+}
+
+func (m *resourceMonitor) sampleMemory() {
+	m.resources.NodeMemory.raisePeak(m.cluster.Nodes)
+	m.resources.RouterMemory.raisePeak(m.cluster.Routers)
+}
+
+// raisePeak skips a process that has exited, since that fails the run anyway.
+func (u *MemoryUsage) raisePeak(processes []*localcluster.Process) {
+	for _, process := range processes {
+		if handle, err := procfs.NewProc(process.GetPID()); err == nil {
+			if status, err := handle.NewStatus(); err == nil {
+				u.ResidentBytes, u.AnonymousBytes = max(u.ResidentBytes, status.VmHWM), max(u.AnonymousBytes, status.RssAnon)
+			}
+		}
+	}
+}
+
+func (m *resourceMonitor) readCPUUsage() CPUUsage {
+	if m == nil {
+		return CPUUsage{}
+	}
+	sumCPUTime := func(processes []*localcluster.Process) (total time.Duration) {
+		for _, process := range processes {
+			used, err := process.GetCPUTime()
+			total, m.err = total+used, errors.Join(m.err, err)
+		}
+		return total
+	}
+	usage := CPUUsage{Nodes: sumCPUTime(m.cluster.Nodes), Routers: sumCPUTime(m.cluster.Routers)}
+	self, err := procfs.Self()
+	if err == nil {
+		var status procfs.ProcStat
+		status, err = self.Stat()
+		usage.LoadGenerator = time.Duration(status.CPUTime() * float64(time.Second))
+	}
+	m.err = errors.Join(m.err, err)
+	return usage
+}
+
+// waitUntilIdle reports whether background work, such as merges, ended within idleTimeout.
+func (m *resourceMonitor) waitUntilIdle(ctx context.Context) bool {
+	if m == nil {
+		return true
+	}
+	limit := time.Duration(idleCoresPerProcess * float64(len(m.cluster.GetProcesses())) * float64(idleSampleInterval))
+	for start := time.Now(); time.Since(start) < idleTimeout; {
+		before := m.readCPUUsage()
+		if sleepFor(ctx, idleSampleInterval) != nil {
+			return false
+		}
+		if m.readCPUUsage().subtract(before).getClusterTime() < limit {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *resourceMonitor) stop() {
+	if m != nil {
+		m.stopSampling()
+	}
+}
+
+// collectResources ends the sampling, and returns the totals with the given CPU usage.
+func (m *resourceMonitor) collectResources(loadCPU, rebuildCPU CPUUsage) (*Resources, error) {
+	if m == nil {
+		return nil, nil
+	}
+	m.stopSampling()
+	m.sampleMemory()
+	r := &m.resources
+	r.LoadCPU, r.RebuildCPU, r.TotalCPU, r.DiskBytes = loadCPU, rebuildCPU, m.readCPUUsage(), map[string]int64{}
+	for _, node := range m.cluster.Nodes {
+		m.err = errors.Join(m.err, addDiskUsage(r.DiskBytes, node.DataDirectory))
+	}
+	return r, m.err
+}
+
+// addDiskUsage adds the size of each file under directory to its category in diskBytes.
+func addDiskUsage(diskBytes map[string]int64, directory string) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			var info fs.FileInfo
+			if info, err = entry.Info(); err == nil {
+				diskBytes[classifyFile(path[len(directory):])] += info.Size()
+			}
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil // A merge or compaction removed it.
+		}
+		return err
+	})
+}
+
+var (
+	generationPathPattern = regexp.MustCompile(`/segments/\d+/(\d+)/`)
+	componentPathPattern  = regexp.MustCompile(`/(store|log|wal)/`)
+)
+
+// classifyFile returns the category of a path in a data directory. This is the benchmark's only
+// knowledge of that layout: under another layout, the total is still right.
+func classifyFile(path string) string {
+	if match := generationPathPattern.FindStringSubmatch(path); match != nil {
+		return "generation " + match[1]
+	}
+	if match := componentPathPattern.FindStringSubmatch(path); match != nil {
+		return match[1]
+	}
+	return "other"
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"fmt"
+	"math/rand/v2"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/internal/bench"
+	"github.com/genswitch/genswitch/internal/history"
+)
+
+func newBenchCommand() *cobra.Command {
+	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand())
+}
+
+// registerRunFlags adds the flags that bench and demo share.
+func registerRunFlags(command *cobra.Command, config *bench.Config) {
+	flags := command.Flags()
+	flags.Uint64Var(&config.Seed, "seed", 0, "seed of the corpus and the traffic (default a new one)")
+	flags.StringVar(&config.Binary, "binary", "", "`PATH` of the genswitch executable that runs the cluster (default this one)")
+	flags.StringVar(&config.TemporaryDirectory, "temp-dir", "", "`DIR` under which the run keeps its data (default $TMPDIR)")
+	flags.BoolVar(&config.KeepData, "keep", false, "keep the history, the logs and the data")
+	command.PreRun = func(*cobra.Command, []string) {
+		if !flags.Changed("seed") {
+			config.Seed = uint64(rand.Uint32())
+		}
+	}
+}
+
+// benchFlags are the flags of "bench rebuild".
+type benchFlags struct {
+	config      bench.Config
+	profileName string
+	overrides   bench.Profile // a zero field keeps the profile's value
+	connection  connectionFlags
+}
+
+func newBenchRebuildCommand() *cobra.Command {
+	var f benchFlags
+	output := new(printer)
+	command := &cobra.Command{
+		Use:   "rebuild",
+		Short: "Run the main job under live load, check every answer and print the rebuild rate",
+		Long: `Start a cluster, load a corpus, and then rebuild, cut over, roll back and cut over again under live
+load. The rebuild rate is the text at the snapshot, divided by the seconds from create to cutover
+and by the cluster's cores. A run that breaks a guard has none.
+
+Progress goes to standard error. The exit code is 1 if the run fails or a promise is violated, but
+not if only a latency guard breaks. With --url or --data-dir, the run uses an existing cluster,
+which must be new, and leaves its data there.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := f.completeConfig(command); err != nil {
+				return err
+			}
+			result, err := bench.RunRebuild(command.Context(), f.config)
+			if err != nil {
+				return err
+			}
+			if output.usesJSON {
+				err = output.printResult(result, nil)
+			} else {
+				err = result.WriteText(command.OutOrStdout())
+			}
+			if err != nil {
+				return err
+			}
+			return checkNoViolation(result.Report, f.config.Seed)
+		},
+	}
+	output.command = command
+	registerRunFlags(command, &f.config)
+	f.connection.registerFlags(command)
+	flags := command.Flags()
+	flags.StringVar(&f.profileName, "profile", "small", "small (20,000 documents, 3 nodes, 4 cores) or standard (1.5 million, 6 nodes, 24 cores)")
+	flags.StringVar(&f.config.CorpusPath, "corpus", "", "NDJSON `FILE` with org, id, title and body, in place of synthetic text")
+	flags.BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
+	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "serve pprof from each process and print the addresses")
+	flags.BoolVar(&output.usesJSON, "json", false, "print the result as JSON")
+	flags.IntVar(&f.overrides.DocumentCount, "documents", 0, "number of synthetic documents (default the profile's)")
+	flags.IntVar(&f.overrides.NodeCount, "nodes", 0, "number of data nodes (default the profile's)")
+	flags.IntVar(&f.overrides.RouterCount, "routers", 0, "number of routers (default the profile's)")
+	flags.IntVar(&f.overrides.PartitionCount, "partitions", 0, "number of partitions (default that of init)")
+	flags.IntVar(&f.overrides.CoreCount, "cores", 0, "cores of the whole cluster, which also set the live load (default the profile's)")
+	flags.DurationVar(&f.overrides.WarmUpDuration, "warm-up", 0, "time under traffic before the rebuild (default the profile's)")
+	flags.DurationVar(&f.overrides.ServeDuration, "serve", 0, "time under traffic after each switch (default the profile's)")
+	command.MarkFlagsMutuallyExclusive("corpus", "documents")
+	for _, name := range []string{"binary", "nodes", "routers", "partitions", "pprof"} {
+		command.MarkFlagsMutuallyExclusive("url", name)
+		command.MarkFlagsMutuallyExclusive("data-dir", name)
+	}
+	return command
+}
+
+func (f *benchFlags) completeConfig(command *cobra.Command) error {
+	if err := checkPositiveFlags(command, "documents", "nodes", "routers", "partitions", "cores"); err != nil {
+		return err
+	}
+	if f.overrides.WarmUpDuration < 0 || f.overrides.ServeDuration < 0 {
+		return newUsageError("--warm-up %s, --serve %s: expected positive durations", f.overrides.WarmUpDuration, f.overrides.ServeDuration)
+	}
+	profile, err := bench.FindProfile(f.profileName)
+	if err != nil {
+		return newUsageError("--profile: %w", err)
+	}
+	f.config.Profile, f.config.Progress = profile.ApplyOverrides(f.overrides), command.ErrOrStderr()
+	// Only a flag selects an existing cluster: a variable left in the environment must not send a
+	// benchmark's writes to a cluster in use.
+	if f.connection == (connectionFlags{}) {
+		return nil
+	}
+	if f.connection.urls == "" && f.connection.dataDirectory == "" {
+		return newUsageError("--token requires --url")
+	}
+	if f.overrides.CoreCount == 0 {
+		return newUsageError("an existing cluster requires --cores, the cores of all its nodes and routers")
+	}
+	f.config.RouterURLs, f.config.Token, err = f.connection.resolveEndpoint()
+	return err
+}
+
+func checkNoViolation(report *history.Report, seed uint64) error {
+	if count := report.GetViolationCount(); count > 0 {
+		return fmt.Errorf("%d violations with --seed %d; --keep preserves the history and the logs", count, seed)
+	}
+	return nil
+}

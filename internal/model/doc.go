@@ -1,0 +1,3 @@
+// Package model holds an exhaustive state search of the read barrier, gate and route protocol. It
+// consists of tests only. journal/protocol-model.md lists its abstractions and results.
+package model
