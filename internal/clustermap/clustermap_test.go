@@ -127,3 +127,12 @@ func TestStatusNamesWhomUnprovenReplicasAwait(t *testing.T) {
 		t.Fatalf("status is %+v", status)
 	}
 }
+
+func TestReplicaIsUnhealthyWhileReplacedVoterRemains(t *testing.T) {
+	group := &Partition{Replicas: []Node{{ID: 1}, {ID: 2}, {ID: 4}}}
+	for _, voters := range [][]uint64{{1, 2, 3}, {1, 2, 3, 4}} {
+		if state := group.ClassifyReplica(1, &pb.GroupInfo{LeaderNodeId: 1, Voters: voters}); state != ReplicaReconfiguring || state.IsHealthy() {
+			t.Errorf("voters %v: state is %s, expected an unhealthy %s", voters, state, ReplicaReconfiguring)
+		}
+	}
+}

@@ -16,18 +16,20 @@ const describeTimeout = time.Second
 // ReplicaState summarizes what a replica can do.
 type ReplicaState string
 
-// The states of a replica. Only leaders and followers count toward a majority.
+// The states of a replica. A reconfiguring one is a voter of a group whose voters are not yet its
+// placement: until a replaced voter is removed, the group tolerates fewer failures than it seems to.
 const (
-	ReplicaLeader      ReplicaState = "leader"
-	ReplicaFollower    ReplicaState = "follower"
-	ReplicaLeaderless  ReplicaState = "leaderless"
-	ReplicaLearner     ReplicaState = "learner"
-	ReplicaUnproven    ReplicaState = "unproven"
-	ReplicaMissing     ReplicaState = "missing"
-	ReplicaUnreachable ReplicaState = "unreachable"
+	ReplicaLeader        ReplicaState = "leader"
+	ReplicaFollower      ReplicaState = "follower"
+	ReplicaLeaderless    ReplicaState = "leaderless"
+	ReplicaReconfiguring ReplicaState = "reconfiguring"
+	ReplicaLearner       ReplicaState = "learner"
+	ReplicaUnproven      ReplicaState = "unproven"
+	ReplicaMissing       ReplicaState = "missing"
+	ReplicaUnreachable   ReplicaState = "unreachable"
 )
 
-// IsHealthy reports whether the replica is a proven voter that knows its leader.
+// IsHealthy reports whether the replica is a proven voter of a settled group with a leader.
 func (s ReplicaState) IsHealthy() bool { return s == ReplicaLeader || s == ReplicaFollower }
 
 // Status is the body of GET /v1/cluster.
@@ -141,13 +143,13 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions) GroupS
 		info := descriptions[node.ID][group.ID]
 		replica := ReplicaStatus{NodeID: node.ID.String(), Address: node.Address, State: ReplicaUnreachable, AppliedIndex: info.GetAppliedIndex()}
 		if descriptions[node.ID] != nil {
-			replica.State = ClassifyReplica(node.ID, info)
+			replica.State = group.ClassifyReplica(node.ID, info)
 		}
 		replica.Healthy = replica.State.IsHealthy()
 		for _, id := range info.GetAwaitedNodeIds() {
 			replica.AwaitedNodes = append(replica.AwaitedNodes, m.GetNodeName(NodeID(id)))
 		}
-		if replica.State == ReplicaLeader && info.Term >= leaderTerm {
+		if NodeID(info.GetLeaderNodeId()) == node.ID && info.Term >= leaderTerm {
 			status.Leader, leaderTerm = node.Address, info.Term
 		}
 		status.Healthy = status.Healthy && replica.Healthy
@@ -158,7 +160,7 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions) GroupS
 }
 
 // ClassifyReplica returns the state of the replica that node id described as info, which may be nil.
-func ClassifyReplica(id NodeID, info *pb.GroupInfo) ReplicaState {
+func (p *Partition) ClassifyReplica(id NodeID, info *pb.GroupInfo) ReplicaState {
 	switch {
 	case info == nil:
 		return ReplicaMissing
@@ -168,6 +170,8 @@ func ClassifyReplica(id NodeID, info *pb.GroupInfo) ReplicaState {
 		return ReplicaLearner
 	case info.LeaderNodeId == 0:
 		return ReplicaLeaderless
+	case len(info.Voters) != len(p.Replicas) || slices.ContainsFunc(info.Voters, func(voter uint64) bool { return !p.HasReplica(NodeID(voter)) }):
+		return ReplicaReconfiguring
 	case NodeID(info.LeaderNodeId) == id:
 		return ReplicaLeader
 	default:

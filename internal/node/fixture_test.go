@@ -136,8 +136,8 @@ func (c *testCluster) waitUntil(attempt func() error) {
 	requireSuccess(c.t, retryUntilSuccess(c.newContext(), attempt))
 }
 
-// waitUntilHealthy waits until retiredCount identities are retired, every group's voters are
-// exactly its placement, and no node keeps discarded data.
+// waitUntilHealthy waits until retiredCount identities are retired, the status is healthy,
+// and no node keeps discarded data.
 func (c *testCluster) waitUntilHealthy(retiredCount int) {
 	c.t.Helper()
 	c.waitUntil(func() error {
@@ -148,13 +148,6 @@ func (c *testCluster) waitUntilHealthy(retiredCount int) {
 		if status := current.CollectStatus(c.t.Context(), c.pool); !status.Healthy {
 			return fmt.Errorf("status is %+v", status)
 		}
-		for _, groups := range current.DescribeNodes(c.t.Context(), c.pool) {
-			for id, info := range groups {
-				if len(info.Voters) != len(current.GetGroup(id).Replicas) {
-					return fmt.Errorf("group %d is %v", id, info)
-				}
-			}
-		}
 		for _, node := range c.nodes {
 			if _, err := os.Stat(filepath.Join(node.DataDirectory, discardedName)); err == nil {
 				return fmt.Errorf("node %s has discarded data", node.Listen)
@@ -162,6 +155,13 @@ func (c *testCluster) waitUntilHealthy(retiredCount int) {
 		}
 		return nil
 	})
+}
+
+func (c *testCluster) checkMemberCount(memberCount, retiredCount int) error {
+	if current := c.watcher.GetMap(); len(current.Nodes) != memberCount || len(current.Encoded.RetiredNodeIds) != retiredCount {
+		return fmt.Errorf("members are %v, expected %d and %d retired", current.Nodes, memberCount, retiredCount)
+	}
+	return nil
 }
 
 func (c *testCluster) getHomePartition() *clustermap.Partition {

@@ -154,7 +154,7 @@ func (m *member) deleteDiscardedOnceHealed(ctx context.Context) {
 
 func (m *member) isHealed(current *clustermap.Map) bool {
 	for _, group := range current.GetGroups() {
-		if group.HasReplica(m.id) && !clustermap.ClassifyReplica(m.id, describeGroup(m.getGroup(changelog.GroupID(group.ID)))).IsHealthy() {
+		if group.HasReplica(m.id) && !group.ClassifyReplica(m.id, describeGroup(m.getGroup(changelog.GroupID(group.ID)))).IsHealthy() {
 			return false
 		}
 	}

@@ -17,6 +17,9 @@ import (
 	"github.com/genswitch/genswitch/internal/transport"
 )
 
+// logSegmentCount is the number of files that Config.LogRetentionBytes is divided into.
+const logSegmentCount = 16
+
 // member is the node under one identity: its log, its replicas and its services.
 type member struct {
 	pb.UnimplementedNodeServer
@@ -58,6 +61,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	host, err := changelog.Open(changelog.Config{
 		NodeID: changelog.NodeID(m.id), Address: p.Advertise,
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
+		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, OnFatalError: stop, Logger: p.Logger,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {

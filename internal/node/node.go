@@ -32,6 +32,9 @@ type Config struct {
 	DataDirectory string
 	// MarkDirectory is volatile and outside DataDirectory. Empty means changelog's default.
 	MarkDirectory string
+	// LogRetentionBytes is the size above which the write-ahead log is truncated. 0 means
+	// changelog's default.
+	LogRetentionBytes int64
 	// Listen is a TCP address. Without a host, it is on loopback.
 	Listen string
 	// Advertise is the address at which others reach the node. It defaults to Listen.

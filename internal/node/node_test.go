@@ -80,12 +80,17 @@ func TestEmptyDiskReplacesIdentityAndRetiredDiskRejoins(t *testing.T) {
 func TestTwoRetiredDisksAreNoMajority(t *testing.T) {
 	c := startCluster(t, 3)
 	var restorers []func(string) error
-	for i, node := range c.nodes[:2] {
+	for _, node := range c.nodes[:2] {
 		node.stopNode()
 		restorers = append(restorers, node.copyData())
-		node.restartWith(os.RemoveAll)
-		c.waitUntilHealthy(i + 1)
 	}
+	for _, node := range c.nodes[:2] {
+		node.restartWith(os.RemoveAll)
+	}
+	_, err := RecoverCluster(c.newContext(), RecoverConfig{Join: c.addresses, LostAddresses: c.addresses[:2], Credentials: c.credentials})
+	requireSuccess(t, err)
+	c.waitUntil(func() error { return c.checkMemberCount(3, 2) })
+	c.waitUntilHealthy(2)
 	c.writeMembership()
 	for _, node := range c.nodes {
 		node.stopNode()
@@ -158,12 +163,7 @@ func TestRecoverAfterLosingMajority(t *testing.T) {
 	}
 	// The other lost node returns with its old disk after all.
 	c.nodes[0].startNode()
-	c.waitUntil(func() error {
-		if nodes := c.watcher.GetMap().Nodes; len(nodes) != 3 || len(c.watcher.GetMap().Encoded.RetiredNodeIds) != 2 {
-			return errors.New("the nodes have not registered")
-		}
-		return nil
-	})
+	c.waitUntil(func() error { return c.checkMemberCount(3, 2) })
 	c.waitUntilHealthy(2)
 	c.checkReplicas()
 }
