@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"unicode"
 
 	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/corpus"
@@ -138,14 +137,12 @@ type queryKind struct {
 	drawQuery func(words []string, random *rand.Rand) string
 }
 
+// drawDistinctWords draws uniformly from the document's vocabulary, as the peer benchmarks do.
 func drawDistinctWords(words []string, random *rand.Rand) string {
-	var drawn []string
-	for range 1 + random.IntN(4) {
-		if word := selectOne(random, words...); !slices.Contains(drawn, word) {
-			drawn = append(drawn, word)
-		}
-	}
-	return strings.Join(drawn, " ")
+	slices.Sort(words)
+	words = slices.Compact(words)
+	random.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
+	return strings.Join(words[:min(len(words), 1+random.IntN(4))], " ")
 }
 
 func drawConsecutiveWords(words []string, random *rand.Rand, count int) string {
@@ -167,12 +164,15 @@ type benchmarkQuery struct {
 	text string
 }
 
-// drawQueries draws words by occurrence from random documents, so frequent words are frequent in queries.
+// drawQueries draws each query from the alphabetic words of a random document, stop words included.
 func (c *benchmarkCorpus) drawQueries(kind queryKind) []benchmarkQuery {
 	random, queries := rand.New(rand.NewPCG(2, 2)), []benchmarkQuery{}
 	for len(queries) < 10_000 {
 		number := random.IntN(len(c.documents))
-		if words := strings.FieldsFunc(string(c.documents[number].Body), func(r rune) bool { return !unicode.IsLetter(r) }); len(words) > 0 {
+		words := slices.DeleteFunc(strings.Fields(strings.ToLower(string(c.documents[number].Body))), func(word string) bool {
+			return strings.ContainsFunc(word, func(r rune) bool { return r < 'a' || r > 'z' })
+		})
+		if len(words) > 0 {
 			queries = append(queries, benchmarkQuery{corpus.FindOrg(c.orgs, number), kind.drawQuery(words, random)})
 		}
 	}

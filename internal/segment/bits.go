@@ -3,7 +3,6 @@ package segment
 import (
 	"encoding/binary"
 	"math/bits"
-	"slices"
 )
 
 // wordSize is the size of every load and store of packed data. A segment ends with a checksum of
@@ -18,7 +17,10 @@ func resize[T any](values []T, length int) []T {
 	if length <= cap(values) {
 		return values[:length]
 	}
-	return slices.Grow(values, length-len(values))[:length]
+	// Doubling copies less than append's growth does for large buffers.
+	grown := make([]T, length, max(length, 2*cap(values)))
+	copy(grown, values)
+	return grown
 }
 
 // computeWidth returns the number of bits that holds each of values.
@@ -101,7 +103,8 @@ func (s bitStream) put(buffer []byte, value uint64, width uint) bitStream {
 // reserve makes room for bitCount more bits. The caller stores the stream's final bitCount in w.
 func (w *bitWriter) reserve(bitCount uint) ([]byte, bitStream) {
 	if size := int((w.bitCount+bitCount)>>3) + wordSize; size > len(w.buffer) {
-		w.buffer = resize(w.buffer, max(size, 2*len(w.buffer)))
+		w.buffer = resize(w.buffer, size)
+		w.buffer = w.buffer[:cap(w.buffer)]
 	}
 	return w.buffer, bitStream{w.bitCount, uint64(w.buffer[w.bitCount>>3]) & (1<<(w.bitCount&7) - 1)}
 }

@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/genswitch/genswitch/internal/analysis"
@@ -13,8 +14,9 @@ type Document struct {
 	Title, Body            []byte
 }
 
-// occurrence is one token of a batch. From the highest bit, it holds the document, the position,
-// whether the token is in the title, and a peak: the highest one is the posting's.
+// occurrence is one token of a batch. From the highest bit, it holds a key, the position, whether the
+// token is in the title, and a peak: the highest one is the posting's. The key is the term while
+// occurrences are in text order, and the document once they are in term order.
 type occurrence uint64
 
 const (
@@ -23,9 +25,8 @@ const (
 	titleFlag     = 1 << peakBits
 	positionShift = peakBits + 1
 	positionBits  = 28
-	documentShift = positionShift + positionBits
-	// maxBatchDocuments is more than fits in maxSegmentSize.
-	maxBatchDocuments = 1 << (64 - documentShift)
+	keyShift      = positionShift + positionBits
+	keyLimit      = 1 << (64 - keyShift)
 )
 
 // termState is the state of one term during a batch. It is zero between batches.
@@ -47,12 +48,17 @@ type Builder struct {
 	writer      writer
 	sorter      termSorter
 
-	states      []termState       // by TermID
-	batchTerms  []analysis.TermID // distinct terms of the batch
-	tokens      []analysis.TermID // in text order
-	occurrences []occurrence      // parallel to tokens
-	inverted    []occurrence      // in term order
-	chunkSerial uint32
+	states       []termState       // by TermID
+	sortKeys     []sortKey         // by TermID
+	batchTerms   []analysis.TermID // distinct terms of the batch
+	occurrences  []occurrence      // in text order
+	documentEnds []int             // in occurrences
+	inverted     []occurrence      // in term order
+	chunkSerial  uint32
+
+	// The terms of the batch in sorted order, during Finish.
+	sortedStates []termState
+	termTexts    []byte // concatenated
 }
 
 // NewBuilder returns a Builder that analyzes text with scheme.
@@ -64,17 +70,15 @@ func NewBuilder(scheme *analysis.Scheme) *Builder {
 func (b *Builder) Add(document Document) {
 	b.analyzer.AnalyzeField(document.Title, &b.title)
 	b.analyzer.AnalyzeField(document.Body, &b.body)
-	if missing := b.analyzer.GetTermCount() - len(b.states); missing > 0 {
-		b.states = append(b.states, make([]termState, missing)...)
-	}
+	b.addNewTerms()
 	number, bodyStart := b.writer.documents.table.count, getPositionCount(&b.title)
-	if positionCount := bodyStart + getPositionCount(&b.body); number >= maxBatchDocuments || positionCount >= 1<<positionBits {
-		panic(fmt.Sprintf("segment: batch is too large: documentCount=%d, positionCount=%d", number, positionCount))
+	if positionCount := bodyStart + getPositionCount(&b.body); max(number, len(b.states)) >= keyLimit || positionCount >= 1<<positionBits {
+		panic(fmt.Sprintf("segment: batch is too large: documentCount=%d, termCount=%d, positionCount=%d", number, len(b.states), positionCount))
 	}
 	maxChunkLength := b.writer.documents.addDocument(&document, &b.title, &b.body)
-	base := occurrence(number) << documentShift
-	b.addTokens(&b.title, base|titleFlag)
-	occurrences := b.addTokens(&b.body, base|occurrence(bodyStart)<<positionShift)
+	b.addTokens(&b.title, titleFlag)
+	occurrences := b.addTokens(&b.body, occurrence(bodyStart)<<positionShift)
+	b.documentEnds = append(b.documentEnds, len(b.occurrences))
 	if len(b.body.Chunks) == 1 {
 		maxChunkLength = 0 // makes every peak 0
 	}
@@ -83,11 +87,20 @@ func (b *Builder) Add(document Document) {
 	}
 }
 
+// addNewTerms extends the tables by TermID while the text of the new terms is in the CPU cache.
+func (b *Builder) addNewTerms() {
+	oldCount, termCount := len(b.states), b.analyzer.GetTermCount()
+	b.states, b.sortKeys = resize(b.states, termCount), resize(b.sortKeys, termCount)
+	for term := analysis.TermID(oldCount); int(term) < termCount; term++ {
+		text := b.analyzer.GetTerm(term)
+		b.states[term], b.sortKeys[term] = termState{}, sortKey{getSortPrefix(text), term, uint8(len(text))}
+	}
+}
+
 // addTokens counts the tokens of field, and returns their new occurrences.
 func (b *Builder) addTokens(field *analysis.Field, base occurrence) []occurrence {
-	start, termCount := len(b.tokens), len(b.batchTerms)
-	b.tokens = append(b.tokens, field.Terms...)
-	b.occurrences = resize(b.occurrences, len(b.tokens))
+	start, termCount := len(b.occurrences), len(b.batchTerms)
+	b.occurrences = resize(b.occurrences, start+len(field.Terms))
 	occurrences, positions := b.occurrences[start:][:len(field.Terms)], field.Positions[:len(field.Terms)]
 	states, batchTerms := b.states, resize(b.batchTerms, termCount+len(field.Terms))
 	for i, term := range field.Terms {
@@ -95,7 +108,7 @@ func (b *Builder) addTokens(field *analysis.Field, base occurrence) []occurrence
 		states[term].count = count + 1
 		batchTerms[termCount] = term
 		termCount += int((count - 1) >> 31) // keeps the term if count is 0, without a branch
-		occurrences[i] = base + occurrence(positions[i])<<positionShift
+		occurrences[i] = base + occurrence(term)<<keyShift + occurrence(positions[i])<<positionShift
 	}
 	b.batchTerms = batchTerms[:termCount]
 	return occurrences
@@ -123,18 +136,21 @@ func (b *Builder) addChunk(terms []analysis.TermID, occurrences []occurrence, ma
 // Finish returns the batch as a heap-backed segment, with documents numbered in the order of Add,
 // and starts an empty batch.
 func (b *Builder) Finish() *Segment {
-	keys := b.sorter.sortTerms(b.batchTerms, b.analyzer)
-	b.invertTokens(keys)
+	keys := b.sorter.sortTerms(b.batchTerms, b.sortKeys, b.analyzer)
+	b.invertOccurrences(keys)
+	b.gatherTerms(keys)
 	var start uint32
-	for _, key := range keys {
-		state := &b.states[key.term]
+	texts := b.termTexts
+	for i, key := range keys {
+		state := b.sortedStates[i]
 		b.collectPostings(b.inverted[start:state.count])
 		b.writer.term.counts.Chunks = uint64(state.chunkCount)
-		b.writer.addTerm(b.analyzer.GetTerm(key.term))
-		start, *state = state.count, termState{}
+		b.writer.addTerm(texts[:key.length])
+		start, texts = state.count, texts[key.length:]
 	}
-	b.batchTerms, b.tokens, b.occurrences, b.chunkSerial = b.batchTerms[:0], b.tokens[:0], b.occurrences[:0], 0
+	b.batchTerms, b.documentEnds, b.occurrences, b.chunkSerial = b.batchTerms[:0], b.documentEnds[:0], b.occurrences[:0], 0
 	b.analyzer.TrimCache()
+	b.states = b.states[:b.analyzer.GetTermCount()]
 	s, err := b.writer.finish()
 	if err != nil {
 		panic(fmt.Sprintf("segment: batch is too large: %v", err))
@@ -142,21 +158,46 @@ func (b *Builder) Finish() *Segment {
 	return s
 }
 
-// invertTokens fills b.inverted by a counting sort, after which each term's count is its end index.
-func (b *Builder) invertTokens(keys []sortKey) {
+// invertOccurrences fills b.inverted by a counting sort, after which each term's count is its end index.
+func (b *Builder) invertOccurrences(keys []sortKey) {
 	states := b.states
 	var offset uint32
 	for _, key := range keys {
 		state := &states[key.term]
 		state.count, offset = offset, offset+state.count
 	}
-	b.inverted = resize(b.inverted, len(b.tokens))
-	inverted, occurrences := b.inverted, b.occurrences[:len(b.tokens)]
-	for i, term := range b.tokens {
-		index := states[term].count
-		inverted[index] = occurrences[i]
-		states[term].count = index + 1
+	b.inverted = resize(b.inverted[:0], len(b.occurrences))
+	start := 0
+	for document, end := range b.documentEnds {
+		scatterOccurrences(b.occurrences[start:end], occurrence(document)<<keyShift, states, b.inverted)
+		start = end
 	}
+}
+
+func scatterOccurrences(occurrences []occurrence, documentKey occurrence, states []termState, inverted []occurrence) {
+	for _, current := range occurrences {
+		state := &states[current>>keyShift]
+		inverted[state.count] = current&(1<<keyShift-1) | documentKey
+		state.count++
+	}
+}
+
+// gatherTerms moves the states of the sorted terms to b.sortedStates and copies their text. In
+// these short loops the cache misses overlap, which they do not between the encodings of two terms.
+func (b *Builder) gatherTerms(keys []sortKey) {
+	b.sortedStates = resize(b.sortedStates, len(keys))
+	for i, key := range keys {
+		b.sortedStates[i], b.states[key.term] = b.states[key.term], termState{}
+	}
+	texts := b.termTexts[:0]
+	for _, key := range keys {
+		if key.length <= wordSize {
+			texts = binary.BigEndian.AppendUint64(texts, key.prefix)[:len(texts)+int(key.length)]
+		} else {
+			texts = append(texts, b.analyzer.GetTerm(key.term)...)
+		}
+	}
+	b.termTexts = texts
 }
 
 // collectPostings fills b.writer.term, except its chunk count, from the occurrences of one term.
@@ -175,7 +216,7 @@ func (b *Builder) collectPostings(occurrences []occurrence) {
 	buffer, stream := term.positions.reserve(uint(len(occurrences)) * positionBits)
 	widths := table.positionWidths
 	for _, current := range occurrences {
-		stream = stream.put(buffer, uint64(current>>positionShift)&(1<<positionBits-1), uint(widths[current>>documentShift]))
+		stream = stream.put(buffer, uint64(current>>positionShift)&(1<<positionBits-1), uint(widths[current>>keyShift]))
 	}
 	term.positions.bitCount = stream.bitCount
 }
@@ -189,7 +230,7 @@ func groupOccurrences(occurrences []occurrence, postings *Postings) int {
 	index, previous := -1, int64(-1)
 	var frequency, titleFrequency, peak uint32
 	for _, current := range occurrences {
-		document := int64(current >> documentShift)
+		document := int64(current >> keyShift)
 		newMask := (previous - document) >> 63
 		index -= int(newMask)
 		frequency = frequency&^uint32(newMask) + 1

@@ -14,6 +14,7 @@ const minRadixSortLength = 64
 type sortKey struct {
 	prefix uint64
 	term   analysis.TermID
+	length uint8 // of the term in bytes
 }
 
 // termSorter holds the buffers of sortTerms.
@@ -22,10 +23,10 @@ type termSorter struct {
 }
 
 // sortTerms returns terms in bytewise order. The result is valid until the next call.
-func (s *termSorter) sortTerms(terms []analysis.TermID, analyzer *analysis.Analyzer) []sortKey {
+func (s *termSorter) sortTerms(terms []analysis.TermID, keysByTerm []sortKey, analyzer *analysis.Analyzer) []sortKey {
 	s.keys = resize(s.keys, len(terms))
 	for i, term := range terms {
-		s.keys[i] = sortKey{getSortPrefix(analyzer.GetTerm(term)), term}
+		s.keys[i] = keysByTerm[term]
 	}
 	compareKeys := func(left, right sortKey) int {
 		if left.prefix != right.prefix {
