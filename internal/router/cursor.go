@@ -1,17 +1,20 @@
 package router
 
 import (
+	"crypto/aes"
+	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
 const (
 	cursorVersion  = 1
-	cursorMACBytes = 16
+	cursorMACBytes = aes.BlockSize
 )
 
 var (
@@ -27,39 +30,55 @@ type cursor struct {
 	after      *pb.SearchAfter
 }
 
-// cursorKey authenticates cursors. All routers of a cluster derive the same one. The text is:
+// cursorCodec authenticates and encrypts cursors, whose statistics count documents that the user
+// may not read. The construction is SIV, with the MAC as the initialization vector:
 //
-//	base64url(version | pb.SearchRequest with the cursor's fields | MAC)
+//	base64url(version | MAC | AES-CTR(pb.SearchRequest with the cursor's fields))
 //
-// The MAC also covers the organization and the query, because the statistics are theirs.
-type cursorKey []byte
+// The MAC also covers the organization and the query, because the statistics are theirs. All routers
+// of a cluster derive the same keys.
+type cursorCodec struct {
+	macKey []byte
+	block  cipher.Block
+}
 
-func (k cursorKey) computeMAC(org, query string, payload []byte) []byte {
-	mac := hmac.New(sha256.New, k)
-	header := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(len(org))), uint64(len(query)))
+// newCursorCodec takes two independent keys of 32 bytes.
+func newCursorCodec(macKey, encryptionKey []byte) cursorCodec {
+	block, err := aes.NewCipher(encryptionKey)
+	if err != nil {
+		panic(err)
+	}
+	return cursorCodec{macKey, block}
+}
+
+func (c cursorCodec) computeMAC(org, query string, fields []byte) []byte {
+	mac := hmac.New(sha256.New, c.macKey)
+	header := binary.AppendUvarint(binary.AppendUvarint([]byte{cursorVersion}, uint64(len(org))), uint64(len(query)))
 	mac.Write(append(append(header, org...), query...))
-	mac.Write(payload)
+	mac.Write(fields)
 	return mac.Sum(nil)[:cursorMACBytes]
 }
 
-func (k cursorKey) encodeCursor(org, query string, c cursor) (string, error) {
-	fields, err := (&pb.SearchRequest{GenerationId: c.generationID, Statistics: c.statistics, After: c.after}).MarshalVT()
+func (c cursorCodec) encodeCursor(org, query string, next cursor) (string, error) {
+	fields, err := (&pb.SearchRequest{GenerationId: next.generationID, Statistics: next.statistics, After: next.after}).MarshalVT()
 	if err != nil {
 		return "", err
 	}
-	payload := append([]byte{cursorVersion}, fields...)
-	return cursorEncoding.EncodeToString(append(payload, k.computeMAC(org, query, payload)...)), nil
+	mac := c.computeMAC(org, query, fields)
+	cipher.NewCTR(c.block, mac).XORKeyStream(fields, fields)
+	return cursorEncoding.EncodeToString(slices.Concat([]byte{cursorVersion}, mac, fields)), nil
 }
 
-func (k cursorKey) decodeCursor(org, query, text string) (cursor, error) {
+func (c cursorCodec) decodeCursor(org, query, text string) (cursor, error) {
 	data, err := cursorEncoding.DecodeString(text)
 	if err != nil || len(data) <= cursorMACBytes || data[0] != cursorVersion {
 		return cursor{}, errInvalidCursor
 	}
-	payload, mac := data[:len(data)-cursorMACBytes], data[len(data)-cursorMACBytes:]
-	var fields pb.SearchRequest
-	if !hmac.Equal(mac, k.computeMAC(org, query, payload)) || fields.UnmarshalVT(payload[1:]) != nil {
+	mac, fields := data[1:1+cursorMACBytes], data[1+cursorMACBytes:]
+	cipher.NewCTR(c.block, mac).XORKeyStream(fields, fields)
+	var decoded pb.SearchRequest
+	if !hmac.Equal(mac, c.computeMAC(org, query, fields)) || decoded.UnmarshalVT(fields) != nil {
 		return cursor{}, errInvalidCursor
 	}
-	return cursor{fields.GenerationId, fields.Statistics, fields.After}, nil
+	return cursor{decoded.GenerationId, decoded.Statistics, decoded.After}, nil
 }

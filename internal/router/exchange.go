@@ -59,6 +59,11 @@ func (x *exchange) setReadDeadline(byteCount int64) {
 	_ = x.controller.SetReadDeadline(getTransferDeadline(byteCount))
 }
 
+// hasLargeUnreadBody is false for a body that net/http drops by itself, keeping the connection.
+func (x *exchange) hasLargeUnreadBody() bool {
+	return x.bodyReader != nil && (x.request.ContentLength < 0 || x.request.ContentLength > maxSmallBodyBytes)
+}
+
 // finish releases the ticket and drops what is left of the body. Closing the connection instead
 // would reset it, and a client that sends all before it reads would never see the response.
 func (x *exchange) finish() {
@@ -66,7 +71,7 @@ func (x *exchange) finish() {
 		x.ticket.release()
 	}
 	x.body = nil
-	if x.bodyReader != nil && x.controller.Flush() == nil {
+	if x.hasLargeUnreadBody() && x.controller.Flush() == nil {
 		x.setReadDeadline(0)
 		_, _ = io.CopyN(io.Discard, x.bodyReader, maxDiscardedBytes)
 	}

@@ -3,6 +3,7 @@ package router
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"net/http"
 	"strconv"
 	"sync"
@@ -90,7 +91,7 @@ func (x *exchange) writeResponse(result response) error {
 		if err := json.MarshalWrite(buffered, result.body, encodeOptions); err != nil {
 			return err
 		}
-		return buffered.Flush()
+		return cmp.Or(buffered.WriteByte('\n'), buffered.Flush())
 	}
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer func() {
@@ -121,7 +122,7 @@ func (x *exchange) writeHeader(result response) {
 	if result.status == http.StatusTooManyRequests {
 		header.Set("Retry-After", retryAfterSeconds)
 	}
-	if x.bodyReader != nil {
+	if x.hasLargeUnreadBody() {
 		// The response goes out before finish drops the rest of the body. HTTP/2 needs no such option.
 		_ = x.controller.EnableFullDuplex()
 		header.Set("Connection", "close")

@@ -82,7 +82,7 @@ func Run(ctx context.Context, config Config) error {
 type server struct {
 	logger      *slog.Logger
 	tokenDigest [sha256.Size]byte
-	cursorKey   cursorKey
+	cursors     cursorCodec
 	pool        *transport.Pool
 	watcher     *clustermap.Watcher
 	dispatcher  *dispatch.Dispatcher
@@ -98,7 +98,7 @@ func newServer(config Config) *server {
 	s := &server{
 		logger:      config.Logger,
 		tokenDigest: sha256.Sum256([]byte(config.Credentials.AdminToken)),
-		cursorKey:   config.Credentials.DeriveSecret("search cursor"),
+		cursors:     newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
 		pool:        transport.NewPool(config.Credentials),
 		limiters:    newLimiters(),
 		bulkWorkers: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),

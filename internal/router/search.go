@@ -73,7 +73,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if reply.HasMore && len(reply.Hits) > 0 {
 		last := reply.Hits[len(reply.Hits)-1]
 		next := cursor{reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), &pb.SearchAfter{Score: last.Score, Id: last.Id}}
-		result.NextCursor, err = s.cursorKey.encodeCursor(query.Org, query.Query, next)
+		result.NextCursor, err = s.cursors.encodeCursor(query.Org, query.Query, next)
 	}
 	return response{body: result}, err
 }
@@ -109,7 +109,7 @@ func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
 		}
 	}
 	if body.Cursor != "" {
-		position, err := s.cursorKey.decodeCursor(query.Org, query.Query, body.Cursor)
+		position, err := s.cursors.decodeCursor(query.Org, query.Query, body.Cursor)
 		if err != nil {
 			return nil, err
 		}

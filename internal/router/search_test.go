@@ -187,16 +187,16 @@ func TestGetDocumentRechecksMemberships(t *testing.T) {
 }
 
 func FuzzDecodeCursor(f *testing.F) {
-	key := cursorKey("key")
+	codec := newCursorCodec([]byte("key"), make([]byte, 32))
 	original := cursor{7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}}
-	valid, err := key.encodeCursor("org", "query", original)
+	valid, err := codec.encodeCursor("org", "query", original)
 	requireNoError(f, err)
 	f.Add("org", "query", valid)
 	f.Add("or", "gquery", valid)
 	f.Add("org", "query", valid[:len(valid)-1])
 	f.Add("org", "query", valid[:5]+"_"+valid[6:])
 	f.Fuzz(func(t *testing.T, org, query, text string) {
-		decoded, err := key.decodeCursor(org, query, text)
+		decoded, err := codec.decodeCursor(org, query, text)
 		// The base64 decoder skips line breaks.
 		isValid := slices.Equal([]string{org, query, strings.NewReplacer("\r", "", "\n", "").Replace(text)}, []string{"org", "query", valid})
 		if isValid != (err == nil) {

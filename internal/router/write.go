@@ -86,7 +86,7 @@ func (s *server) writeIfRevoking(ctx context.Context, x *exchange, put *pb.Opera
 
 // isRevocation reports whether next supersedes current and drops an allow or adds a deny.
 func isRevocation(current, next *pb.ACL) bool {
-	return current != nil && next.Version > current.Version && !(isSubset(current.Allow, next.Allow) && isSubset(next.Deny, current.Deny))
+	return current != nil && next.Version > current.Version && (!isSubset(current.Allow, next.Allow) || !isSubset(next.Deny, current.Deny))
 }
 
 func isSubset(subset, sortedSet []string) bool {
