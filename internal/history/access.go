@@ -19,11 +19,11 @@ func (s principalSet) containsAny(principals []string) bool {
 // never exceed possible.
 type principalBounds struct{ certain, possible principalSet }
 
-func (b principalBounds) mayPass(acl state[*accessList]) bool {
+func (b principalBounds) mayPass(acl state[accessList]) bool {
 	return acl.rank != 0 && b.possible.containsAny(acl.value.allow) && !b.certain.containsAny(acl.value.deny)
 }
 
-func (b principalBounds) mustPass(acl state[*accessList]) bool {
+func (b principalBounds) mustPass(acl state[accessList]) bool {
 	return acl.rank != 0 && b.certain.containsAny(acl.value.allow) && !b.possible.containsAny(acl.value.deny)
 }
 
@@ -87,7 +87,7 @@ func (a *access) mayRead(document *documentModel, content state[contentValue]) b
 		if !isStable {
 			bounds = a.resolvePrincipals(instant, instant)
 		}
-		some, _ := document.acl.classifyStates(instant, instant, func(acl state[*accessList]) bool {
+		some, _ := document.acl.classifyStates(instant, instant, func(acl state[accessList]) bool {
 			return acl.rank.getVersion() >= content.value.minACLVersion && bounds.mayPass(acl)
 		})
 		return some

@@ -7,12 +7,8 @@ import (
 	"time"
 )
 
-const (
-	// VisibilityLimit is the time within which every live generation shows a write.
-	VisibilityLimit = 5 * time.Second
-	// gateLagLimit is the gate's lag limit of 5 s plus the 5 s for which its result stays valid.
-	gateLagLimit = 10 * time.Second
-)
+// VisibilityLimit is the time within which every live generation shows a write.
+const VisibilityLimit = 5 * time.Second
 
 func (c *checker) newSearchSubject(search *Search, counts tally) subject {
 	return subject{&search.Call, counts, func() string {
@@ -151,9 +147,9 @@ func (c *checker) checkProbe(s subject, search *Search, user *access) {
 	if !c.timeline.overlapsFault(search.Start-VisibilityLimit, search.End) {
 		s.checkRule(RuleVisibility, isShown || search.Start-floor.settled <= VisibilityLimit, explain)
 	}
-	if gateStart, found := c.timeline.findGateStart(search); found && floor.settled < gateStart-gateLagLimit {
+	if horizon, found := c.timeline.findGateHorizon(search); found && floor.settled < horizon {
 		s.checkRule(RuleGate, isShown, func() string {
-			return fmt.Sprintf("%s; the cutover started at %s", explain(), formatTime(gateStart))
+			return fmt.Sprintf("%s; the gate covered all writes before %s", explain(), formatTime(horizon))
 		})
 	}
 }

@@ -136,7 +136,7 @@ func checkACL(s subject, document *documentModel, index DocumentIndex, acl *ACL)
 	if found, isPossible := checkStored(s, nameACL(index), document.acl, shown); isPossible && shown != 0 {
 		isEqual := isSameSet(acl.Allow, found.value.allow) && isSameSet(acl.Deny, found.value.deny)
 		s.checkRule(RuleNoLostWrite, isEqual, func() string {
-			return fmt.Sprintf("the ACL of document %d is %+v, expected %+v", index, *acl, *found.value)
+			return fmt.Sprintf("the ACL of document %d is %+v, expected %+v", index, *acl, found.value)
 		})
 	}
 }

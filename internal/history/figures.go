@@ -195,6 +195,11 @@ func computeLatency(samples []sample, kinds ...sampleKind) Latency {
 			durations = append(durations, s.duration)
 		}
 	}
+	return SummarizeDurations(durations)
+}
+
+// SummarizeDurations sorts durations and returns their summary.
+func SummarizeDurations(durations []time.Duration) Latency {
 	count := len(durations)
 	if count == 0 {
 		return Latency{}

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
+	jsonv1 "github.com/go-json-experiment/json/v1"
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/sync/errgroup"
 )
@@ -146,6 +148,7 @@ func readHeader(reader *bufio.Reader) (*Header, error) {
 
 // readBatch returns about batchBytes of whole lines, without endLine.
 func readBatch(reader *bufio.Reader) (lines []byte, isLast bool, err error) {
+	lines = make([]byte, 0, batchBytes+batchBytes/8)
 	for len(lines) < batchBytes {
 		line, err := reader.ReadBytes('\n')
 		if errors.Is(err, io.EOF) {
@@ -167,11 +170,14 @@ func readBatch(reader *bufio.Reader) (lines []byte, isLast bool, err error) {
 	return lines, false, nil
 }
 
+// decodeOptions configure the decoder of records, which is faster than that of encoding/json.
+var decodeOptions = jsonv1.FormatDurationAsNano(true)
+
 func decodeRecords(lines []byte) ([]Record, error) {
 	var records []Record
 	for line := range bytes.Lines(lines) {
 		var record Record
-		if err := json.Unmarshal(line, &record); err != nil {
+		if err := jsonv2.Unmarshal(line, &record, decodeOptions); err != nil {
 			return nil, fmt.Errorf("decode record %.80q: %w", line, err)
 		}
 		records = append(records, record)

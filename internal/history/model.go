@@ -2,7 +2,6 @@ package history
 
 import (
 	"fmt"
-	"strings"
 
 	"github.com/genswitch/genswitch/client"
 )
@@ -16,12 +15,12 @@ type contentValue struct {
 	minACLVersion int64
 }
 
-// accessList is an ACL without its version, shared by all states that have equal lists.
+// accessList is an ACL without its version.
 type accessList struct{ allow, deny []string }
 
 type documentModel struct {
 	content register[contentValue]
-	acl     register[*accessList]
+	acl     register[accessList]
 }
 
 // membership is the register of one principal in one group.
@@ -37,16 +36,17 @@ type orgModel map[string][]*membership
 // model is what the whole history says about the possible states of the cluster over time. It is
 // built from the records in any order, and is read-only after computeBounds.
 type model struct {
-	header      *Header
-	documents   []documentModel
-	orgs        []orgModel
-	accessLists map[string]*accessList
-	admins      []*Admin
-	faults      []*Fault
+	header    *Header
+	documents []documentModel
+	orgs      []orgModel
+	// principals lets all ACLs share one copy of each name.
+	principals map[string]string
+	admins     []*Admin
+	faults     []*Fault
 }
 
 func newModel(header *Header) (*model, error) {
-	m := &model{header: header, accessLists: map[string]*accessList{}}
+	m := &model{header: header, principals: map[string]string{}}
 	documentCount := 0
 	for _, org := range header.Orgs {
 		if org.FirstDocument != documentCount || org.DocumentCount < 0 {
@@ -153,7 +153,7 @@ func (m *model) addWrite(w *Write) error {
 	}
 	if w.ACL != nil {
 		if s := document.acl.addWrite(makeRank(w.ACL.Version, false), &w.Call); s != nil {
-			s.value = m.internAccessList(w.ACL)
+			s.value = accessList{m.internPrincipals(w.ACL.Allow), m.internPrincipals(w.ACL.Deny)}
 		}
 	}
 	return nil
@@ -173,14 +173,14 @@ func (m *model) addMembershipWrite(w *Write) error {
 	return nil
 }
 
-func (m *model) internAccessList(acl *ACL) *accessList {
-	key := strings.Join(acl.Allow, "\x00") + "\x01" + strings.Join(acl.Deny, "\x00")
-	list := m.accessLists[key]
-	if list == nil {
-		list = &accessList{acl.Allow, acl.Deny}
-		m.accessLists[key] = list
+func (m *model) internPrincipals(names []string) []string {
+	interned := make([]string, len(names))
+	for i, name := range names {
+		if interned[i] = m.principals[name]; interned[i] == "" {
+			interned[i], m.principals[name] = name, name
+		}
 	}
-	return list
+	return interned
 }
 
 func (m *model) addSearch(s *Search) error {
@@ -211,7 +211,7 @@ func (m *model) addRead(r *Read) error {
 }
 
 func (m *model) computeBounds() {
-	m.accessLists = nil
+	m.principals = nil
 	for i := range m.documents {
 		m.documents[i].content.computeBounds()
 		m.documents[i].acl.computeBounds()

@@ -10,8 +10,12 @@ import (
 	"github.com/genswitch/genswitch/internal/analysis"
 )
 
-// recoveryTime is how long after its end a fault still excuses slow and stale answers.
-const recoveryTime = 10 * time.Second
+const (
+	// recoveryTime is how long after its end a fault still excuses slow and stale answers.
+	recoveryTime = 10 * time.Second
+	// gateLagLimit is the gate's lag limit of 5 s plus the 5 s for which its result stays valid.
+	gateLagLimit = 10 * time.Second
+)
 
 type interval struct{ from, to Time }
 
@@ -180,9 +184,9 @@ func (t *timeline) maySwitchTo(name string, epoch uint64, at Time) bool {
 	})
 }
 
-// findGateStart returns the start of the first cutover attempt that can have given the generation
-// of search its place in the route, if a completed cutover had made it active.
-func (t *timeline) findGateStart(search *Search) (Time, bool) {
+// findGateHorizon returns the time before which the gate guarantees that the generation of search
+// has every write, if a completed cutover had made that generation active.
+func (t *timeline) findGateHorizon(search *Search) (Time, bool) {
 	route, completed := t.findCompletedSwitch(search.Start)
 	if completed == nil || completed.Op != AdminCutover || route.Active != search.Generation {
 		return 0, false
@@ -190,8 +194,9 @@ func (t *timeline) findGateStart(search *Search) (Time, bool) {
 	first := slices.IndexFunc(t.switches, func(call *Admin) bool {
 		return call.Op == AdminCutover && call.Generation == route.Active && (call.Route == nil || call.Route.Epoch == route.Epoch)
 	})
-	if first < 0 {
+	if first < 0 || len(t.declarations[route.Active]) == 0 {
 		return 0, false
 	}
-	return t.switches[first].Start, true
+	// The check "built" covers the writes before the snapshot, and the check "lag" most later ones.
+	return max(t.declarations[route.Active][0].from, t.switches[first].Start-gateLagLimit), true
 }
