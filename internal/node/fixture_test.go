@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/localcluster"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/transport"
 	"github.com/genswitch/genswitch/internal/transport/transporttest"
@@ -82,11 +83,12 @@ type testCluster struct {
 // startNodes starts nodes with empty disks.
 func startNodes(t *testing.T, nodeCount int) *testCluster {
 	c := &testCluster{t: t, credentials: transporttest.CreateCredentials(t)}
-	var closers []func() error
-	for range nodeCount {
-		listener, err := transport.Listen(":0")
-		requireSuccess(t, err)
-		c.addresses, closers = append(c.addresses, listener.Addr().String()), append(closers, listener.Close)
+	// An ephemeral port could go to an outgoing connection while its node is stopped.
+	ports, err := localcluster.ReservePorts(nodeCount)
+	requireSuccess(t, err)
+	t.Cleanup(func() { requireSuccess(t, ports.Release()) })
+	for i := range nodeCount {
+		c.addresses = append(c.addresses, fmt.Sprintf("127.0.0.1:%d", ports.BasePort+i))
 	}
 	logger := slog.New(slog.NewTextHandler(t.Output(), nil))
 	for i, address := range c.addresses {
@@ -95,7 +97,6 @@ func startNodes(t *testing.T, nodeCount int) *testCluster {
 			Listen: address, Join: c.addresses, Credentials: c.credentials, Logger: logger.With("node", i),
 		}}
 		t.Cleanup(node.stopNode)
-		requireSuccess(t, closers[i]())
 		node.startNode()
 		c.nodes = append(c.nodes, node)
 	}
