@@ -15,11 +15,15 @@ func newNodeCommand() *cobra.Command {
 	var flags serverFlags
 	var advertise addressFlag
 	var dataDirectory, markDirectory string
+	var logRetentionMiB int
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one data node",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if err := checkPositiveFlags(command, "log-retention-mib"); err != nil {
+				return err
+			}
 			advertised := string(cmp.Or(advertise, flags.listen))
 			if parseHostIP(advertised).IsUnspecified() {
 				return newUsageError("peers cannot dial %s: set --advertise to this node's address", advertised)
@@ -36,13 +40,14 @@ func newNodeCommand() *cobra.Command {
 			}
 			return flags.runServer(command, func(credentials *transport.Credentials, logger *slog.Logger) error {
 				return node.Run(command.Context(), node.Config{
-					DataDirectory: dataDirectory,
-					MarkDirectory: markDirectory,
-					Listen:        string(flags.listen),
-					Advertise:     advertised,
-					Join:          flags.join,
-					Credentials:   credentials,
-					Logger:        logger,
+					DataDirectory:     dataDirectory,
+					MarkDirectory:     markDirectory,
+					Listen:            string(flags.listen),
+					Advertise:         advertised,
+					Join:              flags.join,
+					Credentials:       credentials,
+					Logger:            logger,
+					LogRetentionBytes: int64(logRetentionMiB) << 20,
 				})
 			})
 		},
@@ -51,6 +56,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&dataDirectory, "data-dir", "", "`DIR` for the log, the store and the indexes")
 	command.Flags().StringVar(&markDirectory, "mark-dir", "", "volatile `DIR` for the mark that detects an old disk (default under /dev/shm)")
 	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
+	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512)")
 	markFlagsRequired(command, "data-dir")
 	return command
 }

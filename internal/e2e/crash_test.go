@@ -5,6 +5,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/fault"
@@ -68,12 +69,8 @@ func TestKillDuringBuildLosesNothing(t *testing.T) {
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
 			f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 3}})
-			setFaults := func(nodes []*localcluster.Process, bugs ...fault.Bug) {
-				for _, node := range nodes {
-					requireNoError(t, node.SetFaults(fault.Plan{Bugs: bugs, BufferUnsyncedWrites: test.losesPower}))
-				}
-			}
-			setFaults(f.Nodes, fault.StallScan)
+			plan := fault.Plan{Bugs: []fault.Bug{fault.StallScan}, BufferUnsyncedWrites: test.losesPower}
+			f.setFaults(f.Nodes, plan)
 			org := f.newOrganization("acme")
 			org.loadDocuments(documentCount)
 			writer := startBackgroundWriter(org)
@@ -84,12 +81,19 @@ func TestKillDuringBuildLosesNothing(t *testing.T) {
 				t.Fatalf("state is %s, expected building", before.State)
 			}
 
+			// Slow syncs widen the interval in which a premature acknowledgement would be lost.
+			plan.SyncDelay = 100 * time.Millisecond
+			f.setFaults(f.Nodes, plan)
+			writer.waitForWrites(3)
+
 			// The control leader dies while it scans. The other scans are stalled, so the build is
 			// unfinished however fast the machine is.
 			nodes := orderControlLeaderFirst(f)
 			killed := nodes[:test.killedCount]
-			setFaults(nodes[:1])
+			plan.Bugs = nil
+			f.setFaults(nodes[:1], plan)
 			f.killProcesses(killed...)
+			f.plantBugs(nodes)
 			if len(killed) < len(nodes) {
 				writer.waitForWrites(writeCount)
 			}
@@ -98,7 +102,6 @@ func TestKillDuringBuildLosesNothing(t *testing.T) {
 					requireNoError(t, os.RemoveAll(node.MarkDirectory))
 				}
 			}
-			setFaults(nodes)
 			f.restartProcesses(killed...)
 			f.waitUntilHealthy()
 			f.waitUntilNewGenerationIsReady()

@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"encoding/base64"
 	"os"
 	"path/filepath"
 	"strings"
@@ -154,8 +153,8 @@ func TestLongAbsenceIsRepairedBySnapshot(t *testing.T) {
 	f.runOnReplica(absent, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
 	f.killProcesses(absent)
 
-	// The absent node misses deletes, revocations, a whole rebuild and a cutover. Then incompressible
-	// writes exceed what the log retains even for a lagging follower.
+	// The absent node misses deletes, revocations, a whole rebuild and a cutover. Then random
+	// text exceeds what the log retains even for a lagging follower.
 	org.writeRange(100, 400, org.newChange)
 	f.buildNewGeneration()
 	f.cutOver()
@@ -164,9 +163,9 @@ func TestLongAbsenceIsRepairedBySnapshot(t *testing.T) {
 		put := filler.newPut("attachment")
 		data := make([]byte, 256<<10)
 		for i := range data {
-			data[i] = byte(filler.random.Uint32())
+			data[i] = 'a' + byte(filler.random.IntN(26))
 		}
-		put.Body = base64.StdEncoding.EncodeToString(data)
+		put.Body = string(data) // One token, which is cheap to index.
 		filler.writeOperations(put)
 	}
 

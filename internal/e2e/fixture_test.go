@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/fault"
@@ -220,16 +222,24 @@ func getFailedChecks(err error) map[string]string {
 // plantBugs replaces the fault plans of processes. Without bugs, it clears them.
 func (f *fixture) plantBugs(processes []*localcluster.Process, bugs ...fault.Bug) {
 	f.t.Helper()
+	f.setFaults(processes, fault.Plan{Bugs: bugs})
+}
+
+func (f *fixture) setFaults(processes []*localcluster.Process, plan fault.Plan) {
+	f.t.Helper()
 	for _, process := range processes {
-		requireNoError(f.t, process.SetFaults(fault.Plan{Bugs: bugs}))
+		requireNoError(f.t, process.SetFaults(plan))
 	}
 }
 
+// killProcesses kills processes concurrently, so that none has time to react to another's death.
 func (f *fixture) killProcesses(processes ...*localcluster.Process) {
 	f.t.Helper()
+	var group errgroup.Group
 	for _, process := range processes {
-		requireNoError(f.t, process.Kill())
+		group.Go(process.Kill)
 	}
+	requireNoError(f.t, group.Wait())
 }
 
 func (f *fixture) restartProcesses(processes ...*localcluster.Process) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -176,6 +177,22 @@ func requireManifestLayout(directory upDirectory, manifest *localcluster.Manifes
 		expected := fmt.Sprintf("127.0.0.1:%d", directory.basePort+len(manifest.Routers)+i)
 		if node.Address != expected || filepath.Dir(node.DataDirectory) != directory.path {
 			t.Fatalf("node is %+v, expected the address %s and a directory in %s", node, expected, directory.path)
+		}
+	}
+}
+
+func TestSingleNodeClusterServesQueriesAndProfiles(t *testing.T) {
+	testcluster.RunInParallel(t)
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 1, RouterCount: 1, EnableProfiling: true})
+	org := connectFixture(t, cluster.GetRouterURLs(), cluster.Token).newOrganization("acme")
+	org.loadDocuments(20)
+	requireFullService(org)
+	for _, process := range cluster.GetProcesses() {
+		response, err := http.Get("http://" + process.ProfileAddress + "/debug/pprof/heap")
+		requireNoError(t, err)
+		requireNoError(t, response.Body.Close())
+		if response.StatusCode != http.StatusOK {
+			t.Fatalf("heap profile of %s: status is %s, expected 200", process.Name, response.Status)
 		}
 	}
 }
