@@ -103,3 +103,24 @@ func BenchmarkFailover(b *testing.B) {
 		return nil
 	})
 }
+
+// BenchmarkFollowerReboot measures the longest pause in writes while a follower proves its disk.
+func BenchmarkFollowerReboot(b *testing.B) {
+	c := startBenchmarkCluster(b, 1)
+	var longestPause time.Duration
+	for b.Loop() {
+		leader := c.waitForLeader(1)
+		follower, term := (leader+1)%3, c.getStatus(leader, 1).Term
+		c.stopNode(follower)
+		c.requireNoError(RemoveMark("", c.nodes[follower].id))
+		c.startNode(follower)
+		for isProven := false; !isProven; {
+			status := c.getStatus(follower, 1)
+			isProven = !status.Unproven && status.Term > term && status.Leader != 0
+			start := time.Now()
+			c.appendValues(1, 1, 0)
+			longestPause = max(longestPause, time.Since(start))
+		}
+	}
+	b.ReportMetric(float64(longestPause.Microseconds()), "max-pause-us")
+}

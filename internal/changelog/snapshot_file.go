@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/changelog/wal"
 )
 
@@ -72,6 +73,9 @@ func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, er
 		}
 		if unsyncedBytes += len(chunk); err == nil && unsyncedBytes >= snapshotSyncBytes {
 			unsyncedBytes, err = 0, file.SyncData()
+			if err == nil && Class(h.lowestClass.Load()) == ClassUrgent {
+				err = apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
+			}
 		}
 	}
 	if errors.Is(err, io.EOF) {

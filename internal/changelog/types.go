@@ -42,7 +42,7 @@ const (
 )
 
 // Entry is a committed record. Data is never modified, and is empty for Raft's own entries, which
-// still advance the applied index.
+// still advance the applied index. The first entry of a group has index 2.
 type Entry struct {
 	Index uint64
 	Data  []byte

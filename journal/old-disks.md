@@ -1,0 +1,66 @@
+# Old disks
+
+## Problem
+
+A and B acknowledge a revocation while C is cut off. A dies, and B returns with an earlier copy of its disk. B and C are a
+majority, so plain Raft elects one of them and erases the revocation. Nothing on B's disk shows that it is old.
+`TestOldDiskServesNothingUntilLastVoterReturns` is this case, and fails when the check below is removed.
+
+## Detecting it
+
+After each fsync, and before any acknowledgement, the node writes its log position to a mark in volatile memory. A restart that
+finds this position in the log is proven, and needs no peer. Otherwise, one atomic append marks every replica unproven.
+
+| Form of the mark | Outcome |
+| --- | --- |
+| A counter, proven if the disk's is at least as high | Rejected. An old disk that is written further overtakes it, and so does a second copy once the mark has moved to the first. |
+| Segment, random salt and length | Chosen. Every start begins a new segment, so copies that diverged share no later position. |
+| Either, in a durable directory | Rejected. It needs a second fsync, and a restored machine image restores it too. |
+
+The mark also covers damage to the last synced batch, which looks like a torn write.
+
+## Proving a replica
+
+1. The replica takes no part in Raft, and asks all other voters for their term, last entry and committed membership. It adopts
+   any newer membership, and then asks those voters too. Unproven replicas answer, so a full power cut recovers by itself.
+2. It moves to one term above the highest, and spends that term's vote on itself. It follows a leader again, but does not
+   campaign, and ignores candidates whose log is behind the greatest one reported.
+3. Once its own log has reached that one, it is proven. Reads still pass the barrier.
+
+Every entry that it had acknowledged came from a leader, which has answered. Every vote that it had cast was for a candidate
+whose term was durable first, and which has answered too. A majority of answers is not enough: the only other holder of an
+entry may be the voter that is missing.
+
+The greatest log may end in entries that a later crash loses. So the replica keeps asking, and lowers its requirement to any
+later complete set of answers. Otherwise two such replicas could wait forever.
+
+## The leader's Match
+
+A leader never lowers its record of a follower's log within a term. Its next heartbeat then panics a follower whose log is
+shorter. Worse, it commits the wrong entries if the old disk has a different tail of the same length.
+
+| Option | Outcome |
+| --- | --- |
+| Adopt the highest term as it is | Tried: the follower never caught up in the 60 s of `TestOldDiskRejoinsLeaderThatRemembersItsLog`. |
+| Replace the replica | Not built. Every reboot would copy all of a node's data. |
+| Adopt the next term, so the leader steps down | Longest pause in writes: 45, 46 and 48 ms. |
+| The same, and the deposed leader campaigns at once | Chosen. Longest pause: 4, 7 and 8 ms. |
+
+The pauses are from `BenchmarkFollowerReboot`, five reboots a run, the two versions alternating, on a shared 32-core machine at
+a load average of about 33. The third row was expected to cost an election timeout, 0.8 s or more. The probable reason that it
+did not is that the runs were shorter than the 0.8 s after a start in which the first voter campaigns at every tick. With five
+voters, the other followers still honor the old leader's lease, so an election timeout is expected; this was not measured.
+
+## Operator recovery
+
+If a voter is gone for good, the status names it, and `Host.RecoverGroups` goes on without it.
+
+| Surviving voters | Action | What may be lost |
+| --- | --- | --- |
+| A majority | Unproven replicas stop waiting for the lost nodes | Nothing, unless a surviving disk really is old |
+| A minority | The survivors become the group, and compare logs as above. Learners are excluded, since they may be ahead. Refused while the group has a leader. | Entries that only the lost nodes held |
+| None | None | The group |
+
+The cost of safety is availability: a reboot while another voter is down leaves a group of three without a majority until that
+voter returns or the operator acts. The same holds if that voter's node is up but has lost the replica, and has not been
+replaced yet.
