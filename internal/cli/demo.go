@@ -37,5 +37,6 @@ code is 1 if a promise was violated.`,
 	}
 	registerRunFlags(command, &config)
 	command.Flags().IntVar(&config.Profile.DocumentCount, "documents", config.Profile.DocumentCount, "number of documents")
+	command.Flags().DurationVar(&config.Profile.ServeDuration, "serve", config.Profile.ServeDuration, "time under traffic after each switch")
 	return command
 }
