@@ -49,6 +49,8 @@ type Figures struct {
 	RefusedCount int64 `json:"refused_count"`
 	// FailedCount counts unknown outcomes and requests that were dropped unsent.
 	FailedCount int64 `json:"failed_count"`
+	// RetriedCount counts fresh answers and acknowledgements that came after a failed attempt.
+	RetriedCount int64 `json:"retried_count"`
 }
 
 // PhaseFigures are the figures of the requests that were scheduled during one phase.
@@ -57,9 +59,10 @@ type PhaseFigures struct {
 	Figures
 }
 
-// GetDegradedShare returns the share of requests that were stale, refused or failed.
+// GetDegradedShare returns the share of requests that were stale, refused or failed, if only in
+// their first attempt.
 func (f *Figures) GetDegradedShare() float64 {
-	return float64(f.StaleCount+f.RefusedCount+f.FailedCount) / float64(max(f.RequestCount, 1))
+	return float64(f.StaleCount+f.RefusedCount+f.FailedCount+f.RetriedCount) / float64(max(f.RequestCount, 1))
 }
 
 // WriteText writes the figures as a table.
@@ -76,8 +79,8 @@ func (f *Figures) WriteText(w io.Writer) error {
 		formatRow("Edit visible after acknowledgement", f.EditVisibility)+
 		fmt.Sprintf("Worst query p99 in a 10 s window: %s; largest organization: %s\n",
 			format(f.WorstWindowP99), format(f.WorstLargestOrgWindowP99))+
-		fmt.Sprintf("Of %d requests, %d were stale, %d refused and %d failed (%.4f%%)\n",
-			f.RequestCount, f.StaleCount, f.RefusedCount, f.FailedCount, 100*f.GetDegradedShare()))
+		fmt.Sprintf("Of %d requests, %d were stale, %d refused, %d failed and %d needed a retry (%.4f%%)\n",
+			f.RequestCount, f.StaleCount, f.RefusedCount, f.FailedCount, f.RetriedCount, 100*f.GetDegradedShare()))
 }
 
 type sampleKind uint8
@@ -91,10 +94,10 @@ const (
 )
 
 type sample struct {
-	time                                    Time
-	duration                                time.Duration
-	kind                                    sampleKind
-	isStale, isRefused, isFailed, isDropped bool
+	time                                               Time
+	duration                                           time.Duration
+	kind                                               sampleKind
+	isStale, isRefused, isFailed, isDropped, isRetried bool
 }
 
 // sampleSet collects the measurements of a history.
@@ -123,7 +126,7 @@ func (s *sampleSet) addRecord(record Record) {
 func (s *sampleSet) addCall(call *Call, kind sampleKind, isStale bool) {
 	if call.Scheduled != 0 {
 		s.samples = append(s.samples, sample{
-			time: call.Scheduled, duration: call.End - call.Scheduled, kind: kind, isStale: isStale,
+			time: call.Scheduled, duration: call.End - call.Scheduled, kind: kind, isStale: isStale, isRetried: call.RetryCount > 0,
 			isRefused: call.Outcome == OutcomeRefused, isFailed: call.Outcome == OutcomeUnknown, isDropped: call.Outcome == OutcomeDropped,
 		})
 	}
@@ -173,6 +176,8 @@ func summarizeSamples(samples []sample) Figures {
 			f.RefusedCount++
 		case s.isFailed || s.isDropped:
 			f.FailedCount++
+		case s.isRetried:
+			f.RetriedCount++
 		}
 		f.RequestCount++
 	}

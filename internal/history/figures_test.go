@@ -20,6 +20,8 @@ func TestFiguresCountFromTheScheduledTimeInEachWindow(t *testing.T) {
 			search.Stale = true
 		case 2:
 			search.Outcome = OutcomeRefused
+		case 3:
+			search.RetryCount = 1
 		case 2001:
 			search.Outcome = OutcomeUnknown
 		case 2003:
@@ -35,8 +37,8 @@ func TestFiguresCountFromTheScheduledTimeInEachWindow(t *testing.T) {
 	if f.LargestOrgQueries.P99 != time.Millisecond || f.WorstWindowP99 != time.Millisecond || f.WorstLargestOrgWindowP99 != 201*time.Millisecond {
 		t.Errorf("expected p99 of 1 ms except for 201 ms in the largest organization's worst window, got %+v", f)
 	}
-	if f.RequestCount != 2500 || f.StaleCount != 1 || f.RefusedCount != 1 || f.FailedCount != 2 || f.GetDegradedShare() != 4.0/2500 {
-		t.Errorf("expected 2500 requests with 1 stale, 1 refused and 2 failed, got %+v", f)
+	if f.RequestCount != 2500 || f.StaleCount != 1 || f.RefusedCount != 1 || f.FailedCount != 2 || f.GetDegradedShare() != 5.0/2500 {
+		t.Errorf("expected 2500 requests with 1 stale, 1 refused, 2 failed and 1 retried, got %+v", f)
 	}
 	if len(report.Phases) != 2 || report.Phases[0].RequestCount != 2000 || report.Phases[1].FailedCount != 2 {
 		t.Errorf("expected 2000 requests in the first phase and 2 failures in the second, got %+v", report.Phases)

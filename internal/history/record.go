@@ -68,6 +68,8 @@ type Call struct {
 	Start   Time    `json:"start"`
 	End     Time    `json:"end"`
 	Outcome Outcome `json:"outcome"`
+	// RetryCount counts the attempts after the first. Each follows an unknown outcome.
+	RetryCount int `json:"retry_count,omitempty"`
 	// Router is the index in Header.Routers of the last attempt.
 	Router int    `json:"router,omitempty"`
 	Error  string `json:"error,omitempty"`

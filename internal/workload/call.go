@@ -61,12 +61,14 @@ func setOutcome(call *history.Call, err error) {
 // maxAttempts are used up. A read is described by its last attempt. A write is described by all of
 // them, since an earlier attempt can still take effect.
 func (w *Workload) runDataCall(ctx context.Context, call *history.Call, isWrite bool, attempt attemptFunc) {
+	call.RetryCount = 0
 	_ = w.runAttempt(ctx, call, attemptTimeout, attempt) // call holds the error.
 	firstStart := call.Start
-	for count := 1; call.Outcome == history.OutcomeUnknown && count < maxAttempts; count++ {
-		if sleepFor(ctx, getBackoff(count)) != nil {
+	for call.Outcome == history.OutcomeUnknown && call.RetryCount+1 < maxAttempts {
+		if sleepFor(ctx, getBackoff(call.RetryCount+1)) != nil {
 			break
 		}
+		call.RetryCount++
 		call.Router = w.getRouterAfter(call.Router)
 		_ = w.runAttempt(ctx, call, attemptTimeout, attempt)
 		if isWrite && call.Outcome == history.OutcomeRefused {

@@ -37,7 +37,7 @@ func TestRetriesKeepTheOutcomeSound(t *testing.T) {
 			attemptTimes = append(attemptTimes, recorder.GetTime())
 			return c.errors[len(attemptTimes)-1]
 		})
-		if call.Outcome != c.expected || len(attemptTimes) != len(c.errors) {
+		if call.Outcome != c.expected || len(attemptTimes) != len(c.errors) || call.RetryCount != len(c.errors)-1 {
 			t.Errorf("%s: outcome %q after %d attempts, expected %q after %d", c.name, call.Outcome, len(attemptTimes), c.expected, len(c.errors))
 		}
 		if coversFirstAttempt := call.Start <= attemptTimes[0]; coversFirstAttempt != c.isWrite {
