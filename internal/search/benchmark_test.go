@@ -4,10 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/corpus"
@@ -55,6 +58,22 @@ func prepareBenchmark(b *testing.B) (*benchmarkCorpus, *analysis.Scheme) {
 	return c, mustParseScheme(b, *schemeJSON)
 }
 
+// measureCPURate runs the benchmark loop, and reports unitsPerOperation per second of the process's
+// CPU time, which includes garbage collection and excludes waiting for a busy machine.
+func measureCPURate(b *testing.B, unit string, unitsPerOperation float64, operation func(iteration int)) {
+	getCPUSeconds := func() float64 {
+		var now unix.Timespec
+		requireNoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now))
+		return float64(now.Nano()) / 1e9
+	}
+	runtime.GC()
+	start := getCPUSeconds()
+	for i := 0; b.Loop(); i++ {
+		operation(i)
+	}
+	b.ReportMetric(unitsPerOperation*float64(b.N)/(getCPUSeconds()-start), unit+"/CPU-s")
+}
+
 // buildIndexes indexes each organization in batches of maxBatchBytes, without merges.
 func (c *benchmarkCorpus) buildIndexes(builder *segment.Builder, maxBatchBytes int) []*Index {
 	indexes := make([]*Index, len(c.orgs))
@@ -87,11 +106,8 @@ func (c *benchmarkCorpus) applyEdit(b *testing.B, builder *segment.Builder, inde
 // BenchmarkBuild includes analysis from a cold cache.
 func BenchmarkBuild(b *testing.B) {
 	c, scheme := prepareBenchmark(b)
-	b.SetBytes(int64(c.textBytes))
 	var indexes []*Index
-	for b.Loop() {
-		indexes = c.buildIndexes(segment.NewBuilder(scheme), batchBytes)
-	}
+	measureCPURate(b, "MB", float64(c.textBytes)/1e6, func(int) { indexes = c.buildIndexes(segment.NewBuilder(scheme), batchBytes) })
 	indexBytes := 0
 	for _, index := range indexes {
 		for s := range index.GetView().GetSegments() {
@@ -112,11 +128,10 @@ func BenchmarkMerge(b *testing.B) {
 	for s := range largest.buildIndexes(segment.NewBuilder(scheme), largest.textBytes/8)[0].GetView().GetSegments() {
 		inputs = append(inputs, segment.MergeInput{Segment: s})
 	}
-	b.SetBytes(int64(largest.textBytes))
-	for b.Loop() {
+	measureCPURate(b, "MB", float64(largest.textBytes)/1e6, func(int) {
 		_, _, err := segment.Merge(inputs)
 		requireNoError(b, err)
-	}
+	})
 }
 
 // BenchmarkEdit measures one live edit: its segment, the next view and its share of the merges.
@@ -124,9 +139,7 @@ func BenchmarkEdit(b *testing.B) {
 	c, scheme := prepareBenchmark(b)
 	builder, random, mergedBytes := segment.NewBuilder(scheme), rand.New(rand.NewPCG(1, 1)), 0
 	indexes := c.buildIndexes(builder, batchBytes)
-	for b.Loop() {
-		mergedBytes += c.applyEdit(b, builder, indexes, random)
-	}
+	measureCPURate(b, "edits", 1, func(int) { mergedBytes += c.applyEdit(b, builder, indexes, random) })
 	b.ReportMetric(float64(mergedBytes)/float64(b.N), "merged-B/op")
 }
 
@@ -184,13 +197,12 @@ func (c *benchmarkCorpus) measureQueries(b *testing.B, name string, scheme *anal
 	for _, kind := range queryKinds {
 		b.Run(fmt.Sprintf("%s/%s", name, kind.name), func(b *testing.B) {
 			queries, segmentCount := c.drawQueries(kind), 0
-			for i := 0; b.Loop(); i++ {
+			measureCPURate(b, "queries", 1, func(i int) {
 				query := queries[i%len(queries)]
 				view := indexes[query.org].GetView()
 				searchView(b, view, ParseQuery(scheme, query.text, kind.matchAny), Options{Limit: 10, Accept: accept})
 				segmentCount += len(view.segments)
-			}
-			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "queries/s")
+			})
 			b.ReportMetric(float64(segmentCount)/float64(b.N), "segments")
 		})
 	}
@@ -228,7 +240,5 @@ func BenchmarkSnippet(b *testing.B) {
 			builds = append(builds, func() { query.BuildSnippet(hit, body) })
 		}
 	}
-	for i := 0; b.Loop(); i++ {
-		builds[i%len(builds)]()
-	}
+	measureCPURate(b, "snippets", 1, func(i int) { builds[i%len(builds)]() })
 }
