@@ -1,5 +1,7 @@
 package bench
 
+import "fmt"
+
 // coreAssignment divides the machine's logical CPUs between the cluster and the load generator.
 type coreAssignment struct {
 	clusterCPUs, generatorCPUs []int
@@ -13,4 +15,13 @@ func assignCores(cpus []int, coreCount int) coreAssignment {
 	}
 	coreCount = min(coreCount, len(cpus)-max(1, len(cpus)/4))
 	return coreAssignment{clusterCPUs: cpus[:coreCount], generatorCPUs: cpus[coreCount:]}
+}
+
+// buildEnvironment returns the environment of each node and router. They share one set of CPUs, so
+// each would otherwise size its scheduler and worker pools as if it had all of them.
+func (a coreAssignment) buildEnvironment(nodeCount int) []string {
+	if len(a.clusterCPUs) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, (len(a.clusterCPUs)+nodeCount-1)/nodeCount))}
 }

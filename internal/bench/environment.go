@@ -104,6 +104,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		PartitionCount:  profile.PartitionCount,
 		SplitOrgs:       map[string]int{largestOrg: profile.LargestOrgPartitionCount},
 		CPUs:            cores.clusterCPUs,
+		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
 		EnableProfiling: e.config.EnableProfiling,
 		OnExit: func(process *localcluster.Process, err error) {
 			fail(fmt.Errorf("%s exited: %v; its log ends with:\n%s", process.Name, err, process.ReadLogTail(exitLogTailBytes)))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"regexp"
 	"time"
@@ -23,7 +24,7 @@ const (
 	idleTimeout         = 2 * time.Minute
 )
 
-// CPUUsage is user plus system time by kind of process.
+// CPUUsage is user plus system time by kind of process. Nodes and Routers include descendants.
 type CPUUsage struct {
 	Nodes         time.Duration `json:"nodes_ns"`
 	Routers       time.Duration `json:"routers_ns"`
@@ -36,11 +37,12 @@ func (u CPUUsage) subtract(earlier CPUUsage) CPUUsage {
 	return CPUUsage{u.Nodes - earlier.Nodes, u.Routers - earlier.Routers, u.LoadGenerator - earlier.LoadGenerator}
 }
 
-// MemoryUsage is the peak memory of the largest process of one kind.
+// MemoryUsage is the peak memory of the largest process of one kind, with its descendants. It is
+// sampled every memorySampleInterval.
 type MemoryUsage struct {
-	// ResidentBytes is the kernel's high-water mark. It includes mapped segment files.
+	// ResidentBytes includes mapped files, once for each process that maps them.
 	ResidentBytes uint64 `json:"resident_bytes"`
-	// AnonymousBytes excludes mapped files. It is sampled every memorySampleInterval.
+	// AnonymousBytes excludes mapped files.
 	AnonymousBytes uint64 `json:"anonymous_bytes"`
 }
 
@@ -77,18 +79,16 @@ func startResourceMonitor(cluster *localcluster.Cluster) *resourceMonitor {
 }
 
 func (m *resourceMonitor) sampleMemory() {
-	m.resources.NodeMemory.raisePeak(m.cluster.Nodes)
-	m.resources.RouterMemory.raisePeak(m.cluster.Routers)
+	if table, err := readProcessTable(); err == nil {
+		m.resources.NodeMemory.raisePeak(table, m.cluster.Nodes)
+		m.resources.RouterMemory.raisePeak(table, m.cluster.Routers)
+	}
 }
 
-// raisePeak skips a process that has exited, since that fails the run anyway.
-func (u *MemoryUsage) raisePeak(processes []*localcluster.Process) {
+func (u *MemoryUsage) raisePeak(table processTable, processes []*localcluster.Process) {
 	for _, process := range processes {
-		if handle, err := procfs.NewProc(process.GetPID()); err == nil {
-			if status, err := handle.NewStatus(); err == nil {
-				u.ResidentBytes, u.AnonymousBytes = max(u.ResidentBytes, status.VmHWM), max(u.AnonymousBytes, status.RssAnon)
-			}
-		}
+		sample := table.measureMemory(process.GetPID())
+		u.ResidentBytes, u.AnonymousBytes = max(u.ResidentBytes, sample.ResidentBytes), max(u.AnonymousBytes, sample.AnonymousBytes)
 	}
 }
 
@@ -98,20 +98,14 @@ func (m *resourceMonitor) readCPUUsage() CPUUsage {
 	}
 	sumCPUTime := func(processes []*localcluster.Process) (total time.Duration) {
 		for _, process := range processes {
-			used, err := process.GetCPUTime()
+			used, err := readTreeCPUTime(process.GetPID())
 			total, m.err = total+used, errors.Join(m.err, err)
 		}
 		return total
 	}
-	usage := CPUUsage{Nodes: sumCPUTime(m.cluster.Nodes), Routers: sumCPUTime(m.cluster.Routers)}
-	self, err := procfs.Self()
-	if err == nil {
-		var status procfs.ProcStat
-		status, err = self.Stat()
-		usage.LoadGenerator = time.Duration(status.CPUTime() * float64(time.Second))
-	}
+	self, err := readProcessStatus(os.Getpid())
 	m.err = errors.Join(m.err, err)
-	return usage
+	return CPUUsage{sumCPUTime(m.cluster.Nodes), sumCPUTime(m.cluster.Routers), convertTicks(self.UTime + self.STime)}
 }
 
 // waitUntilIdle reports whether background work, such as merges, ended within idleTimeout.

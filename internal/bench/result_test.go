@@ -126,3 +126,11 @@ func TestDiskUsageIsGroupedByGeneration(t *testing.T) {
 		t.Errorf("usage is %v with error %v, expected %v", actual, err, expected)
 	}
 }
+
+func TestEachProcessGetsItsShareOfTheCores(t *testing.T) {
+	for coreCount, expected := range map[int][]string{0: nil, 1: {"GOMAXPROCS=2"}, 24: {"GOMAXPROCS=4"}, 25: {"GOMAXPROCS=5"}} {
+		if actual := (coreAssignment{clusterCPUs: make([]int, coreCount)}).buildEnvironment(6); !slices.Equal(actual, expected) {
+			t.Errorf("environment for %d cores is %q, expected %q", coreCount, actual, expected)
+		}
+	}
+}
