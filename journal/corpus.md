@@ -46,7 +46,7 @@ document against 325. The Heaps exponent there is 0.65 against 0.62, slightly ha
 
 The aim was several hundred, and it was missed. The profile of the first version was flat, and the guess that mispredicted branches
 dominate earned only this much. It was left there: the `standard` profile's 10 GB take about 10 s on the load generator's 8 cores
-(an extrapolation), and the clusters measured so far load less than 40 MB/s.
+(an extrapolation), while the fastest load measured so far, 115 MB/s, would take 87 s.
 
 ## Limits
 
