@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -145,6 +146,42 @@ func TestEmptyDiskRejoinsWithBothGenerations(t *testing.T) {
 	org.requireActiveAnswers(oldGeneration)
 }
 
+// writeUntilLogsAreTruncated writes until none of nodes can send earlier records from its log.
+func writeUntilLogsAreTruncated(f *fixture, nodes []*localcluster.Process) {
+	f.t.Helper()
+	filler := f.newOrganization("filler")
+	writeFiller := func() {
+		// One token: cheap to index, and too large for the log to copy forward instead of truncating.
+		body := make([]byte, 256<<10)
+		for i := range body {
+			body[i] = 'a' + byte(filler.random.IntN(26))
+		}
+		put := filler.newPut("attachment")
+		put.Body = string(body)
+		filler.writeOperations(put)
+	}
+	for range 16 {
+		writeFiller()
+	}
+	var segmentPaths []string
+	for _, node := range nodes {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "state", "log", "*.wal"))
+		if len(paths) == 0 {
+			f.t.Fatalf("%s has no log segment (error %v)", node.Name, err)
+		}
+		segmentPaths = append(segmentPaths, paths...)
+	}
+	waitUntil(f.t, "the current log segments are deleted", func() error {
+		writeFiller()
+		for _, path := range segmentPaths {
+			if _, err := os.Stat(path); err == nil {
+				return fmt.Errorf("%s exists", path)
+			}
+		}
+		return nil
+	})
+}
+
 func TestLongAbsenceIsRepairedBySnapshot(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, NodeArguments: []string{"--log-retention-mib", "1"}})
 	org := f.newOrganization("acme")
@@ -153,21 +190,11 @@ func TestLongAbsenceIsRepairedBySnapshot(t *testing.T) {
 	f.runOnReplica(absent, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
 	f.killProcesses(absent)
 
-	// The absent node misses deletes, revocations, a whole rebuild and a cutover. Then random
-	// text exceeds what the log retains even for a lagging follower.
+	// The absent node misses deletes, revocations, a whole rebuild and a cutover.
 	org.writeRange(100, 400, org.newChange)
 	f.buildNewGeneration()
 	f.cutOver()
-	filler := f.newOrganization("filler")
-	for range 64 {
-		put := filler.newPut("attachment")
-		data := make([]byte, 256<<10)
-		for i := range data {
-			data[i] = 'a' + byte(filler.random.IntN(26))
-		}
-		put.Body = string(data) // One token, which is cheap to index.
-		filler.writeOperations(put)
-	}
+	writeUntilLogsAreTruncated(f, f.Nodes[:2])
 
 	f.restartProcesses(absent)
 	requireCurrentAnswers := func(api *client.Client) {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"sync"
 	"syscall"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 )
@@ -48,19 +47,6 @@ func (c *Cluster) GetNodeAddresses() []string {
 		addresses[i] = node.Address
 	}
 	return addresses
-}
-
-// GetCPUTime returns the CPU time that all nodes and routers have used so far.
-func (c *Cluster) GetCPUTime() (time.Duration, error) {
-	var total time.Duration
-	for _, process := range c.GetProcesses() {
-		cpuTime, err := process.GetCPUTime()
-		if err != nil {
-			return 0, err
-		}
-		total += cpuTime
-	}
-	return total, nil
 }
 
 // Stop terminates the processes that this Cluster started, and keeps their data. It is idempotent.

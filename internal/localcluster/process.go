@@ -11,8 +11,6 @@ import (
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/prometheus/procfs"
 )
 
 // terminationTimeout is the time between SIGTERM and SIGKILL.
@@ -43,8 +41,6 @@ type Process struct {
 	mutex sync.Mutex
 	// run is nil while the process is not running.
 	run *processRun
-	// finishedCPUTime is the CPU time of all runs that have exited.
-	finishedCPUTime time.Duration
 	// closed is set when the cluster stops, and prevents further runs.
 	closed bool
 }
@@ -99,36 +95,6 @@ func (p *Process) Pause() error { return p.setPaused(true) }
 // Resume sends SIGCONT.
 func (p *Process) Resume() error { return p.setPaused(false) }
 
-// GetCPUTime returns the user and system time of all runs so far. It requires procfs.
-func (p *Process) GetCPUTime() (time.Duration, error) {
-	for {
-		p.mutex.Lock()
-		run, total := p.run, p.finishedCPUTime
-		p.mutex.Unlock()
-		if run == nil {
-			return total, nil
-		}
-		status, err := readProcessStatus(run.handle.Pid)
-		if err == nil {
-			return total + time.Duration(status.CPUTime()*float64(time.Second)), nil
-		}
-		if !errors.Is(run.handle.Signal(syscall.Signal(0)), os.ErrProcessDone) {
-			return 0, fmt.Errorf("read the CPU time of %s: %w", p.Name, err)
-		}
-		<-run.exited
-	}
-}
-
-// GetResidentBytes returns the resident set size, or 0 if the process is not running. It requires procfs.
-func (p *Process) GetResidentBytes() (int64, error) {
-	pid := p.GetPID()
-	if pid == 0 {
-		return 0, nil
-	}
-	status, err := readProcessStatus(pid)
-	return int64(status.ResidentMemory()), err
-}
-
 // ReadLogTail returns the last byteCount bytes of the log, or a description of why it is unreadable.
 func (p *Process) ReadLogTail(byteCount int64) string {
 	file, err := os.Open(p.LogPath)
@@ -145,14 +111,6 @@ func (p *Process) ReadLogTail(byteCount int64) string {
 		return err.Error()
 	}
 	return string(tail)
-}
-
-func readProcessStatus(pid int) (procfs.ProcStat, error) {
-	process, err := procfs.NewProc(pid)
-	if err != nil {
-		return procfs.ProcStat{}, err
-	}
-	return process.Stat()
 }
 
 func (p *Process) start() error {
@@ -180,18 +138,14 @@ func (p *Process) start() error {
 	run := &processRun{handle: command.Process, exited: make(chan struct{})}
 	p.run = run
 	go func() {
-		err := <-result
-		p.recordExit(run, command.ProcessState, err)
+		p.recordExit(run, <-result)
 	}()
 	return nil
 }
 
-func (p *Process) recordExit(run *processRun, state *os.ProcessState, err error) {
+func (p *Process) recordExit(run *processRun, err error) {
 	p.mutex.Lock()
 	p.run = nil
-	if state != nil {
-		p.finishedCPUTime += state.UserTime() + state.SystemTime()
-	}
 	unexpected := !run.exitRequested
 	p.mutex.Unlock()
 	if unexpected && p.onExit != nil {

@@ -45,9 +45,6 @@ func TestProcessKeepsAffinityAndReportsOnlyUnrequestedExit(t *testing.T) {
 	if err := <-exits; !strings.Contains(err.Error(), "killed") {
 		t.Fatalf("reported exit is %v, expected it to name the signal", err)
 	}
-	if cpuTime, err := process.GetCPUTime(); err != nil || cpuTime <= 0 {
-		t.Fatalf("CPU time of three runs is %s (error %v), expected a positive value", cpuTime, err)
-	}
 	requireNoError(t, process.stopPermanently(syscall.SIGKILL))
 	if process.Restart() == nil {
 		t.Fatal("a process restarted after its cluster stopped")
