@@ -53,6 +53,7 @@ func newRootCommand() *cobra.Command {
 		newClusterCommand(),
 		newRecoverCommand(),
 		newCheckCommand(),
+		newChaosCommand(),
 		newDemoCommand(),
 		newBenchCommand(),
 	)

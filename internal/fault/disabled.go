@@ -9,6 +9,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
+// IsEnabled reports whether this binary was built with the tag "faults".
+const IsEnabled = false
+
 // IsPlanted reports whether bug is active in this process.
 func IsPlanted(Bug) bool { return false }
 

@@ -52,6 +52,9 @@ func setPlan(file planFile) {
 
 func getPlan() *Plan { return &currentPlan.Load().Plan }
 
+// IsEnabled reports whether this binary was built with the tag "faults".
+const IsEnabled = true
+
 // IsPlanted reports whether bug is active in this process.
 func IsPlanted(bug Bug) bool { return slices.Contains(getPlan().Bugs, bug) }
 

@@ -13,6 +13,8 @@ const (
 	ForgetTombstones      Bug = "forget-tombstones"
 	ApplyOlderVersions    Bug = "apply-older-versions"
 	IgnoreMemberRemovals  Bug = "ignore-member-removals"
+	ApplyRefusedWrites    Bug = "apply-refused-writes"
+	IgnoreFilters         Bug = "ignore-filters"
 	HideStaleness         Bug = "hide-staleness"
 	MixGenerations        Bug = "mix-generations"
 	SkipGate              Bug = "skip-gate"

@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/attribute"
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/document"
+	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -162,7 +163,7 @@ func (e *searchExecution) buildAcceptFunction() (func(search.Ordinal, uint64) bo
 		return nil, err
 	}
 	var filter *attribute.Filter
-	if len(e.request.Filter) > 0 {
+	if len(e.request.Filter) > 0 && !fault.IsPlanted(fault.IgnoreFilters) {
 		if filter, err = attribute.ParseFilter(e.request.Filter); err != nil {
 			return nil, apierror.New(apierror.InvalidRequest, "filter: %v", err)
 		}

@@ -42,6 +42,9 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 		if err != nil {
 			return nil, err
 		}
+		if fault.IsPlanted(fault.ApplyRefusedWrites) {
+			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
+		}
 		if class != changelog.ClassUrgent && countTextBytes(request.Operations) > indexingWaitThresholdBytes {
 			result.waitForIndexing(ctx)
 		}

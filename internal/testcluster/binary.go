@@ -1,17 +1,18 @@
 package testcluster
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
-	"strings"
 	"sync"
 	"testing"
+
+	"github.com/genswitch/genswitch/internal/localcluster"
 )
 
 // buildDirectory receives the binary. It is set only while RunTests runs.
@@ -48,11 +49,10 @@ func buildBinary() (string, error) {
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call testcluster.RunTests")
 	}
-	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	moduleRoot, err := localcluster.FindSourceRoot(context.Background())
 	if err != nil {
-		return "", fmt.Errorf("go env GOMOD: %w", err)
+		return "", err
 	}
-	moduleRoot := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	// `go test` invalidates a cached result when a directory that the test listed changes. It cannot
 	// otherwise know that the result depends on the sources of the binary.
 	for _, name := range []string{"client", "cmd", "internal"} {
@@ -62,13 +62,7 @@ func buildBinary() (string, error) {
 	}
 
 	path := filepath.Join(buildDirectory, "genswitch")
-	command := exec.Command("go", "build", "-tags=faults", "-buildvcs=false",
-		fmt.Sprintf("-race=%t", isRaceDetectorEnabled()), "-o", path, "./cmd/genswitch")
-	command.Dir = moduleRoot
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build genswitch: %w\n%s", err, output)
-	}
-	return path, nil
+	return path, localcluster.BuildFaultBinary(context.Background(), moduleRoot, path, fmt.Sprintf("-race=%t", isRaceDetectorEnabled()))
 }
 
 func isRaceDetectorEnabled() bool {
