@@ -1,7 +1,9 @@
 package changelog
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -45,7 +47,10 @@ func (h *Host) compactLog() {
 		syncs.Go(func() error { return group.syncStateMachine(index) })
 	}
 	if err := syncs.Wait(); err != nil {
-		h.reportFatalError(err)
+		// A full disk only postpones the compaction, since nothing has been truncated yet.
+		if !errors.Is(err, syscall.ENOSPC) {
+			h.reportFatalError(err)
+		}
 		return
 	}
 	for group, index := range truncationIndexes {

@@ -140,13 +140,10 @@ func (j *injection) damageFile(path string) error {
 }
 
 // corruptFiles restarts node, and meanwhile damages up to maxFileCount of the files under
-// state/subdirectory whose names end with one of suffixes.
-func (j *injection) corruptFiles(node process, maxFileCount int, subdirectory string, suffixes ...string) error {
+// state/subdirectory whose names end with suffix.
+func (j *injection) corruptFiles(node process, maxFileCount int, subdirectory, suffix string) error {
 	return j.killProcesses(func() (err error) {
-		var files []fileEntry
-		for _, suffix := range suffixes {
-			files = append(files, listFiles(filepath.Join(node.DataDirectory, "state", subdirectory), suffix)...)
-		}
+		files := listFiles(filepath.Join(node.DataDirectory, "state", subdirectory), suffix)
 		for _, index := range j.random.Perm(len(files))[:min(len(files), 1+j.random.IntN(maxFileCount))] {
 			err = errors.Join(err, j.damageFile(files[index].path))
 		}
@@ -167,7 +164,7 @@ func corruptStore(j *injection) error {
 		return err
 	}
 	index := slices.IndexFunc(status.Nodes, func(other client.Node) bool { return other.Address == node.Address })
-	if err := runInOrder(func() error { return j.corruptFiles(node, 3, "replicas", ".sst", ".blob") }, j.holdFault); err != nil {
+	if err := runInOrder(func() error { return j.corruptFiles(node, 3, "replicas/store", "") }, j.holdFault); err != nil {
 		return err
 	}
 	current, err := j.waitForHealthyStatus(j.ctx)

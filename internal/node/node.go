@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,7 +56,8 @@ type process struct {
 }
 
 // Run serves until ctx ends, and then returns nil. If the node's data is corrupt or its identity
-// is retired, it moves the data aside and rejoins under a new identity.
+// is retired, it moves the data aside and rejoins under a new identity. If a write that
+// cannot wait finds the disk full, it recovers as from a crash.
 func Run(ctx context.Context, config Config) (err error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
@@ -86,6 +88,13 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() { p.watcher.Run(ctx) })
 	for {
 		err := p.runMember(ctx)
+		if errors.Is(err, syscall.ENOSPC) && !isCorruption(err) && ctx.Err() == nil {
+			config.Logger.Error("the disk is full: reopening the data once there is space", "cause", err)
+			if !sleepFor(ctx, rejoinDelay) {
+				return nil
+			}
+			continue
+		}
 		if ctx.Err() != nil || !isCorruption(err) && !errors.Is(err, errIdentityRetired) {
 			return err
 		}

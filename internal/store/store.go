@@ -12,6 +12,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,7 +55,8 @@ type Store struct {
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
 	db, err := pebble.Open(config.Directory, buildOptions(config))
-	if errors.Is(err, fs.ErrNotExist) {
+	// Pebble marks neither a missing nor a truncated table as corruption, and has no type for the latter.
+	if errors.Is(err, fs.ErrNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if err != nil {
