@@ -51,13 +51,13 @@ func (c *checker) checkAdmins(counts tally) {
 		if call.Op == AdminCutover && call.Outcome != OutcomeUnknown {
 			c.checkCutover(newSubject(call), call)
 		}
-		if call.Op == AdminRollback {
+		if call.FirstStart != 0 {
 			lastRollbackAttempts[call.FirstStart] = call
 		}
 	}
 	for firstStart, call := range lastRollbackAttempts {
 		elapsed := c.timeline.faults.getLongestGap(firstStart, call.End)
-		if call.isComplete() || elapsed > rollbackLimit {
+		if call.Op == AdminRollback && call.isComplete() || elapsed > rollbackLimit {
 			newSubject(call).checkRule(RuleRollbackTime, elapsed <= rollbackLimit, func() string {
 				return fmt.Sprintf("the rollback that began at %s was incomplete for %v without any fault", formatTime(firstStart), elapsed)
 			})

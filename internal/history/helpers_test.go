@@ -148,7 +148,10 @@ func newCreate(call Call, paused bool) Record {
 
 // newAdmin returns a call that concerns g2.
 func newAdmin(call Call, op AdminOp, route *Route, changes ...func(*Admin)) Record {
-	admin := &Admin{Call: call, Op: op, Generation: "g2", Route: route, FirstStart: call.Start}
+	admin := &Admin{Call: call, Op: op, Generation: "g2", Route: route}
+	if op == AdminRollback {
+		admin.FirstStart = call.Start
+	}
 	for _, change := range changes {
 		change(admin)
 	}

@@ -262,7 +262,8 @@ type Admin struct {
 	Scheme     json.RawMessage `json:"scheme,omitempty"`
 	Paused     bool            `json:"paused,omitempty"`
 	IfEpoch    *uint64         `json:"if_epoch,omitempty"`
-	// FirstStart is when the client began the first attempt of the same rollback.
+	// FirstStart is when the client began the rollback that this attempt, or this lookup of the
+	// epoch for it, is part of. It is 0 for other calls.
 	FirstStart Time `json:"first_start,omitempty"`
 
 	State string `json:"state,omitempty"`

@@ -166,7 +166,7 @@ func (w *Workload) WaitUntilReady(ctx context.Context, name string, onProgress f
 // attemptSwitch makes one attempt of a cutover or a rollback. It passes the current epoch as
 // if_epoch, so that an attempt with an unknown outcome cannot take effect after a later switch.
 func (w *Workload) attemptSwitch(ctx context.Context, call history.Admin) error {
-	lookup := history.Admin{Op: history.AdminGetRoute}
+	lookup := history.Admin{Op: history.AdminGetRoute, FirstStart: call.FirstStart}
 	err := w.sendAdmin(ctx, &lookup, func(ctx context.Context, router *client.Client) error {
 		route, err := router.GetRoute(ctx)
 		lookup.Route = convertRoute(route)
