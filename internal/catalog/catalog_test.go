@@ -37,7 +37,7 @@ func listReadable(view *catalog.View) map[string]bool {
 		resolved, transferred := view.ResolveUser(name), view.NewSubject(view.GetPrincipals(name).Names)
 		for ordinal := range catalog.Ordinal(documentCount) {
 			if document := view.GetDocument(ordinal); resolved.CanRead(&document) || transferred.CanRead(&document) {
-				readable[fmt.Sprint(name, document.DocumentHash, document.Version, document.GetAttributes())] = resolved.CanRead(&document) == transferred.CanRead(&document)
+				readable[fmt.Sprint(name, document.DocumentHash, document.Version, string(document.GetAttributes()))] = resolved.CanRead(&document) == transferred.CanRead(&document)
 			}
 		}
 	}
@@ -58,7 +58,7 @@ func computeReadable(t *testing.T, reader store.Reader) map[string]bool {
 		isHeld := func(principal string) bool { return held[principal] }
 		storetest.Check(t, reader.ScanDocuments(keyspace.GetOrgRange(org), func(d store.Document) error {
 			if d.IsLive() && slices.ContainsFunc(d.Acl.GetAllow(), isHeld) && !slices.ContainsFunc(d.Acl.GetDeny(), isHeld) {
-				readable[fmt.Sprint(name, d.Key.DocumentHash, d.Version, d.Attributes)] = true
+				readable[fmt.Sprint(name, d.Key.DocumentHash, d.Version, string(d.Attributes))] = true
 			}
 			return nil
 		}))

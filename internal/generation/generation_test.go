@@ -152,9 +152,10 @@ func TestLargeBuildSkipsSweptTextsWithoutLeavingHoles(t *testing.T) {
 	}
 	f.reopenGeneration(false)
 	for i := range 80 {
-		if i%3 == 0 {
+		switch i % 3 {
+		case 0:
 			f.applyOperation(storetest.NewDelete(org, fmt.Sprint(i), 2))
-		} else if i%3 == 1 {
+		case 1:
 			f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 2, "short", nil))
 		}
 		storetest.Check(t, f.writer.SweepTexts(time.Now()))

@@ -129,8 +129,10 @@ func (w *Workload) readHeader(ctx context.Context, config Config) (history.Heade
 	return header, nil
 }
 
+// hashDocumentID does not use org as a seed: for short inputs, XXH3 combines the seed with the
+// input by XOR, so neighboring IDs of neighboring organizations would collide.
 func hashDocumentID(org history.OrgIndex, id string) uint64 {
-	return xxh3.HashStringSeed(id, uint64(org))
+	return xxh3.HashString(id) + uint64(org)
 }
 
 func (w *Workload) findDocument(org history.OrgIndex, id string) history.DocumentIndex {
