@@ -3,7 +3,6 @@ package search
 import (
 	"bytes"
 	"cmp"
-	"slices"
 )
 
 // boundTolerance is the relative rounding error that a bound may have. Stored bounds are 32-bit floats.
@@ -12,24 +11,26 @@ const boundTolerance = 1e-6
 // candidate is a scored document.
 type candidate struct {
 	score    float64
-	id       []byte // in the segment's memory
 	source   *snapshot
 	document uint32
 	match    bodyMatch
 }
+
+// getID is called only to break ties, because the ID is seldom in the CPU cache.
+func (c *candidate) getID() []byte { return c.source.segment.GetID(int(c.document)) }
 
 // compareCandidates orders by descending score, then by ID.
 func compareCandidates(left, right *candidate) int {
 	if left.score != right.score {
 		return cmp.Compare(right.score, left.score)
 	}
-	return bytes.Compare(left.id, right.id)
+	return bytes.Compare(left.getID(), right.getID())
 }
 
 // collector keeps the best candidates of a page.
 type collector struct {
 	limit int
-	after *candidate  // the last hit of the previous page, or nil
+	after *After      // the last hit of the previous page, or nil
 	heap  []candidate // once it has limit elements, a binary heap with the worst at the root
 	// threshold is a bound below which no document can enter the page. It is 0 until the page is full.
 	threshold float64
@@ -37,18 +38,16 @@ type collector struct {
 
 func (c *collector) reset(limit int, after *After) {
 	clear(c.heap)
-	*c = collector{limit: limit, heap: c.heap[:0]}
-	if after != nil {
-		c.after = &candidate{score: after.Score, id: []byte(after.ID)}
-	}
+	*c = collector{limit: limit, after: after, heap: c.heap[:0]}
 }
 
 func (c *collector) isFull() bool { return len(c.heap) == c.limit }
 
 // isCompetitive reports whether next belongs on the page, given the candidates so far.
 func (c *collector) isCompetitive(next *candidate) bool {
-	return (c.after == nil || compareCandidates(next, c.after) > 0) &&
-		(!c.isFull() || compareCandidates(next, &c.heap[0]) < 0)
+	isOnEarlierPage := c.after != nil &&
+		(next.score > c.after.Score || next.score == c.after.Score && string(next.getID()) <= c.after.ID)
+	return !isOnEarlierPage && (!c.isFull() || compareCandidates(next, &c.heap[0]) < 0)
 }
 
 // addCandidate inserts a competitive candidate.
@@ -80,10 +79,4 @@ func (c *collector) siftDown(index int, next *candidate) {
 		c.heap[index] = c.heap[child]
 	}
 	c.heap[index] = *next
-}
-
-// sortCandidates ends the collection and returns the page, best first.
-func (c *collector) sortCandidates() []candidate {
-	slices.SortFunc(c.heap, func(left, right candidate) int { return compareCandidates(&left, &right) })
-	return c.heap
 }

@@ -12,12 +12,6 @@ type bodyMatch struct {
 	chunk, position uint32
 }
 
-// chunkScore is the partial score of one chunk.
-type chunkScore struct {
-	score    float64
-	position uint32 // of the first term that contributed, which is the rarest
-}
-
 // evaluateDocument offers document to the collector if it matches. driverBound bounds the
 // contribution of the first driverCount terms of s.probeOrder. The tests run from cheap to costly.
 func (s *searcher) evaluateDocument(document uint32, driverCount int, driverBound float64) error {
@@ -48,14 +42,9 @@ func (s *searcher) evaluateDocument(document uint32, driverCount int, driverBoun
 	if !isMatch {
 		return err
 	}
-	next := candidate{source: s.source, document: document}
-	next.score, next.match = s.computeScore(document)
-	if next.score < s.collector.threshold {
-		return nil
-	}
-	next.id = s.source.segment.GetID(int(document))
-	if s.collector.isCompetitive(&next) {
-		s.locateMatch(&next, phraseStart)
+	score, bestChunk := s.computeScore(document)
+	if next := (candidate{score: score, source: s.source, document: document}); s.collector.isCompetitive(&next) {
+		next.match = s.locateMatch(document, bestChunk, phraseStart)
 		s.collector.addCandidate(&next)
 	}
 	return nil
@@ -73,7 +62,7 @@ func (s *searcher) probeTerm(term *termScorer, document uint32) bool {
 	}
 	term.posting = term.cursor.GetPosting()
 	titleLength, maxChunkLength := s.source.segment.GetLengths(document)
-	term.titleWeight, term.chunkBound = term.computePostingBounds(term.posting, titleLength, maxChunkLength)
+	term.titleWeight, term.chunkBound = term.computeTitleWeight(term.posting, titleLength), term.computeChunkBound(term.posting, maxChunkLength)
 	return true
 }
 
@@ -86,8 +75,8 @@ func (s *searcher) loadLayout(document uint32) *segment.Layout {
 }
 
 // computeScore returns the score of a document whose terms have all been probed, or some value below
-// the threshold if the score is. The match has no position yet if the body has only one chunk.
-func (s *searcher) computeScore(document uint32) (float64, bodyMatch) {
+// the threshold if the score is.
+func (s *searcher) computeScore(document uint32) (score float64, bestChunk uint32) {
 	titleScore, hasSeveralChunks := 0.0, false
 	s.present = s.present[:0]
 	for _, term := range s.ranked {
@@ -100,59 +89,58 @@ func (s *searcher) computeScore(document uint32) (float64, bodyMatch) {
 		}
 	}
 	if hasSeveralChunks {
-		bodyScore, match := s.findBestChunk(document, titleScore)
-		return titleScore + bodyScore, match
+		bodyScore, bestChunk := s.findBestChunk(document, titleScore)
+		return titleScore + bodyScore, bestChunk
 	}
 	bodyScore := 0.0
 	_, length := s.source.segment.GetLengths(document)
 	for _, term := range s.present {
 		bodyScore += term.chunk.computeWeight(term.posting.BodyFrequency, length)
 	}
-	return titleScore + bodyScore, bodyMatch{}
+	return titleScore + bodyScore, 0
 }
 
 // findBestChunk returns the highest chunk score. It adds the rarest terms first, and stops before it
 // reads the positions of the frequent ones if they cannot lift any chunk to the threshold.
-func (s *searcher) findBestChunk(document uint32, titleScore float64) (float64, bodyMatch) {
+func (s *searcher) findBestChunk(document uint32, titleScore float64) (bestScore float64, bestChunk uint32) {
 	remainingBound := 0.0
 	for _, term := range slices.Backward(s.present) {
 		remainingBound += term.chunkBound
 		term.remainingBound = remainingBound
 	}
 	layout := s.loadLayout(document)
-	s.chunkScores = append(s.chunkScores[:0], make([]chunkScore, layout.GetChunkCount())...)
-	bestScore, bestChunk := -1.0, uint32(0)
+	s.chunkScores = append(s.chunkScores[:0], make([]float64, layout.GetChunkCount())...)
 	for i, term := range s.present {
 		if i > 0 && titleScore+bestScore+term.remainingBound < s.collector.threshold {
 			break
 		}
 		positions := term.cursor.GetPositions()
 		for _, occurrences := range layout.ComputeChunkFrequencies(&positions) {
-			chunk := &s.chunkScores[occurrences.Chunk]
-			if chunk.score == 0 {
-				chunk.position = occurrences.FirstPosition
-			}
-			chunk.score += term.chunk.computeWeight(occurrences.Frequency, occurrences.Length)
-			if chunk.score > bestScore {
-				bestScore, bestChunk = chunk.score, occurrences.Chunk
+			score := s.chunkScores[occurrences.Chunk] + term.chunk.computeWeight(occurrences.Frequency, occurrences.Length)
+			s.chunkScores[occurrences.Chunk] = score
+			if score > bestScore {
+				bestScore, bestChunk = score, occurrences.Chunk
 			}
 		}
 	}
-	return bestScore, bodyMatch{true, bestChunk, s.chunkScores[bestChunk].position}
+	return bestScore, bestChunk
 }
 
-// locateMatch completes next.match. It prefers the phrase at phraseStart if that is in the best
-// chunk, and otherwise takes the chunk's rarest term.
-func (s *searcher) locateMatch(next *candidate, phraseStart uint32) {
+// locateMatch selects an occurrence in the chunk: the phrase at phraseStart if it is there, and
+// otherwise the rarest term.
+func (s *searcher) locateMatch(document, chunk, phraseStart uint32) bodyMatch {
 	if len(s.present) == 0 {
-		return
+		return bodyMatch{}
 	}
-	if !next.match.isFound {
-		rarest := s.present[0]
-		positions := rarest.cursor.GetPositions()
-		next.match = bodyMatch{isFound: true, position: positions.Get(int(rarest.posting.TitleFrequency))}
+	start, end := s.loadLayout(document).GetPositionRange(chunk)
+	if len(s.query.phrases) > 0 && start <= phraseStart && phraseStart < end {
+		return bodyMatch{true, chunk, phraseStart}
 	}
-	if len(s.query.phrases) > 0 && s.loadLayout(next.document).ContainsPosition(next.match.chunk, phraseStart) {
-		next.match.position = phraseStart
+	for _, term := range s.present {
+		positions := term.cursor.GetPositions()
+		if index := positions.FindIndex(0, start); index < positions.Count && positions.Get(index) < end {
+			return bodyMatch{true, chunk, positions.Get(index)}
+		}
 	}
+	return bodyMatch{}
 }

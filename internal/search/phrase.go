@@ -74,16 +74,8 @@ func (s *searcher) findPhrase(tokens phrase, document uint32) (start uint32, fou
 
 // seekStart returns the lowest start of a phrase, from start on, for which the token has a position.
 func (c *phraseCursor) seekStart(start uint32) (earliest uint32, exists bool) {
-	const stride = 8
-	target, index := start+c.offset, c.index
-	for index+stride < c.positions.Count && c.positions.Get(index+stride) <= target {
-		index += stride
+	if c.index = c.positions.FindIndex(c.index, start+c.offset); c.index == c.positions.Count {
+		return 0, false
 	}
-	for ; index < c.positions.Count; index++ {
-		if position := c.positions.Get(index); position >= target {
-			c.index = index
-			return position - c.offset, true
-		}
-	}
-	return 0, false
+	return c.positions.Get(c.index) - c.offset, true
 }

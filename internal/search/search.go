@@ -37,6 +37,13 @@ type Hit struct {
 	ChunkStart, ChunkEnd uint32
 }
 
+func compareHits(left, right Hit) int {
+	if left.Score != right.Score {
+		return cmp.Compare(right.Score, left.Score)
+	}
+	return cmp.Compare(left.ID, right.ID)
+}
+
 // maxPooledTerms limits the size of the searchers that are kept for reuse.
 const maxPooledTerms = 512
 
@@ -81,7 +88,7 @@ type searcher struct {
 	present        []*termScorer // its scored terms, by rank
 	layout         segment.Layout
 	layoutDocument uint32 // the document that layout describes, or segment.NoDocument
-	chunkScores    []chunkScore
+	chunkScores    []float64
 	phraseCursors  []phraseCursor
 }
 
@@ -186,12 +193,12 @@ func (s *searcher) prepareSegment() bool {
 }
 
 func (s *searcher) buildHits() ([]Hit, error) {
-	candidates := s.collector.sortCandidates()
+	candidates := s.collector.heap
 	hits := make([]Hit, len(candidates))
 	for i := range candidates {
 		best, hit := &candidates[i], &hits[i]
 		err := best.source.segment.Read(func() error {
-			*hit = Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.id), Score: best.score}
+			*hit = Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score}
 			if best.match.isFound {
 				s.layout.Reset(best.source.segment, best.document)
 				hit.ChunkStart, hit.ChunkEnd = s.layout.GetByteRange(best.match.chunk, best.match.position)
@@ -202,5 +209,6 @@ func (s *searcher) buildHits() ([]Hit, error) {
 			return nil, err
 		}
 	}
+	slices.SortFunc(hits, compareHits)
 	return hits, nil
 }

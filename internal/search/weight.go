@@ -64,13 +64,19 @@ type termWeight struct {
 	title, chunk fieldWeight
 }
 
-// computePostingBounds returns the posting's exact title weight and a bound of its chunk weight.
-func (w *termWeight) computePostingBounds(posting segment.Posting, titleLength, maxChunkLength uint32) (title, chunk float64) {
-	if posting.TitleFrequency != 0 {
-		title = w.title.computeWeight(posting.TitleFrequency, titleLength)
+// computeTitleWeight returns the posting's exact weight in the title.
+func (w *termWeight) computeTitleWeight(posting segment.Posting, titleLength uint32) float64 {
+	if posting.TitleFrequency == 0 {
+		return 0
 	}
-	if frequency, peak := posting.GetChunkBound(); frequency != 0 {
-		chunk = w.chunk.computeBound(float64(frequency), float64(peak), float64(maxChunkLength))
+	return w.title.computeWeight(posting.TitleFrequency, titleLength)
+}
+
+// computeChunkBound bounds the posting's weight in any chunk.
+func (w *termWeight) computeChunkBound(posting segment.Posting, maxChunkLength uint32) float64 {
+	frequency, peak := posting.GetChunkBound()
+	if frequency == 0 {
+		return 0
 	}
-	return title, chunk
+	return w.chunk.computeBound(float64(frequency), float64(peak), float64(maxChunkLength))
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"math/bits"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/segment"
 )
@@ -10,16 +11,41 @@ import (
 // a prefix of searcher.probeOrder drives: every competitive match contains one of those terms. Their
 // postings add score bounds to the window's documents, and the other terms are probed only for
 // documents whose bound can still reach the threshold.
-const (
-	// minWindowSize is small so that a threshold exists before many postings have been read.
-	minWindowSize = 128
-	maxWindowSize = 2048
-)
+const windowSize = 2048
 
-// window accumulates the bounds of the driving terms. It is zero between windows.
+// maxSeedCount limits the number of documents that are evaluated out of order.
+const maxSeedCount = 64
+
+// window accumulates the bounds of the driving terms. Its arrays are zero between windows.
 type window struct {
-	bounds     [maxWindowSize]float64
-	candidates [maxWindowSize / 64]uint64
+	start, end  uint32 // documents
+	driverCount int
+	bounds      [windowSize]float64
+	candidates  [windowSize / 64]uint64
+}
+
+// getCandidateWords returns the part of w.candidates that the window uses.
+func (w *window) getCandidateWords() []uint64 { return w.candidates[:(w.end-w.start+63)/64] }
+
+// selectBound returns the bound with the given rank from the highest, which is rank 1, or 0 if there
+// are fewer candidates. rank must not exceed maxSeedCount.
+func (w *window) selectBound(rank int) float64 {
+	var buffer [maxSeedCount]float64
+	highest := buffer[:rank] // increasing
+	for wordIndex, word := range w.getCandidateWords() {
+		for ; word != 0; word &= word - 1 {
+			bound := w.bounds[uint(64*wordIndex+bits.TrailingZeros64(word))%windowSize]
+			if bound <= highest[0] {
+				continue
+			}
+			i := 1
+			for ; i < len(highest) && highest[i] < bound; i++ {
+				highest[i-1] = highest[i]
+			}
+			highest[i-1] = bound
+		}
+	}
+	return highest[0]
 }
 
 // searchSegment offers the competitive documents of s.source to the collector.
@@ -27,54 +53,72 @@ func (s *searcher) searchSegment() error {
 	if !s.prepareSegment() {
 		return nil
 	}
-	documentCount, size := uint32(s.source.segment.GetDocumentCount()), uint32(minWindowSize)
-	for start := uint32(0); start < documentCount; size = min(2*size, maxWindowSize) {
+	w, documentCount := &s.window, uint32(s.source.segment.GetDocumentCount())
+	for w.start = 0; w.start < documentCount; w.start = w.end {
 		if err := s.ctx.Err(); err != nil {
 			return err
 		}
-		end := min(start+size, documentCount)
-		if err := s.searchWindow(start, end); err != nil {
+		w.end = min(w.start+windowSize, documentCount)
+		if err := s.searchWindow(); err != nil {
 			return err
-		}
-		start = end
-		// Skip the windows between the postings of a rare required term.
-		if lead := &s.probeOrder[0].cursor; s.isConjunctive && lead.GetPostingCount() < int(documentCount/maxWindowSize)+segment.BlockSize {
-			start = lead.Seek(end)
 		}
 	}
 	return nil
 }
 
-func (s *searcher) searchWindow(start, end uint32) error {
-	threshold, totalBound, driverCount := s.collector.threshold, 0.0, 0
-	for i := len(s.probeOrder) - 1; i >= 0; i-- {
-		term := s.probeOrder[i]
-		term.followingBound, term.windowBound = totalBound, term.computeWindowBound(start, end)
+func (s *searcher) searchWindow() error {
+	w := &s.window
+	if w.driverCount = s.selectDrivers(); w.driverCount == 0 {
+		return nil
+	}
+	precedingBound := 0.0
+	for _, term := range s.probeOrder[:w.driverCount] {
+		s.accumulateTerm(term, precedingBound+term.followingBound)
+		precedingBound += term.windowBound
+	}
+	// In document order, many documents would enter the page only to be displaced. Seeding it with
+	// the highest bounds raises the threshold close to its final value.
+	if !s.collector.isFull() && w.driverCount == len(s.probeOrder) {
+		if err := s.evaluateCandidates(w.selectBound(min(s.collector.limit, maxSeedCount))); err != nil {
+			return err
+		}
+	}
+	return s.evaluateCandidates(0)
+}
+
+// selectDrivers bounds each term in the window, and returns the number of driving terms, which is 0
+// if no document of the window can compete.
+func (s *searcher) selectDrivers() (driverCount int) {
+	totalBound := 0.0
+	for i, term := range slices.Backward(s.probeOrder) {
+		term.followingBound, term.windowBound = totalBound, term.computeWindowBound(s.window.start, s.window.end)
 		totalBound += term.windowBound
-		if driverCount == 0 && totalBound >= threshold {
+		if driverCount == 0 && totalBound >= s.collector.threshold {
 			driverCount = i + 1
 		}
 	}
-	if driverCount == 0 {
-		return nil
-	}
 	if s.isConjunctive {
-		driverCount = 1
+		return min(driverCount, 1)
 	}
-	precedingBound := 0.0
-	for _, term := range s.probeOrder[:driverCount] {
-		s.accumulateTerm(term, start, end, precedingBound+term.followingBound)
-		precedingBound += term.windowBound
-	}
-	probedBound := s.probeOrder[driverCount-1].followingBound
-	for wordIndex, word := range s.window.candidates[:(end-start+63)/64] {
-		s.window.candidates[wordIndex] = 0
+	return driverCount
+}
+
+// evaluateCandidates removes the candidates whose bound is at least minBound from the window, and
+// evaluates those that can compete.
+func (s *searcher) evaluateCandidates(minBound float64) error {
+	w := &s.window
+	probedBound := s.probeOrder[w.driverCount-1].followingBound
+	for wordIndex, word := range w.getCandidateWords() {
 		for ; word != 0; word &= word - 1 {
-			offset := uint32(64*wordIndex+bits.TrailingZeros64(word)) % maxWindowSize
-			bound := s.window.bounds[offset]
-			s.window.bounds[offset] = 0
+			offset := uint32(64*wordIndex+bits.TrailingZeros64(word)) % windowSize
+			bound := w.bounds[offset]
+			if bound < minBound {
+				continue
+			}
+			w.bounds[offset] = 0
+			w.candidates[offset/64] &^= word & -word
 			if bound+probedBound >= s.collector.threshold {
-				if err := s.evaluateDocument(start+offset, driverCount, bound); err != nil {
+				if err := s.evaluateDocument(w.start+offset, w.driverCount, bound); err != nil {
 					return err
 				}
 			}
@@ -109,27 +153,32 @@ func (t *termScorer) computeWindowBound(start, end uint32) float64 {
 	return bound
 }
 
-// accumulateTerm adds the term's posting bounds to the window [start, end). It skips a block whose
-// documents stay below the threshold even with otherBound, the bound of all other terms.
-func (s *searcher) accumulateTerm(term *termScorer, start, end uint32, otherBound float64) {
-	source := s.source.segment
-	for block, limit := term.findBlocks(start, end); block < limit; block++ {
-		if term.getBlockBound(block)+otherBound < s.collector.threshold {
+// accumulateTerm adds the term's posting bounds to the window. It skips a block whose documents stay
+// below the threshold even with otherBound, the bound of all other terms.
+func (s *searcher) accumulateTerm(term *termScorer, otherBound float64) {
+	w := &s.window
+	for block, limit := term.findBlocks(w.start, w.end); block < limit; block++ {
+		if term.getBlockBound(block)+otherBound >= s.collector.threshold {
+			postings := term.cursor.LoadPostings(block)
+			w.addPostings(&postings, &term.termWeight, s.source.segment)
+		}
+	}
+}
+
+// addPostings is the innermost loop of a search, so it repeats computeChunkBound, which the compiler does not inline.
+func (w *window) addPostings(postings *segment.Postings, weight *termWeight, source *segment.Segment) {
+	for i, document := range postings.Documents {
+		offset := document - w.start
+		if offset >= windowSize {
 			continue
 		}
-		postings := term.cursor.LoadPostings(block)
-		for i, document := range postings.Documents {
-			if document < start {
-				continue
-			}
-			if document >= end {
-				break
-			}
-			titleLength, maxChunkLength := source.GetLengths(document)
-			title, chunk := term.computePostingBounds(postings.Get(i), titleLength, maxChunkLength)
-			offset := (document - start) % maxWindowSize
-			s.window.bounds[offset] += title + chunk
-			s.window.candidates[offset/64] |= 1 << (offset % 64)
+		posting := postings.Get(i)
+		titleLength, maxChunkLength := source.GetLengths(document)
+		bound := weight.computeTitleWeight(posting, titleLength)
+		if frequency, peak := posting.GetChunkBound(); frequency != 0 {
+			bound += weight.chunk.computeBound(float64(frequency), float64(peak), float64(maxChunkLength))
 		}
+		w.bounds[offset] += bound
+		w.candidates[offset/64] |= 1 << (offset % 64)
 	}
 }

@@ -63,7 +63,9 @@ type Builder struct {
 
 // NewBuilder returns a Builder that analyzes text with scheme.
 func NewBuilder(scheme *analysis.Scheme) *Builder {
-	return &Builder{analyzer: analysis.NewAnalyzer(scheme)}
+	b := &Builder{analyzer: analysis.NewAnalyzer(scheme)}
+	b.writer.documents.table.chunkStride = uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap, 1))
+	return b
 }
 
 // Add appends document to the batch. It retains none of document's memory.

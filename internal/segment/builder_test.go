@@ -44,7 +44,7 @@ func invertNaively(scheme *analysis.Scheme, documents []Document) map[string][]*
 				posting := getPosting(token.Term)
 				if len(posting.chunks) == 0 || posting.chunks[len(posting.chunks)-1].Chunk != uint32(i) {
 					posting.chunks = append(posting.chunks,
-						ChunkFrequency{uint32(i), uint32(chunk.EndToken - chunk.StartToken), 0, uint32(bodyStart + token.Position)})
+						ChunkFrequency{uint32(i), uint32(chunk.EndToken - chunk.StartToken), 0})
 				}
 				posting.chunks[len(posting.chunks)-1].Frequency++
 			}

@@ -5,11 +5,11 @@ import "math"
 // NoDocument is above every document number.
 const NoDocument = math.MaxUint32
 
-// seekStride is the number of postings that Seek passes in one step.
+// seekStride is the number of postings or positions that a search passes in one step.
 const seekStride = 8
 
 // Cursor reads the postings of one term, one block at a time. It decodes a block's documents when
-// it enters the block, and the other columns only when they are read. It is reused between terms.
+// it enters the block, and the other columns only for scans and positions. It is reused between terms.
 type Cursor struct {
 	segment      *Segment
 	data         []byte // from the skip table, or the only block, to the end of the segment
@@ -22,9 +22,9 @@ type Cursor struct {
 	blockStart, blockLast uint32 // Seek finds every target in this inclusive range in block
 	length                int    // postings in block
 	index                 int    // current posting in block
-	widths                uint
-	columnsOffset         uint // bit offset of the columns after the documents
-	hasColumns            bool
+	columns               [columnCount]packedArray
+	hasFrequencies        bool // frequencies is unpacked
+	hasAllColumns         bool // titleFrequencies and peaks are unpacked too
 
 	positionsOffset uint // bit offset of the block's positions
 	offsetIndex     int  // a posting in block whose positions start at positionsOffset+indexOffset
@@ -43,6 +43,17 @@ type Positions struct {
 // Get returns the position at index.
 func (p *Positions) Get(index int) uint32 { return p.array.get(index) }
 
+// FindIndex returns the first index, from the given one on, whose position is at least target, or Count.
+func (p *Positions) FindIndex(index int, target uint32) int {
+	for index+seekStride <= p.Count && p.Get(index+seekStride-1) < target {
+		index += seekStride
+	}
+	for index < p.Count && p.Get(index) < target {
+		index++
+	}
+	return index
+}
+
 func (p *Positions) unpack(buffer []uint32) []uint32 {
 	_ = p.array.data[p.Count>>3] // A damaged count must fail before it is allocated.
 	buffer = resize(buffer, p.Count)
@@ -60,7 +71,7 @@ func (c *Cursor) Reset(s *Segment, term Term) {
 }
 
 // Release drops c's references to its segment.
-func (c *Cursor) Release() { c.segment, c.data = nil, nil }
+func (c *Cursor) Release() { c.segment, c.data, c.columns = nil, nil, [columnCount]packedArray{} }
 
 // GetPostingCount returns the number of documents that contain the term.
 func (c *Cursor) GetPostingCount() int { return c.postingCount }
@@ -90,10 +101,6 @@ func (c *Cursor) GetBlockBounds(block int) (title, chunk Bound) {
 	return decodeBound(c.getSkipField(block, skipTitleBound)), decodeBound(c.getSkipField(block, skipChunkBound))
 }
 
-func (c *Cursor) getWidth(column uint) uint {
-	return c.widths >> (column * widthBits) & (1<<widthBits - 1)
-}
-
 func (c *Cursor) loadBlock(block int) {
 	var bitOffset uint
 	c.blockStart = 0
@@ -104,11 +111,16 @@ func (c *Cursor) loadBlock(block int) {
 		}
 	}
 	length := min(BlockSize, c.postingCount-block*BlockSize)
-	c.block, c.length, c.index, c.hasColumns, c.offsetIndex, c.indexOffset = block, length, 0, false, 0, 0
-	c.widths = uint(loadBits(c.data, bitOffset))
-	gaps := packedArray{c.data, bitOffset + blockHeaderBits, c.getWidth(0)}
+	c.block, c.length, c.index, c.offsetIndex, c.indexOffset = block, length, 0, 0, 0
+	c.hasFrequencies, c.hasAllColumns = false, false
+	widths := uint(loadBits(c.data, bitOffset))
+	bitOffset += blockHeaderBits
+	for i := range c.columns {
+		c.columns[i] = packedArray{c.data, bitOffset, widths & (1<<widthBits - 1)}
+		bitOffset, widths = bitOffset+uint(length)*c.columns[i].width, widths>>widthBits
+	}
 	documents := c.documents[:length]
-	gaps.unpack(documents)
+	c.columns[gapColumn].unpack(documents)
 	document := c.blockStart - 1
 	for i, gap := range documents {
 		document += gap + 1
@@ -118,26 +130,20 @@ func (c *Cursor) loadBlock(block int) {
 	*(*[seekStride]uint32)(c.documents[length:]) = [seekStride]uint32{
 		NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument,
 	}
-	c.columnsOffset = gaps.bitOffset + uint(length)*gaps.width
 	if c.blockCount > 1 {
 		c.positionsOffset = uint(c.getSkipField(block, skipPositionOffset))
 	} else {
-		c.positionsOffset = (c.columnsOffset + uint(length)*(c.getWidth(1)+c.getWidth(2)+c.getWidth(3)) + 7) &^ 7
+		c.positionsOffset = (bitOffset + 7) &^ 7
 	}
 }
 
-func (c *Cursor) loadColumns() {
+func (c *Cursor) loadFrequencies() {
 	frequencies := c.frequencies[:c.length]
-	column := packedArray{c.data, c.columnsOffset, c.getWidth(1)}
-	column.unpack(frequencies)
+	c.columns[frequencyColumn].unpack(frequencies)
 	for i := range frequencies {
 		frequencies[i]++
 	}
-	column = column.getFollowing(c.length, c.getWidth(2))
-	column.unpack(c.titleFrequencies[:c.length])
-	column = column.getFollowing(c.length, c.getWidth(3))
-	column.unpack(c.peaks[:c.length])
-	c.hasColumns = true
+	c.hasFrequencies = true
 }
 
 // LoadPostings moves c into block and returns its postings, which are valid until c leaves it.
@@ -145,10 +151,16 @@ func (c *Cursor) LoadPostings(block int) Postings {
 	if block != c.block {
 		c.loadBlock(block)
 	}
-	if !c.hasColumns {
-		c.loadColumns()
+	postings := Postings{c.documents[:c.length], c.frequencies[:c.length], c.titleFrequencies[:c.length], c.peaks[:c.length]}
+	if !c.hasFrequencies {
+		c.loadFrequencies()
 	}
-	return Postings{c.documents[:c.length], c.frequencies[:c.length], c.titleFrequencies[:c.length], c.peaks[:c.length]}
+	if !c.hasAllColumns {
+		c.columns[titleFrequencyColumn].unpack(postings.titleFrequencies)
+		c.columns[peakColumn].unpack(postings.peaks)
+		c.hasAllColumns = true
+	}
+	return postings
 }
 
 // FindBlock returns the first block whose last document is at least target, or GetBlockCount.
@@ -201,15 +213,12 @@ func (c *Cursor) Seek(target uint32) uint32 {
 
 // GetPosting returns the current posting.
 func (c *Cursor) GetPosting() Posting {
-	if !c.hasColumns {
-		c.loadColumns()
-	}
-	titleFrequency := c.titleFrequencies[c.index]
-	return Posting{c.frequencies[c.index] - titleFrequency, titleFrequency, c.peaks[c.index]}
+	titleFrequency := c.columns[titleFrequencyColumn].get(c.index)
+	return Posting{c.columns[frequencyColumn].get(c.index) + 1 - titleFrequency, titleFrequency, c.columns[peakColumn].get(c.index)}
 }
 
 // getPositionsOffset returns the bit offset of the positions of the block's posting index, which may
-// be the block's length. The columns must be loaded.
+// be the block's length. The frequencies must be unpacked.
 func (c *Cursor) getPositionsOffset(index int) uint {
 	if index < c.offsetIndex {
 		c.offsetIndex, c.indexOffset = 0, 0
@@ -221,8 +230,8 @@ func (c *Cursor) getPositionsOffset(index int) uint {
 
 // GetPositions returns the positions of the current posting, those in the title first.
 func (c *Cursor) GetPositions() Positions {
-	if !c.hasColumns {
-		c.loadColumns()
+	if !c.hasFrequencies {
+		c.loadFrequencies()
 	}
 	width := uint(c.segment.documents.positionWidths[c.documents[c.index]])
 	return Positions{packedArray{c.data, c.getPositionsOffset(c.index), width}, int(c.frequencies[c.index])}

@@ -11,7 +11,7 @@ import (
 // Bytes per document in each fixed-width column of the document table.
 const (
 	identitySize     = 16
-	lengthsSize      = 8
+	lengthsSize      = 12
 	recordOffsetSize = 4
 	documentRowSize  = identitySize + lengthsSize + recordOffsetSize + 1
 )
@@ -41,20 +41,21 @@ func (c *Counts) Subtract(other Counts) {
 // positionWidths.
 type documentTable struct {
 	count          int
+	chunkStride    uint32 // positions between the starts of two chunks of a regular document
 	identities     []byte // key hash, text timestamp
-	lengths        []byte // tokens in the title, tokens in the longest chunk
+	lengths        []byte // tokens in the title, in the longest chunk, and in the body if it is regular
 	recordOffsets  []byte // into records
 	positionWidths []byte // bits per stored position
 	records        []byte
 }
 
-func parseDocumentTable(data []byte, count int) documentTable {
+func parseDocumentTable(data []byte, count int, chunkStride uint32) documentTable {
 	cutColumn := func(size int) []byte {
 		column := data[:size*count]
 		data = data[size*count:]
 		return column
 	}
-	table := documentTable{count: count}
+	table := documentTable{count: count, chunkStride: chunkStride}
 	table.identities = cutColumn(identitySize)
 	table.lengths = cutColumn(lengthsSize)
 	table.recordOffsets = cutColumn(recordOffsetSize)
@@ -65,8 +66,14 @@ func parseDocumentTable(data []byte, count int) documentTable {
 
 // getLengths returns the token counts of the document's title and of its longest chunk.
 func (t *documentTable) getLengths(document uint32) (titleLength, maxChunkLength uint32) {
-	lengths := getUint64(t.lengths, int(document))
+	offset := lengthsSize * int(document)
+	lengths := binary.LittleEndian.Uint64(t.lengths[offset : offset+8])
 	return uint32(lengths), uint32(lengths >> 32)
+}
+
+// getRegularLength returns the token count of the document's body if it is regular, and otherwise 0.
+func (t *documentTable) getRegularLength(document uint32) uint32 {
+	return getUint32(t.lengths[lengthsSize*int(document):], 2)
 }
 
 // record is the variable-width part of a document's entry.
@@ -136,7 +143,7 @@ type documentWriter struct {
 func (w *documentWriter) reset() {
 	t := &w.table
 	*t = documentTable{
-		identities: t.identities[:0], lengths: t.lengths[:0],
+		chunkStride: t.chunkStride, identities: t.identities[:0], lengths: t.lengths[:0],
 		recordOffsets: t.recordOffsets[:0], positionWidths: t.positionWidths[:0],
 	}
 	w.records.reset()
@@ -144,11 +151,12 @@ func (w *documentWriter) reset() {
 }
 
 // addRow appends the fixed-width columns of a document whose record the caller appends next.
-func (w *documentWriter) addRow(keyHash, textTimestamp uint64, counts Counts, maxChunkLength uint32, positionWidth byte) {
+func (w *documentWriter) addRow(keyHash, textTimestamp uint64, counts Counts, maxChunkLength, regularLength uint32, positionWidth byte) {
 	t := &w.table
 	t.count++
 	t.identities = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(t.identities, keyHash), textTimestamp)
 	t.lengths = binary.LittleEndian.AppendUint64(t.lengths, counts.TitleTokens|uint64(maxChunkLength)<<32)
+	t.lengths = binary.LittleEndian.AppendUint32(t.lengths, regularLength)
 	t.recordOffsets = binary.LittleEndian.AppendUint32(t.recordOffsets, uint32(w.records.getSize()))
 	t.positionWidths = append(t.positionWidths, positionWidth)
 	w.totals.Add(counts)
@@ -164,11 +172,15 @@ func (w *documentWriter) addDocument(document *Document, title, body *analysis.F
 	}
 	// The width also holds the exclusive end of the last chunk.
 	positionWidth := max(1, bits.Len32(getPositionCount(title)+getPositionCount(body)))
-	w.addRow(document.KeyHash, document.TextTimestamp, counts, maxChunkLength, byte(positionWidth))
+	regularLength := computeRegularLength(title, body, maxChunkLength, w.table.chunkStride)
+	w.addRow(document.KeyHash, document.TextTimestamp, counts, maxChunkLength, regularLength, byte(positionWidth))
 	w.records.appendUvarint(uint64(len(document.ID)))
 	copy(w.records.extend(len(document.ID)), document.ID)
 	w.records.appendUvarint(counts.Chunks)
 	w.records.appendUvarint(counts.ChunkTokens)
+	if regularLength != 0 {
+		positionWidth = 0 // omits the chunk positions
+	}
 	w.appendLayout(getPositionCount(title), body, uint(positionWidth), uint(bits.Len(uint(len(document.Body)))))
 	return maxChunkLength
 }
@@ -177,7 +189,7 @@ func (w *documentWriter) addDocument(document *Document, title, body *analysis.F
 func (w *documentWriter) copyDocument(source *Segment, document int, layout *Layout) {
 	_, maxChunkLength := source.GetLengths(uint32(document))
 	w.addRow(source.GetKeyHash(document), source.GetTextTimestamp(document), source.GetCounts(document),
-		maxChunkLength, source.documents.positionWidths[document])
+		maxChunkLength, source.documents.getRegularLength(uint32(document)), source.documents.positionWidths[document])
 	layout.Reset(source, uint32(document))
 	w.records.appendBytes(layout.getRecordBytes())
 }

@@ -29,8 +29,8 @@ type merger struct {
 
 var mergerPool = sync.Pool{New: func() any { return new(merger) }}
 
-// Merge returns a heap-backed segment with the remaining documents of inputs, in order. The result
-// equals the segment that a Builder makes from those documents. numbers[i][d] is the new number of
+// Merge returns a heap-backed segment with the remaining documents of inputs, in order. The inputs
+// must have one scheme. The result equals the segment that a Builder makes from those documents. numbers[i][d] is the new number of
 // document d of input i, or NoDocument. A damaged input causes a *CorruptionError.
 func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error) {
 	segments := make([]*Segment, len(inputs))
@@ -67,6 +67,7 @@ func (m *merger) copyDocuments(input MergeInput) *mergeSource {
 		hasDeletes: len(input.Deleted) > 0,
 		terms:      termIterator{dictionary: &input.Segment.dictionary},
 	}
+	m.writer.documents.table.chunkStride = input.Segment.documents.chunkStride
 	for _, document := range input.Deleted {
 		source.numbers[document] = NoDocument
 	}

@@ -8,9 +8,16 @@ import (
 // BlockSize is the number of postings in each block of a term but the last.
 const BlockSize = 128
 
+// Packed columns of a block, in stored order. The block starts with their widths.
 const (
+	gapColumn = iota
+	frequencyColumn
+	titleFrequencyColumn
+	peakColumn
+	columnCount
+
 	widthBits       = 5
-	blockHeaderBits = 4 * widthBits
+	blockHeaderBits = columnCount * widthBits
 )
 
 // 32-bit fields of a skip entry. A term has one entry per block, or none if it has only one block.

@@ -35,7 +35,8 @@ const (
 	headerTitleTokenCount  = 32
 	headerChunkCount       = 40
 	headerChunkTokenCount  = 48
-	headerSize             = 56
+	headerChunkStride      = 56
+	headerSize             = 60
 )
 
 // Segment is an immutable index, safe for concurrent use. Documents are numbered from 0.
@@ -86,7 +87,7 @@ func parseSegment(data []byte, file *File) (*Segment, error) {
 	return &Segment{
 		data:       data,
 		file:       file,
-		documents:  parseDocumentTable(data[headerSize:], documentCount),
+		documents:  parseDocumentTable(data[headerSize:], documentCount, uint32(readField(headerChunkStride))),
 		dictionary: parseDictionary(data[terms:termIndex], data[termIndex:end]),
 		postings:   data[postings:],
 	}, nil

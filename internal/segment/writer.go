@@ -42,6 +42,7 @@ func (w *writer) finish() (*Segment, error) {
 	binary.LittleEndian.PutUint32(header[headerPostingsOffset:], uint32(postingsOffset))
 	binary.LittleEndian.PutUint32(header[headerDictionaryOffset:], uint32(dictionaryOffset))
 	binary.LittleEndian.PutUint32(header[headerTermIndexOffset:], uint32(termIndexOffset))
+	binary.LittleEndian.PutUint32(header[headerChunkStride:], table.chunkStride)
 	binary.LittleEndian.PutUint64(header[headerTitleTokenCount:], totals.TitleTokens)
 	binary.LittleEndian.PutUint64(header[headerChunkCount:], totals.Chunks)
 	binary.LittleEndian.PutUint64(header[headerChunkTokenCount:], totals.ChunkTokens)
