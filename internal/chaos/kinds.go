@@ -63,6 +63,8 @@ var allKinds = []*Kind{
 	{"empty_disk", 3, RiskLostIdentity, emptyDisk},
 	{"corrupt_log", 2, RiskLostIdentity, corruptLog},
 	{"corrupt_store", 2, RiskLostIdentity, corruptStore},
+
+	{"extra_generation", 4, RiskNone, runExtraGeneration},
 }
 
 // GetKindNames returns the names of all kinds of fault.
