@@ -16,10 +16,10 @@ import (
 // Batch applies one log record of one partition atomically. It reads its own writes.
 type Batch struct {
 	Reader
-	store     *Store
 	batch     *pebble.Batch
 	partition keyspace.PartitionID
-	garbage   []TextKey
+	texts     pendingTexts
+	garbage   []garbageItem
 
 	// Updates lists the registers that the batch changed, in log order.
 	Updates []Update
@@ -37,7 +37,7 @@ type Update struct {
 // NewBatch starts a batch, which the caller must close.
 func (s *Store) NewBatch(partition keyspace.PartitionID) *Batch {
 	batch := s.db.NewIndexedBatch()
-	return &Batch{Reader: Reader{batch}, store: s, batch: batch, partition: partition}
+	return &Batch{Reader: Reader{batch, s}, batch: batch, partition: partition}
 }
 
 // ApplyOperation merges operation into its registers. If it changes any, they take timestamp, which
@@ -112,7 +112,7 @@ func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Time
 
 // writeDocument updates document in place and stores it.
 func (b *Batch) writeDocument(document Document, operation *pb.Operation, timestamp keyspace.Timestamp, writesContent, writesACL bool) error {
-	previousText := document.GetTextKey()
+	previousText, previousTextBytes := document.GetTextKey(), document.TextBytes
 	previousTimestamps := []uint64{document.ContentTimestamp, document.AclTimestamp}
 	var errs []error
 	if writesACL {
@@ -124,14 +124,14 @@ func (b *Batch) writeDocument(document Document, operation *pb.Operation, timest
 			document.TextTimestamp = 0
 		} else if !document.IsLive() || !bytes.Equal(document.TextDigest, content.TextDigest) {
 			document.TextTimestamp = uint64(timestamp)
-			value := append(appendName(make([]byte, 0, 2+len(document.ID)+len(content.Text)), document.ID), content.Text...)
-			errs = append(errs, b.batch.Set(document.GetTextKey().encode(tableTexts), value, nil))
+			name := appendName(make([]byte, 0, 64), document.ID)
+			errs = append(errs, b.texts.addText(b.batch, document.GetTextKey().encode(tableTexts), name, content.Text))
 		}
 		document.Version, document.ContentTimestamp = operation.Version, uint64(timestamp)
 		document.TextBytes, document.TextDigest, document.Attributes = content.GetTextBytes(), content.GetTextDigest(), content.GetAttributes()
 	}
 	if previousText.Timestamp != 0 && previousText != document.GetTextKey() {
-		b.garbage = append(b.garbage, previousText)
+		b.garbage = append(b.garbage, garbageItem{key: previousText, textBytes: previousTextBytes})
 		errs = append(errs, b.batch.Set(previousText.encode(tableGarbage), nil, nil))
 	}
 	// Both registers share one position while they hold the same put.
@@ -195,12 +195,15 @@ func (b *Batch) Commit(state *pb.StoredPartition) error {
 	if err := setMessage(b.batch, encodePartitionKey(tablePartitions, b.partition), state); err != nil {
 		return err
 	}
-	if err := b.batch.Commit(pebble.NoSync); err != nil {
+	if err := b.store.commitWithTexts(b.batch, &b.texts); err != nil {
 		return err
 	}
-	b.store.garbage.addKeys(b.garbage...)
+	b.store.garbage.addItems(b.garbage...)
 	return nil
 }
 
 // Close releases the batch.
-func (b *Batch) Close() error { return b.batch.Close() }
+func (b *Batch) Close() error {
+	b.texts.release()
+	return b.batch.Close()
+}

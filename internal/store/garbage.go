@@ -16,38 +16,41 @@ import (
 type garbageQueue struct {
 	mutex sync.Mutex
 	items []garbageItem
-	// sweepMutex orders a sweep before or after the removal of a range, whose keys may be written again.
+	// sweepMutex is held to delete or change an existing key of the text table: by a sweep, a
+	// relocation, and the removal of a range, whose keys may be written again.
 	sweepMutex sync.Mutex
 }
 
 type garbageItem struct {
-	key          TextKey
+	key TextKey
+	// textBytes is the length before compression, or 0 if it is unknown.
+	textBytes    uint32
 	supersededAt time.Time
 }
 
-func (q *garbageQueue) addKeys(keys ...TextKey) {
-	if len(keys) == 0 {
+func (q *garbageQueue) addItems(items ...garbageItem) {
+	if len(items) == 0 {
 		return
 	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	now := time.Now()
-	for _, key := range keys {
-		q.items = append(q.items, garbageItem{key, now})
+	for _, item := range items {
+		item.supersededAt = now
+		q.items = append(q.items, item)
 	}
 }
 
 func (q *garbageQueue) addEncodedKey(encoded []byte) error {
 	key, err := decodeTextKey(encoded)
 	if err == nil {
-		q.addKeys(key)
+		q.addItems(garbageItem{key: key})
 	}
 	return err
 }
 
+// removeRange requires sweepMutex.
 func (q *garbageQueue) removeRange(keys keyspace.Range) {
-	q.sweepMutex.Lock()
-	defer q.sweepMutex.Unlock()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.items = slices.DeleteFunc(q.items, func(item garbageItem) bool { return keys.Contains(item.key.Key) })
@@ -73,12 +76,15 @@ func (s *Store) SweepTexts(cutoff time.Time) error {
 	for items := range slices.Chunk(s.garbage.takeItems(cutoff), 1024) {
 		batch := s.db.NewBatch()
 		var err error
+		var textBytes int64
 		for _, item := range items {
+			textBytes += int64(item.textBytes)
 			err = errors.Join(err, batch.Delete(item.key.encode(tableTexts), nil), batch.Delete(item.key.encode(tableGarbage), nil))
 		}
 		if err = errors.Join(err, batch.Commit(pebble.NoSync), batch.Close()); err != nil {
 			return err
 		}
+		s.sweptBytes.Add(textBytes)
 	}
 	return nil
 }

@@ -11,11 +11,11 @@ import (
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
-// ErrTextNotFound means that a text was superseded and has been swept.
-var ErrTextNotFound = errors.New("text is not in the store")
-
 // Reader reads from the store, a snapshot or an uncommitted batch.
-type Reader struct{ source pebble.Reader }
+type Reader struct {
+	source pebble.Reader
+	store  *Store
+}
 
 // Document is the registers of one document, with its identity.
 type Document struct {
@@ -119,21 +119,6 @@ func (r Reader) getMembership(org, group, principal string) (Membership, error) 
 
 func (m Membership) encodeKey() []byte {
 	return encodeRegisterKey(tableMemberships, keyspace.GetHomeKey(m.Org), m.Org, m.Group, m.Principal)
-}
-
-// ReadText passes a document's ID and encoded text to consume, which must not retain them.
-func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error {
-	found, err := r.readValue(key.encode(tableTexts), func(value []byte) error {
-		id, text, err := cutName(value)
-		if err != nil {
-			return err
-		}
-		return consume(id, text)
-	})
-	if err == nil && !found {
-		return fmt.Errorf("%w: key=%s, timestamp=%d", ErrTextNotFound, key.Key, key.Timestamp)
-	}
-	return err
 }
 
 // BuildPut returns the put that reproduces a live document and its current ACL.

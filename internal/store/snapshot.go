@@ -2,39 +2,45 @@ package store
 
 import (
 	"bufio"
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/store/textfile"
 )
 
 const (
 	maxFrameBytes     = 64 << 20
-	restoreBatchBytes = 4 << 20
+	restoreBatchBytes = 2 << 20
 )
 
 // Snapshot is an immutable view of one partition.
 type Snapshot struct {
 	Reader
-	partition keyspace.PartitionID
+	partition  keyspace.PartitionID
+	unpinFiles func()
 }
 
 // NewSnapshot returns the current state of partition. The caller must close it.
 func (s *Store) NewSnapshot(partition keyspace.PartitionID) *Snapshot {
-	return &Snapshot{Reader{s.db.NewSnapshot()}, partition}
+	unpinFiles := s.texts.PinFiles()
+	return &Snapshot{Reader{s.db.NewSnapshot(), s}, partition, unpinFiles}
 }
 
 // Close releases the snapshot.
-func (s *Snapshot) Close() error { return s.source.Close() }
+func (s *Snapshot) Close() error {
+	s.unpinFiles()
+	return s.source.Close()
+}
 
 // WriteTo serializes the partition as length-prefixed frames: a header, alternating keys and
-// values, and an empty frame. The change log checksums the stream.
+// values, and an empty frame. A text is sent as its record, wherever it is stored. The
+// change log checksums the stream.
 func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	state, configuration, err := s.GetPartition(s.partition)
 	if err != nil {
@@ -56,9 +62,19 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	if err := writeFrame(header); err != nil {
 		return written, err
 	}
+	buffer := textfile.NewBuffer()
+	defer buffer.Release()
+	writePair := func(key, value []byte) (err error) {
+		if key[0] == tableTexts {
+			if value, err = s.resolveRecord(key, value, buffer); err != nil {
+				return s.store.reportTextError(err)
+			}
+		}
+		return errors.Join(writeFrame(key), writeFrame(value))
+	}
 	if state.Range != nil {
 		for _, span := range getDataSpans(s.partition, keyspace.DecodeRange(state.Range)) {
-			if err := s.scanSpan(span, func(key, value []byte) error { return errors.Join(writeFrame(key), writeFrame(value)) }); err != nil {
+			if err := s.scanSpan(span, writePair); err != nil {
 				return written, err
 			}
 		}
@@ -119,18 +135,25 @@ func (s *Store) RestorePartition(partition keyspace.PartitionID, appliedIndex ui
 func (s *Store) restorePairs(input io.Reader) (err error) {
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, batch.Close()) }()
+	var texts pendingTexts
+	defer texts.release()
 	var key, value []byte
 	for {
 		if key, err = readFrame(input, key); err != nil {
 			return err
 		}
 		if len(key) == 0 {
-			return batch.Commit(pebble.NoSync)
+			return s.commitWithTexts(batch, &texts)
 		}
 		if value, err = readFrame(input, value); err != nil {
 			return err
 		}
-		if err := batch.Set(key, value, nil); err != nil {
+		if key[0] == tableTexts {
+			err = texts.addText(batch, bytes.Clone(key), value)
+		} else {
+			err = batch.Set(key, value, nil)
+		}
+		if err != nil {
 			return err
 		}
 		if key[0] == tableGarbage {
@@ -138,8 +161,8 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 				return err
 			}
 		}
-		if batch.Len() > restoreBatchBytes {
-			if err := batch.Commit(pebble.NoSync); err != nil {
+		if batch.Len()+texts.getSize() > restoreBatchBytes {
+			if err := s.commitWithTexts(batch, &texts); err != nil {
 				return err
 			}
 			batch.Reset()
@@ -164,6 +187,9 @@ func (s *Store) resetPartition(partition keyspace.PartitionID, state *pb.StoredP
 	batch := s.NewBatch(partition)
 	if previous.Range != nil {
 		keys := keyspace.DecodeRange(previous.Range)
+		s.garbage.sweepMutex.Lock()
+		defer s.garbage.sweepMutex.Unlock()
+		defer s.requestCollection()
 		s.garbage.removeRange(keys)
 		for _, span := range getDataSpans(partition, keys) {
 			err = errors.Join(err, batch.batch.DeleteRange(span.Start, span.End, nil))

@@ -1,5 +1,6 @@
 // Package store holds the compacted change log of all partitions of a node, in one Pebble database:
-// the winning value of each register, the texts, and an index by position.
+// the winning value of each register, an index by position, and the location of each text in the
+// append-only files of package textfile.
 //
 // Pebble's own write-ahead log is off. The change log is the write-ahead log, and every batch
 // records the index of the entry that it applies, so a crash only rewinds the store to an earlier
@@ -7,6 +8,8 @@
 package store
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,17 +17,22 @@ import (
 	"runtime"
 	"strings"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/store/textfile"
 )
 
-const formatVersion = 1
+const (
+	formatVersion        = 2
+	defaultTextFileBytes = 64 << 20
+)
 
 // ErrCorrupt marks stored data that is damaged or contradicts other stored data.
-var ErrCorrupt = errors.New("store is corrupt")
+var ErrCorrupt = textfile.ErrCorrupt
 
 // IsCorruption reports whether err means that stored data is damaged or that a file is missing.
 func IsCorruption(err error) bool {
@@ -38,13 +46,26 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnCorruption is called when any read or compaction finds damaged data.
 	OnCorruption func(error)
+	// TextFileBytes is the size at which a text file is complete. The default is 64 MiB.
+	TextFileBytes int64
 }
 
 // Store is safe for concurrent use. Each partition has at most one writer at a time.
 type Store struct {
 	Reader
 	db      *pebble.DB
+	config  Config
+	texts   *textfile.Set
 	garbage garbageQueue
+
+	// collectMutex is held during a collection.
+	collectMutex sync.Mutex
+	// sweptBytes is the uncompressed length of the texts that were swept since the last collection.
+	sweptBytes atomic.Int64
+	// isFlushRequested is set during a flush that maxUnsyncedBytes has started.
+	isFlushRequested atomic.Bool
+	stopBackground   context.CancelFunc
+	background       sync.WaitGroup
 
 	// syncMutex guards nextSync, and flushMutex is held during a flush.
 	syncMutex  sync.Mutex
@@ -54,30 +75,39 @@ type Store struct {
 
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
-	db, err := pebble.Open(config.Directory, buildOptions(config))
+	config.TextFileBytes = cmp.Or(config.TextFileBytes, defaultTextFileBytes)
+	texts, err := textfile.Open(config.FS, config.FS.PathJoin(config.Directory, "texts"), config.TextFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
+	}
+	db, err := pebble.Open(config.Directory, buildOptions(config, texts))
 	// Pebble marks neither a missing nor a truncated table as corruption, and has no type for the latter.
 	if errors.Is(err, fs.ErrNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
 	}
-	s := &Store{Reader: Reader{db}, db: db}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{db: db, config: config, texts: texts, stopBackground: cancel}
+	s.Reader = Reader{db, s}
 	if err := errors.Join(s.checkFormatVersion(), s.loadGarbage()); err != nil {
-		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), db.Close())
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())
 	}
+	s.background.Go(func() { s.runWriteback(ctx) })
+	s.background.Go(func() { s.runCollector(ctx) })
 	return s, nil
 }
 
-func buildOptions(config Config) *pebble.Options {
+func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 config.FS,
+		FS:                 pebbleFilesystem{config.FS, texts},
 		Logger:             pebbleLogger{config.Logger},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		DisableWAL:         true,
 		// Memtables are charged to the cache.
-		CacheSize:                   320 << 20,
-		MemTableSize:                64 << 20,
+		CacheSize:                   128 << 20,
+		MemTableSize:                16 << 20,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		// A write stall would delay revocations too; admission control limits writes instead.
@@ -97,12 +127,6 @@ func buildOptions(config Config) *pebble.Options {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Most bytes are texts, which arrive compressed.
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	options.Experimental.ValueSeparationPolicy = func() pebble.ValueSeparationPolicy {
-		return pebble.ValueSeparationPolicy{
-			Enabled: true, MinimumSize: 512, MaxBlobReferenceDepth: 100,
-			RewriteMinimumAge: time.Minute, TargetGarbageRatio: 0.2,
-		}
-	}
 	return options
 }
 
@@ -140,7 +164,11 @@ func (s *Store) Sync() error {
 }
 
 // Close closes the store. Batches since the last Sync may be lost.
-func (s *Store) Close() error { return s.db.Close() }
+func (s *Store) Close() error {
+	s.stopBackground()
+	s.background.Wait()
+	return errors.Join(s.db.Close(), s.texts.Close())
+}
 
 // pebbleLogger adapts slog to Pebble.
 type pebbleLogger struct{ logger *slog.Logger }

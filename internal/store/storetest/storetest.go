@@ -18,6 +18,9 @@ import (
 // Partition is the partition that a Writer writes. It covers the whole key space.
 const Partition keyspace.PartitionID = 1
 
+// TextFileBytes is small, so that a test fills many text files.
+const TextFileBytes = 4 << 10
+
 // Writer applies operations to a store, one record each.
 type Writer struct {
 	*store.Store
@@ -28,7 +31,15 @@ type Writer struct {
 // OpenWriter opens the store on filesystem until the end of the test.
 func OpenWriter(t testing.TB, filesystem vfs.FS) *Writer {
 	t.Helper()
-	opened, err := store.Open(store.Config{FS: filesystem, Directory: "store", Logger: slog.New(slog.DiscardHandler), OnCorruption: func(err error) { t.Error(err) }})
+	return OpenWriterWithHandler(t, filesystem, func(err error) { t.Error(err) })
+}
+
+// OpenWriterWithHandler is OpenWriter for a test that expects corruption.
+func OpenWriterWithHandler(t testing.TB, filesystem vfs.FS, onCorruption func(error)) *Writer {
+	t.Helper()
+	opened, err := store.Open(store.Config{
+		FS: filesystem, Directory: "store", Logger: slog.New(slog.DiscardHandler), OnCorruption: onCorruption, TextFileBytes: TextFileBytes,
+	})
 	Check(t, err)
 	t.Cleanup(func() { Check(t, opened.Close()) })
 	state, _, err := opened.GetPartition(Partition)

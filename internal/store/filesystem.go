@@ -1,0 +1,69 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/store/textfile"
+)
+
+const fullDiskRetryInterval = 100 * time.Millisecond
+
+// pebbleFilesystem is the filesystem as Pebble sees it. Pebble flushes when it likes, and a flush
+// takes effect through a write to the manifest. Syncing the texts before each such write means that
+// no location is ever durable before its text.
+type pebbleFilesystem struct {
+	vfs.FS
+	texts *textfile.Set
+}
+
+func (f pebbleFilesystem) Unwrap() vfs.FS { return f.FS }
+
+func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := f.FS.Create(name, category)
+	if err != nil {
+		return nil, delayIfDiskIsFull(err)
+	}
+	if strings.HasPrefix(f.PathBase(name), "MANIFEST-") {
+		return manifestFile{file, f.texts}, nil
+	}
+	return tableFile{file}, nil
+}
+
+// delayIfDiskIsFull returns err. Pebble repeats a failed flush or compaction without a pause.
+func delayIfDiskIsFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		time.Sleep(fullDiskRetryInterval)
+	}
+	return err
+}
+
+type tableFile struct{ vfs.File }
+
+func (f tableFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	return count, delayIfDiskIsFull(err)
+}
+
+type manifestFile struct {
+	vfs.File
+	texts *textfile.Set
+}
+
+// Write waits while the disk is full, because Pebble treats any error as fatal. It is Write that
+// syncs the texts, and not Sync, because unsynced bytes can survive a crash too.
+func (f manifestFile) Write(data []byte) (written int, err error) {
+	if err := f.texts.Sync(); err != nil {
+		return 0, err
+	}
+	for {
+		count, err := f.File.Write(data[written:])
+		if written += count; !errors.Is(delayIfDiskIsFull(err), syscall.ENOSPC) {
+			return written, err
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package textfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	magic      = "GSWTEXT"
+	fileHeader = magic + "\x01"
+	nameFormat = "%08x.text"
+)
+
+// Number identifies a file of a Set.
+type Number uint32
+
+type file struct {
+	number Number
+	path   string
+	// createdAt is the modification time for a file that existed when the set was opened.
+	createdAt time.Time
+	size      atomic.Int64
+	// appends counts the calls of Set.Append whose locations are not published yet.
+	appends sync.WaitGroup
+	// syncedSize is guarded by Set.syncMutex.
+	syncedSize int64
+
+	// mutex is held for reading during I/O, and for writing to close handle and set it to nil.
+	mutex  sync.RWMutex
+	handle vfs.File
+}
+
+// openFile opens an existing file for reading. A crash can leave a file without a header, but then
+// no durable location refers to it.
+func openFile(filesystem vfs.FS, path string, number Number) (*file, error) {
+	handle, err := filesystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	info, err := handle.Stat()
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	f := &file{number: number, path: path, createdAt: info.ModTime(), handle: handle, syncedSize: info.Size()}
+	f.size.Store(info.Size())
+	if header := make([]byte, len(fileHeader)); info.Size() > int64(len(header)) {
+		if err = f.readAt(header, 0); err == nil && strings.HasPrefix(string(header), magic) && string(header) != fileHeader {
+			err = fmt.Errorf("%w: %s has header %q, expected %q", ErrCorrupt, path, header, fileHeader)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, handle.Close())
+	}
+	return f, nil
+}
+
+func createFile(filesystem vfs.FS, path string, number Number) (*file, error) {
+	handle, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	f := &file{number: number, path: path, createdAt: time.Now(), handle: handle}
+	if _, err := f.appendData([]byte(fileHeader)); err != nil {
+		return nil, errors.Join(err, handle.Close(), filesystem.Remove(path))
+	}
+	return f, nil
+}
+
+// useHandle returns ErrNoFile if the file has been closed.
+func (f *file) useHandle(use func(vfs.File) error) error {
+	f.mutex.RLock()
+	defer f.mutex.RUnlock()
+	if f.handle == nil {
+		return fmt.Errorf("%w: %s", ErrNoFile, f.path)
+	}
+	return use(f.handle)
+}
+
+func (f *file) readAt(data []byte, offset int64) error {
+	return f.useHandle(func(handle vfs.File) error {
+		count, err := handle.ReadAt(data, offset)
+		if count == len(data) {
+			return nil
+		}
+		if errors.Is(err, io.EOF) {
+			return fmt.Errorf("%w: %s ends before offset %d", ErrCorrupt, f.path, offset+int64(len(data)))
+		}
+		return err
+	})
+}
+
+// appendData must not be called concurrently. The next call overwrites a partial write.
+func (f *file) appendData(data []byte) (offset int64, err error) {
+	offset = f.size.Load()
+	return offset, f.useHandle(func(handle vfs.File) error {
+		_, err := handle.WriteAt(data, offset)
+		if err == nil {
+			f.size.Add(int64(len(data)))
+		}
+		return err
+	})
+}
+
+func (f *file) close() error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	handle := f.handle
+	f.handle = nil
+	return handle.Close()
+}

@@ -1,0 +1,74 @@
+package textfile
+
+import "errors"
+
+// epoch counts the calls of RetireFile.
+type epoch uint64
+
+// SealFile ends appends to a file, and waits until all of its locations are published.
+func (s *Set) SealFile(number Number) error {
+	f, err := s.getFile(number)
+	if err != nil {
+		return err
+	}
+	for i := range s.streams {
+		state := &s.streams[i]
+		state.mutex.Lock()
+		if state.active == f {
+			state.active = nil
+		}
+		state.mutex.Unlock()
+	}
+	f.appends.Wait()
+	return nil
+}
+
+// PinFiles keeps every file that is not yet retired, future ones included, readable until unpin is
+// called.
+func (s *Set) PinFiles() (unpin func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	pinned := s.epoch
+	s.pinCounts[pinned]++
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.pinCounts[pinned]--; s.pinCounts[pinned] == 0 {
+			delete(s.pinCounts, pinned)
+		}
+	}
+}
+
+// RetireFile schedules the deletion of a sealed file. Neither the current index nor the one that
+// would survive a crash may refer to it.
+func (s *Set) RetireFile(number Number) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.retired[number] = s.epoch
+	s.epoch++
+}
+
+// DeleteRetiredFiles deletes the retired files that are not pinned.
+func (s *Set) DeleteRetiredFiles() (err error) {
+	for _, f := range s.takeRetiredFiles() {
+		err = errors.Join(err, f.close(), s.filesystem.Remove(f.path))
+	}
+	return err
+}
+
+func (s *Set) takeRetiredFiles() (taken []*file) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	oldestPin := s.epoch
+	for pinned := range s.pinCounts {
+		oldestPin = min(oldestPin, pinned)
+	}
+	for number, lastEpoch := range s.retired {
+		if lastEpoch < oldestPin {
+			taken = append(taken, s.files[number])
+			delete(s.files, number)
+			delete(s.retired, number)
+		}
+	}
+	return taken
+}
