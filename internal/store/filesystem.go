@@ -34,6 +34,18 @@ func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (v
 	return tableFile{file}, nil
 }
 
+// removeOptionsFiles deletes Pebble's record of the options that it last ran with. It has no checksum,
+// so damage to it looks like a wrong configuration, and the format version makes it redundant.
+func removeOptionsFiles(filesystem vfs.FS, directory string) error {
+	names, err := filesystem.List(directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, filesystem.Remove(filesystem.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
 // delayIfDiskIsFull returns err. Pebble repeats a failed flush or compaction without a pause.
 func delayIfDiskIsFull(err error) error {
 	if errors.Is(err, syscall.ENOSPC) {

@@ -80,7 +80,10 @@ func Open(config Config) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
 	}
-	db, err := pebble.Open(config.Directory, buildOptions(config, texts))
+	var db *pebble.DB
+	if err = removeOptionsFiles(config.FS, config.Directory); err == nil {
+		db, err = pebble.Open(config.Directory, buildOptions(config, texts))
+	}
 	// Pebble marks neither a missing nor a truncated table as corruption, and has no type for the latter.
 	if errors.Is(err, fs.ErrNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
 		err = errors.Join(ErrCorrupt, err)
