@@ -125,7 +125,7 @@ func (b *Batch) writeDocument(document Document, operation *pb.Operation, timest
 		} else if !document.IsLive() || !bytes.Equal(document.TextDigest, content.TextDigest) {
 			document.TextTimestamp = uint64(timestamp)
 			name := appendName(make([]byte, 0, 64), document.ID)
-			errs = append(errs, b.texts.addText(b.batch, document.GetTextKey().encode(tableTexts), name, content.Text))
+			b.texts.addText(document.GetTextKey().encode(tableTexts), name, content.Text)
 		}
 		document.Version, document.ContentTimestamp = operation.Version, uint64(timestamp)
 		document.TextBytes, document.TextDigest, document.Attributes = content.GetTextBytes(), content.GetTextDigest(), content.GetAttributes()

@@ -149,11 +149,8 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 			return err
 		}
 		if key[0] == tableTexts {
-			err = texts.addText(batch, bytes.Clone(key), value)
-		} else {
-			err = batch.Set(key, value, nil)
-		}
-		if err != nil {
+			texts.addText(bytes.Clone(key), value)
+		} else if err := batch.Set(key, value, nil); err != nil {
 			return err
 		}
 		if key[0] == tableGarbage {

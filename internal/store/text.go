@@ -11,14 +11,12 @@ import (
 )
 
 // A value of the text table starts with one of these bytes. What follows is the text's record,
-// which is the document's ID and the encoded text, or the location of that record.
+// which is the document's ID and the encoded text, or the location of that record. Only a full disk
+// makes a record inline.
 const (
 	inlineRecord  = 0
 	locatedRecord = 1
 )
-
-// maxInlineBytes is the longest text that is stored in Pebble itself.
-var maxInlineBytes = 0
 
 // ErrTextNotFound means that a text was superseded and has been swept.
 var ErrTextNotFound = errors.New("text is not in the store")
@@ -41,20 +39,6 @@ func setLocation(batch *pebble.Batch, key []byte, location textfile.Location) er
 	return batch.Set(key, location.Append(value[:1]), nil)
 }
 
-func setInlineRecord(batch *pebble.Batch, key []byte, parts ...[]byte) error {
-	length := 1
-	for _, part := range parts {
-		length += len(part)
-	}
-	deferred := batch.SetDeferred(len(key), length)
-	copy(deferred.Key, key)
-	value := append(deferred.Value[:0], inlineRecord)
-	for _, part := range parts {
-		value = append(value, part...)
-	}
-	return deferred.Finish()
-}
-
 // pendingTexts is the texts of a Pebble batch that are not yet in a file.
 type pendingTexts struct {
 	keys    [][]byte
@@ -62,16 +46,12 @@ type pendingTexts struct {
 }
 
 // addText adds the record that is the concatenation of parts. It retains key.
-func (p *pendingTexts) addText(batch *pebble.Batch, key []byte, parts ...[]byte) error {
-	if len(parts[len(parts)-1]) <= maxInlineBytes {
-		return setInlineRecord(batch, key, parts...)
-	}
+func (p *pendingTexts) addText(key []byte, parts ...[]byte) {
 	if p.records == nil {
 		p.records = textfile.NewBuffer()
 	}
 	p.keys = append(p.keys, key)
 	p.records.AddRecord(key, parts...)
-	return nil
 }
 
 func (p *pendingTexts) getSize() int {
@@ -105,7 +85,7 @@ func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error 
 	}
 	for i, key := range texts.keys {
 		if isDiskFull {
-			err = setInlineRecord(batch, key, texts.records.GetValue(i))
+			err = batch.Set(key, append([]byte{inlineRecord}, texts.records.GetValue(i)...), nil)
 		} else {
 			err = setLocation(batch, key, texts.records.GetLocation(appended, i))
 		}
