@@ -73,6 +73,13 @@ The generator used 0.7 to 1.05 cores at the rates of the `standard` profile, aga
 | `skip-gate` | `gate` 1 |
 | `acknowledge-route-early` | `no_earlier_route` 1,458 |
 
+## What it found
+
+No wrong answer, but a collapse under CPU starvation. With the race detector on, and the cluster confined to two cores that other
+programs also used, 150 requests a second plus probes were too many. Of 13,368 requests, 927 were refused and 9,785 failed or were
+dropped. Permission changes were no faster than edits (median 36 s, retries included), and the control group did not answer, even
+right after the traffic had stopped. No rule was violated. The cause was not investigated here.
+
 ## Mistakes
 
 - The `gate` rule first required only the documents written 10 s before the cutover. A short run has none, so it made 3 checks.
