@@ -114,8 +114,7 @@ func (s *searcher) findBestChunk(document uint32, titleScore float64) (bestScore
 		if i > 0 && titleScore+bestScore+term.remainingBound < s.collector.threshold {
 			break
 		}
-		positions := term.cursor.GetPositions()
-		for _, occurrences := range layout.ComputeChunkFrequencies(&positions) {
+		for _, occurrences := range layout.ComputeChunkFrequencies(term.cursor.GetPositions()) {
 			score := s.chunkScores[occurrences.Chunk] + term.chunk.computeWeight(occurrences.Frequency, occurrences.Length)
 			s.chunkScores[occurrences.Chunk] = score
 			if score > bestScore {

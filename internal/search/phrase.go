@@ -8,7 +8,7 @@ const stepsPerCancellationCheck = 1 << 16
 
 // phraseCursor walks the positions of one token of a phrase.
 type phraseCursor struct {
-	positions segment.Positions
+	positions *segment.Positions
 	index     int
 	offset    uint32
 }

@@ -147,7 +147,6 @@ func (s *searcher) release() {
 	}
 	s.layout.Release()
 	s.collector.reset(0, nil)
-	clear(s.phraseCursors[:cap(s.phraseCursors)])
 	s.ctx, s.query, s.accept, s.source = nil, nil, nil, nil
 	searcherPool.Put(s)
 }

@@ -55,6 +55,7 @@ type Builder struct {
 	documentEnds []int             // in occurrences
 	inverted     []occurrence      // in term order
 	chunkSerial  uint32
+	counts       []uint32 // by token of one document: its term's count before it
 
 	// The terms of the batch in sorted order, during Finish.
 	sortedStates []termState
@@ -105,11 +106,16 @@ func (b *Builder) addTokens(field *analysis.Field, base occurrence) []occurrence
 	b.occurrences = resize(b.occurrences, start+len(field.Terms))
 	occurrences, positions := b.occurrences[start:][:len(field.Terms)], field.Positions[:len(field.Terms)]
 	states, batchTerms := b.states, resize(b.batchTerms, termCount+len(field.Terms))
+	// In a loop of its own, no store address depends on a state, so the cache misses overlap.
+	b.counts = resize(b.counts, len(field.Terms))
+	previousCounts := b.counts[:len(field.Terms)]
 	for i, term := range field.Terms {
-		count := states[term].count
-		states[term].count = count + 1
+		previousCounts[i] = states[term].count
+		states[term].count++
+	}
+	for i, term := range field.Terms {
 		batchTerms[termCount] = term
-		termCount += int((count - 1) >> 31) // keeps the term if count is 0, without a branch
+		termCount += int((previousCounts[i] - 1) >> 31) // keeps the term if it is new, without a branch
 		occurrences[i] = base + occurrence(term)<<keyShift + occurrence(positions[i])<<positionShift
 	}
 	b.batchTerms = batchTerms[:termCount]
@@ -171,16 +177,21 @@ func (b *Builder) invertOccurrences(keys []sortKey) {
 	b.inverted = resize(b.inverted[:0], len(b.occurrences))
 	start := 0
 	for document, end := range b.documentEnds {
-		scatterOccurrences(b.occurrences[start:end], occurrence(document)<<keyShift, states, b.inverted)
+		b.scatterOccurrences(b.occurrences[start:end], occurrence(document)<<keyShift)
 		start = end
 	}
 }
 
-func scatterOccurrences(occurrences []occurrence, documentKey occurrence, states []termState, inverted []occurrence) {
-	for _, current := range occurrences {
-		state := &states[current>>keyShift]
-		inverted[state.count] = current&(1<<keyShift-1) | documentKey
-		state.count++
+// scatterOccurrences moves one document to b.inverted, in two loops for the reason given in addTokens.
+func (b *Builder) scatterOccurrences(occurrences []occurrence, documentKey occurrence) {
+	b.counts = resize(b.counts, len(occurrences))
+	states, inverted, indexes := b.states, b.inverted, b.counts[:len(occurrences)]
+	for i, current := range occurrences {
+		indexes[i] = states[current>>keyShift].count
+		states[current>>keyShift].count++
+	}
+	for i, current := range occurrences {
+		inverted[indexes[i]] = current&(1<<keyShift-1) | documentKey
 	}
 }
 

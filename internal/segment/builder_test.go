@@ -58,7 +58,7 @@ func checkPosting(t *testing.T, s *Segment, cursor *Cursor, term string, expecte
 	var layout Layout
 	layout.Reset(s, expected.document)
 	posting, positions := cursor.GetPosting(), cursor.GetPositions()
-	chunks := layout.ComputeChunkFrequencies(&positions)
+	chunks := layout.ComputeChunkFrequencies(positions)
 	if posting.TitleFrequency != expected.titleFrequency || !slices.Equal(positions.unpack(nil), expected.positions) || !slices.Equal(chunks, expected.chunks) {
 		t.Fatalf("term=%q: posting=%+v, positions=%v, chunks=%v, expected %+v", term, posting, positions.unpack(nil), chunks, *expected)
 	}

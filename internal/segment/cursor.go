@@ -29,6 +29,7 @@ type Cursor struct {
 	positionsOffset uint // bit offset of the block's positions
 	offsetIndex     int  // a posting in block whose positions start at positionsOffset+indexOffset
 	indexOffset     uint
+	positions       Positions
 
 	documents                            [BlockSize + seekStride]uint32 // followed by NoDocument
 	frequencies, titleFrequencies, peaks [BlockSize]uint32
@@ -71,7 +72,10 @@ func (c *Cursor) Reset(s *Segment, term Term) {
 }
 
 // Release drops c's references to its segment.
-func (c *Cursor) Release() { c.segment, c.data, c.columns = nil, nil, [columnCount]packedArray{} }
+func (c *Cursor) Release() {
+	c.segment, c.data, c.positions.array.data = nil, nil, nil
+	clear(c.columns[:])
+}
 
 // GetPostingCount returns the number of documents that contain the term.
 func (c *Cursor) GetPostingCount() int { return c.postingCount }
@@ -116,8 +120,9 @@ func (c *Cursor) loadBlock(block int) {
 	widths := uint(loadBits(c.data, bitOffset))
 	bitOffset += blockHeaderBits
 	for i := range c.columns {
-		c.columns[i] = packedArray{c.data, bitOffset, widths & (1<<widthBits - 1)}
-		bitOffset, widths = bitOffset+uint(length)*c.columns[i].width, widths>>widthBits
+		column, width := &c.columns[i], widths&(1<<widthBits-1)
+		column.data, column.bitOffset, column.width = c.data, bitOffset, width
+		bitOffset, widths = bitOffset+uint(length)*width, widths>>widthBits
 	}
 	documents := c.documents[:length]
 	c.columns[gapColumn].unpack(documents)
@@ -146,21 +151,25 @@ func (c *Cursor) loadFrequencies() {
 	c.hasFrequencies = true
 }
 
-// LoadPostings moves c into block and returns its postings, which are valid until c leaves it.
-func (c *Cursor) LoadPostings(block int) Postings {
+// unpackBlock moves c into block and unpacks all its columns.
+func (c *Cursor) unpackBlock(block int) {
 	if block != c.block {
 		c.loadBlock(block)
 	}
-	postings := Postings{c.documents[:c.length], c.frequencies[:c.length], c.titleFrequencies[:c.length], c.peaks[:c.length]}
 	if !c.hasFrequencies {
 		c.loadFrequencies()
 	}
 	if !c.hasAllColumns {
-		c.columns[titleFrequencyColumn].unpack(postings.titleFrequencies)
-		c.columns[peakColumn].unpack(postings.peaks)
+		c.columns[titleFrequencyColumn].unpack(c.titleFrequencies[:c.length])
+		c.columns[peakColumn].unpack(c.peaks[:c.length])
 		c.hasAllColumns = true
 	}
-	return postings
+}
+
+// LoadPostings moves c into block and returns its postings, which are valid until c leaves it.
+func (c *Cursor) LoadPostings(block int) Postings {
+	c.unpackBlock(block)
+	return Postings{c.documents[:c.length], c.frequencies[:c.length], c.titleFrequencies[:c.length], c.peaks[:c.length]}
 }
 
 // FindBlock returns the first block whose last document is at least target, or GetBlockCount.
@@ -228,13 +237,16 @@ func (c *Cursor) getPositionsOffset(index int) uint {
 	return c.positionsOffset + c.indexOffset
 }
 
-// GetPositions returns the positions of the current posting, those in the title first.
-func (c *Cursor) GetPositions() Positions {
+// GetPositions returns the positions of the current posting, those in the title first. They
+// are valid until c moves.
+func (c *Cursor) GetPositions() *Positions {
 	if !c.hasFrequencies {
 		c.loadFrequencies()
 	}
-	width := uint(c.segment.documents.positionWidths[c.documents[c.index]])
-	return Positions{packedArray{c.data, c.getPositionsOffset(c.index), width}, int(c.frequencies[c.index])}
+	array := &c.positions.array
+	array.data, array.bitOffset = c.data, c.getPositionsOffset(c.index)
+	array.width, c.positions.Count = uint(c.segment.documents.positionWidths[c.documents[c.index]]), int(c.frequencies[c.index])
+	return &c.positions
 }
 
 // ComputeTermCounts returns the current posting's contribution to the term's document frequencies.
@@ -243,9 +255,8 @@ func (c *Cursor) ComputeTermCounts(layout *Layout) TermCounts {
 	posting := c.GetPosting()
 	counts := TermCounts{Titles: uint64(min(posting.TitleFrequency, 1)), Chunks: uint64(min(posting.BodyFrequency, 1))}
 	if posting.Peak != 0 {
-		positions := c.GetPositions()
 		layout.Reset(c.segment, c.documents[c.index])
-		counts.Chunks = uint64(len(layout.ComputeChunkFrequencies(&positions)))
+		counts.Chunks = uint64(len(layout.ComputeChunkFrequencies(c.GetPositions())))
 	}
 	return counts
 }

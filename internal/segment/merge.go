@@ -135,9 +135,10 @@ func (m *merger) copyPostings(source *mergeSource) {
 	cursor.Reset(source.segment, source.terms.location)
 	counts.Add(cursor.counts)
 	for block := range cursor.blockCount {
-		postings, runStart := cursor.LoadPostings(block), 0
+		cursor.unpackBlock(block)
+		runStart := 0
 		if source.hasDeletes {
-			for i, document := range postings.Documents {
+			for i, document := range cursor.documents[:cursor.length] {
 				if source.numbers[document] == NoDocument {
 					m.copyRun(source, runStart, i)
 					cursor.index, runStart = i, i+1
@@ -145,7 +146,7 @@ func (m *merger) copyPostings(source *mergeSource) {
 				}
 			}
 		}
-		m.copyRun(source, runStart, len(postings.Documents))
+		m.copyRun(source, runStart, cursor.length)
 	}
 }
 
