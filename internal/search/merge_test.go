@@ -29,6 +29,7 @@ func collectOrdinals(index *Index) []Ordinal {
 }
 
 func TestMergesBoundSegmentsAndDeadDocuments(t *testing.T) {
+	t.Parallel()
 	index, builder, random := NewIndex(), segment.NewBuilder(mustParseScheme(t, analysis.InitialSchemeJSON)), rand.New(rand.NewPCG(1, 1))
 	for range 5000 {
 		addDocuments(index, builder, random, Ordinal(random.IntN(1000)))

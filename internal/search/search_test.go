@@ -134,6 +134,7 @@ func TestSearchErrors(t *testing.T) {
 }
 
 func TestLargestDocumentAndQuery(t *testing.T) {
+	t.Parallel()
 	var paragraph strings.Builder
 	for i := 0; paragraph.Len() < 16<<10-10; i++ {
 		fmt.Fprintf(&paragraph, "%c ", 0x400+i%40+i/40*256)
