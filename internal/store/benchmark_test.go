@@ -140,9 +140,17 @@ func (s *storeBenchmark) measureWrites(name string, batchSize int, pickDocument 
 func (s *storeBenchmark) measureReads(name string, random *rand.Rand) {
 	measureOrder := func(order string, keys []store.TextKey) {
 		start, _ := s.getUsage()
-		for _, key := range keys {
-			if err := s.ReadText(key, func(_, _ []byte) error { return nil }); err != nil {
-				s.b.Fatal(err)
+		for chunk := range slices.Chunk(keys, 4096) {
+			readText := s.ReadText
+			if order == "sequence" {
+				sequence, err := s.NewTextSequence(chunk)
+				storetest.Check(s.b, err)
+				readText = sequence.ReadText
+			}
+			for _, key := range chunk {
+				if err := readText(key, func(_, _ []byte) error { return nil }); err != nil {
+					s.b.Fatal(err)
+				}
 			}
 		}
 		end, _ := s.getUsage()
@@ -154,6 +162,7 @@ func (s *storeBenchmark) measureReads(name string, random *rand.Rand) {
 		return cmp.Or(cmp.Compare(a.Key.OrgHash, b.Key.OrgHash), cmp.Compare(a.Key.DocumentHash, b.Key.DocumentHash))
 	})
 	measureOrder("key", keys)
+	measureOrder("sequence", keys)
 	random.Shuffle(len(keys), func(i, j int) { keys[i], keys[j] = keys[j], keys[i] })
 	measureOrder("random", keys[:200_000])
 }

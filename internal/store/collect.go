@@ -209,12 +209,9 @@ func (s *Store) commitRelocation(pending *relocation) (err error) {
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, iterator.Close(), batch.Close()) }()
 	for i, key := range pending.keys {
-		if !iterator.SeekGE(key) || !bytes.Equal(iterator.Key(), key) {
-			err = iterator.Error()
-		} else if _, location, decodeErr := decodeTextValue(iterator.Value()); location == pending.locations[i] {
+		location, err := seekLocation(iterator, key)
+		if err == nil && location == pending.locations[i] {
 			err = setLocation(batch, key, pending.records.GetLocation(appended, i))
-		} else {
-			err = decodeErr
 		}
 		if err != nil {
 			return err

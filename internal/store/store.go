@@ -29,6 +29,9 @@ import (
 const (
 	formatVersion        = 2
 	defaultTextFileBytes = 64 << 20
+	memTableBytes        = 16 << 20
+	cacheBytesPerCore    = 24 << 20
+	maxCacheBytes        = 1 << 30
 )
 
 // ErrCorrupt marks stored data that is damaged or contradicts other stored data.
@@ -102,15 +105,20 @@ func Open(config Config) (*Store, error) {
 	return s, nil
 }
 
+// getCacheBytes grows with the cores, since memory does on most machines, and so that the nodes
+// that share a machine do not each take a whole node's share. Two memtables are charged to the cache.
+func getCacheBytes() int64 {
+	return 2*memTableBytes + min(int64(runtime.GOMAXPROCS(0))*cacheBytesPerCore, maxCacheBytes)
+}
+
 func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
 	options := &pebble.Options{
-		FS:                 pebbleFilesystem{config.FS, texts},
-		Logger:             pebbleLogger{config.Logger},
-		FormatMajorVersion: pebble.FormatValueSeparation,
-		DisableWAL:         true,
-		// Memtables are charged to the cache.
-		CacheSize:                   128 << 20,
-		MemTableSize:                16 << 20,
+		FS:                          pebbleFilesystem{config.FS, texts},
+		Logger:                      pebbleLogger{config.Logger},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   getCacheBytes(),
+		MemTableSize:                memTableBytes,
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		// A write stall would delay revocations too; admission control limits writes instead.

@@ -106,6 +106,14 @@ func (r Reader) resolveRecord(key, value []byte, buffer *textfile.Buffer) ([]byt
 	return r.store.texts.Read(key, location, buffer)
 }
 
+func consumeRecord(record []byte, consume func(id, text []byte) error) error {
+	id, text, err := cutName(record)
+	if err != nil {
+		return err
+	}
+	return consume(id, text)
+}
+
 // ReadText passes a document's ID and encoded text to consume, which must not retain them. A
 // Batch cannot read the texts that it has written before it is committed.
 func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error {
@@ -118,11 +126,7 @@ func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error
 			if err != nil {
 				return err
 			}
-			id, text, err := cutName(record)
-			if err != nil {
-				return err
-			}
-			return consume(id, text)
+			return consumeRecord(record, consume)
 		})
 		if err == nil && !found {
 			return fmt.Errorf("%w: key=%s, timestamp=%d", ErrTextNotFound, key.Key, key.Timestamp)

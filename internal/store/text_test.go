@@ -310,3 +310,25 @@ func TestFullDiskStallsSyncAndLosesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestSequenceReadsTextsThatAreRelocatedAbsentOrOutOfOrder(t *testing.T) {
+	writer := storetest.OpenWriter(t, vfs.NewMem())
+	var keys []store.TextKey
+	for id := range 100 {
+		_, updates := writer.ApplyOperation(newLongPut(id, 1))
+		keys = append(keys, updates[0].Document.GetTextKey())
+	}
+	writer.ApplyOperation(storetest.NewDelete("org", "d7", 2))
+	storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Hour)))
+	sequence, err := writer.NewTextSequence(keys)
+	storetest.Check(t, errors.Join(err, collectGarbage(writer, 8*24*time.Hour)))
+	for index := range keys {
+		for _, id := range []int{index, 99 - index} {
+			var actual []byte
+			err := sequence.ReadText(keys[id], func(_, text []byte) error { actual = bytes.Clone(text); return nil })
+			if id == 7 && !errors.Is(err, store.ErrTextNotFound) || id != 7 && !bytes.Equal(actual, newLongPut(id, 1).Content.Text) {
+				t.Fatalf("document %d: %d bytes, error %v", id, len(actual), err)
+			}
+		}
+	}
+}

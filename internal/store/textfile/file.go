@@ -18,7 +18,7 @@ const (
 	nameFormat = "%08x.text"
 )
 
-// Number identifies a file of a Set.
+// Number identifies a file of a Set. No file has the number 0.
 type Number uint32
 
 type file struct {

@@ -114,6 +114,13 @@ func (s *Set) Read(key []byte, location Location, buffer *Buffer) ([]byte, error
 	return buffer.readRecord(f, key, location)
 }
 
+// Prefetch starts reading the record at location into the page cache. It is only a hint.
+func (s *Set) Prefetch(location Location) {
+	if f, err := s.getFile(location.File); err == nil {
+		_ = f.useHandle(func(handle vfs.File) error { return handle.Prefetch(int64(location.Offset), int64(location.Length)) })
+	}
+}
+
 // Append writes the records of buffer, without syncing them. Unless it fails, the caller must call
 // finish once it has published or discarded their locations.
 func (s *Set) Append(stream Stream, buffer *Buffer) (appended Location, finish func(), err error) {
