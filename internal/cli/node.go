@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/internal/node"
+	"github.com/genswitch/genswitch/internal/replica"
 	"github.com/genswitch/genswitch/internal/transport"
 )
 
@@ -16,6 +17,7 @@ func newNodeCommand() *cobra.Command {
 	var advertise addressFlag
 	var dataDirectory, markDirectory string
 	var logRetentionMiB int
+	var resultCacheMiB uint32
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one data node",
@@ -48,6 +50,7 @@ func newNodeCommand() *cobra.Command {
 					Credentials:       credentials,
 					Logger:            logger,
 					LogRetentionBytes: int64(logRetentionMiB) << 20,
+					ResultCacheBytes:  uint64(resultCacheMiB) << 20,
 				})
 			})
 		},
@@ -57,6 +60,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&markDirectory, "mark-dir", "", "volatile `DIR` for the mark that detects an old disk (default under /dev/shm)")
 	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
 	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512)")
+	command.Flags().Uint32Var(&resultCacheMiB, "result-cache-mib", replica.DefaultResultCacheBytes>>20, "size of the cache of search responses; 0 disables it")
 	markFlagsRequired(command, "data-dir")
 	return command
 }

@@ -52,7 +52,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	replicas, err := replica.Open(replica.Config{
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
-		GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
+		GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger, ResultCacheBytes: p.ResultCacheBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open the replicas: %w", err)

@@ -36,6 +36,8 @@ type Config struct {
 	// LogRetentionBytes is the size above which the write-ahead log is truncated. 0 means
 	// changelog's default.
 	LogRetentionBytes int64
+	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
+	ResultCacheBytes uint64
 	// Listen is a TCP address. Without a host, it is on loopback.
 	Listen string
 	// Advertise is the address at which others reach the node. It defaults to Listen.

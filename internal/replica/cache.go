@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"github.com/maypok86/otter/v2"
 
 	"github.com/genswitch/genswitch/internal/catalog"
@@ -9,7 +11,8 @@ import (
 )
 
 const (
-	resultCacheBytes = 32 << 20
+	// DefaultResultCacheBytes is the usual value of Config.ResultCacheBytes.
+	DefaultResultCacheBytes = 32 << 20
 	// cacheEntryOverheadBytes approximates the heap of an entry beyond its encoded size.
 	cacheEntryOverheadBytes = 1024
 )
@@ -27,11 +30,15 @@ type cacheKey struct {
 // resultCache holds fresh responses, which must not be modified.
 type resultCache = otter.Cache[cacheKey, *pb.SearchResponse]
 
-func newResultCache() *resultCache {
+// newResultCache returns nil if maxBytes is 0.
+func newResultCache(maxBytes uint64) *resultCache {
+	if maxBytes == 0 {
+		return nil
+	}
 	return otter.Must(&otter.Options[cacheKey, *pb.SearchResponse]{
-		MaximumWeight: resultCacheBytes,
+		MaximumWeight: maxBytes,
 		Weigher: func(key cacheKey, response *pb.SearchResponse) uint32 {
-			return uint32(min(len(key.request)+response.SizeVT()+cacheEntryOverheadBytes, resultCacheBytes+1))
+			return uint32(min(uint64(len(key.request)+response.SizeVT()+cacheEntryOverheadBytes), math.MaxUint32))
 		},
 	})
 }

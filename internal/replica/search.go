@@ -35,12 +35,14 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 		} else if err != nil {
 			return nil, err
 		}
-		key, err := buildCacheKey(current, settings.Id, view.Catalog, request)
-		if err != nil {
-			return nil, err
-		}
-		if cached, found := s.cache.GetIfPresent(key); found {
-			return cached, nil
+		var key cacheKey
+		if s.cache != nil {
+			if key, err = buildCacheKey(current, settings.Id, view.Catalog, request); err != nil {
+				return nil, err
+			}
+			if cached, found := s.cache.GetIfPresent(key); found {
+				return cached, nil
+			}
 		}
 
 		release, err := s.limiter.acquireSlot(ctx, request.Org)
@@ -60,7 +62,7 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 			}
 			return nil, err
 		}
-		if !view.IsStale {
+		if s.cache != nil && !view.IsStale {
 			s.cache.Set(key, execution.response)
 		}
 		return execution.response, nil

@@ -37,6 +37,8 @@ type Config struct {
 	// OnFatalError reports a failure after which the node must stop. It must not block.
 	OnFatalError func(error)
 	Logger       *slog.Logger
+	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
+	ResultCacheBytes uint64
 }
 
 // Service holds the partition replicas of one node and implements pb.DataServer.
@@ -45,7 +47,7 @@ type Service struct {
 	config  Config
 	store   *store.Store
 	indexer *generation.Indexer
-	cache   *resultCache
+	cache   *resultCache // nil if disabled
 	limiter *queryLimiter
 
 	// mutex guards replicas and isClosed.
@@ -76,7 +78,7 @@ func Open(config Config) (*Service, error) {
 		return nil, errors.Join(err, documents.Close())
 	}
 	s := &Service{
-		config: config, store: documents, indexer: indexer, cache: newResultCache(), limiter: newQueryLimiter(max(2, runtime.GOMAXPROCS(0))),
+		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newQueryLimiter(max(2, runtime.GOMAXPROCS(0))),
 		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.sweepTexts)
