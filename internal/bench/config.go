@@ -23,9 +23,9 @@ type Profile struct {
 	PartitionCount int `json:"partitions,omitempty"`
 	// LargestOrgPartitionCount is the number of partitions that the largest organization spans.
 	LargestOrgPartitionCount int `json:"largest_organization_partitions"`
-	// WarmUpDuration is the time under traffic before the rebuild.
+	// WarmUpDuration is the time under traffic before the rebuild or the first measurement.
 	WarmUpDuration time.Duration `json:"warm_up_ns"`
-	// ServeDuration is the time under traffic after each of the three switches.
+	// ServeDuration is the time under traffic after each of the three switches, or of each measurement.
 	ServeDuration time.Duration `json:"serve_ns"`
 }
 
@@ -34,6 +34,9 @@ var profiles = []Profile{
 		LargestOrgPartitionCount: 2, WarmUpDuration: 10 * time.Second, ServeDuration: 10 * time.Second},
 	{Name: "standard", DocumentCount: 1_500_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+	// The load generator needs more cores than the cluster to saturate it.
+	{Name: "serving", DocumentCount: 100_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
+		LargestOrgPartitionCount: 2, WarmUpDuration: 5 * time.Second, ServeDuration: 4 * time.Second},
 }
 
 // FindProfile returns the profile with a name.
@@ -77,6 +80,12 @@ type Config struct {
 	// Profile.CoreCount cores. Its resources are not measured, and its data is not deleted.
 	RouterURLs []string
 	Token      string
+	// PeerProcessIDs, if set, says that RouterURLs lead to a gateway to another product, whose
+	// processes these are. Their CPU time and memory are measured. The product has no change feed,
+	// so nothing is read back, and the report's rules describe promises that it does not make.
+	PeerProcessIDs []int
+	// NodeArguments are extra flags for every node.
+	NodeArguments []string
 	// NoTraffic rebuilds an otherwise idle cluster, to measure the cost per CPU-second.
 	NoTraffic bool
 	// EnableProfiling serves pprof from each process and prints the addresses.

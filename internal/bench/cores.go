@@ -25,3 +25,31 @@ func (a coreAssignment) buildEnvironment(nodeCount int) []string {
 	}
 	return []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, (len(a.clusterCPUs)+nodeCount-1)/nodeCount))}
 }
+
+// planCores divides the usable CPUs. It assigns none for an existing cluster.
+func (c *Config) planCores() (coreAssignment, error) {
+	if c.usesExistingCluster() {
+		return coreAssignment{}, nil
+	}
+	cpus, err := listUsableCPUs()
+	return assignCores(cpus, c.Profile.CoreCount), err
+}
+
+// pinLoadGenerator permanently restricts the calling process to the generator's CPUs, if any.
+func (a coreAssignment) pinLoadGenerator() error {
+	if len(a.generatorCPUs) == 0 {
+		return nil
+	}
+	return pinCurrentProcess(a.generatorCPUs)
+}
+
+// ReserveCores returns the CPUs that a local cluster of coreCount cores would get, and permanently
+// restricts the calling process to the others.
+func ReserveCores(coreCount int) ([]int, error) {
+	cpus, err := listUsableCPUs()
+	if err != nil {
+		return nil, err
+	}
+	cores := assignCores(cpus, coreCount)
+	return cores.clusterCPUs, cores.pinLoadGenerator()
+}

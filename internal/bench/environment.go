@@ -103,6 +103,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		RouterCount:     profile.RouterCount,
 		PartitionCount:  profile.PartitionCount,
 		SplitOrgs:       map[string]int{largestOrg: profile.LargestOrgPartitionCount},
+		NodeArguments:   e.config.NodeArguments,
 		CPUs:            cores.clusterCPUs,
 		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
 		EnableProfiling: e.config.EnableProfiling,

@@ -18,25 +18,21 @@ const replicaTimeout = time.Minute
 // permanently restricts the calling process to the others.
 func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	result := &Result{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic"), HasTraffic: !config.NoTraffic}
-	var cores coreAssignment
+	cores, err := config.planCores()
+	if err != nil {
+		return nil, err
+	}
 	if config.usesExistingCluster() {
 		result.addNote("the cluster is external: its core count is as stated, and the partitions of the largest organization are not known")
 		result.Profile.LargestOrgPartitionCount = 0
 	} else {
-		cpus, err := listUsableCPUs()
-		if err != nil {
-			return nil, err
-		}
-		cores = assignCores(cpus, config.Profile.CoreCount)
 		result.recordCores(cores)
 	}
-	err := runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) error {
-		if len(cores.generatorCPUs) > 0 {
-			if err := pinCurrentProcess(cores.generatorCPUs); err != nil {
-				return err
-			}
+	err = runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) error {
+		if err := cores.pinLoadGenerator(); err != nil {
+			return err
 		}
-		run := &rebuildRun{environment: e, result: result, monitor: startResourceMonitor(e.cluster)}
+		run := &rebuildRun{environment: e, result: result, monitor: e.startResourceMonitor()}
 		defer run.monitor.stop()
 		return run.measureRebuild(ctx)
 	})

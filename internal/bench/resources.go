@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-
-	"github.com/genswitch/genswitch/internal/localcluster"
 )
 
 const (
@@ -61,33 +59,42 @@ type Resources struct {
 
 // resourceMonitor measures a local cluster through procfs. The methods of a nil monitor do nothing.
 type resourceMonitor struct {
-	cluster *localcluster.Cluster
+	nodePIDs, routerPIDs []int
+	dataDirectories      []string
 	// resources belongs to the sampling goroutine until stopSampling returns.
 	resources    Resources
 	stopSampling func()
 	err          error // the failures of readCPUUsage
 }
 
-// startResourceMonitor returns nil if cluster is nil or the system has no procfs.
-func startResourceMonitor(cluster *localcluster.Cluster) *resourceMonitor {
-	if _, err := procfs.Self(); err != nil || cluster == nil {
+// startResourceMonitor returns nil if the processes are not known or the system has no procfs.
+func (e *environment) startResourceMonitor() *resourceMonitor {
+	m := &resourceMonitor{nodePIDs: e.config.PeerProcessIDs}
+	if e.cluster != nil {
+		for _, node := range e.cluster.Nodes {
+			m.nodePIDs, m.dataDirectories = append(m.nodePIDs, node.GetPID()), append(m.dataDirectories, node.DataDirectory)
+		}
+		for _, router := range e.cluster.Routers {
+			m.routerPIDs = append(m.routerPIDs, router.GetPID())
+		}
+	}
+	if _, err := procfs.Self(); err != nil || len(m.nodePIDs) == 0 {
 		return nil
 	}
-	m := &resourceMonitor{cluster: cluster}
 	m.stopSampling = callPeriodically(memorySampleInterval, m.sampleMemory)
 	return m
 }
 
 func (m *resourceMonitor) sampleMemory() {
 	if table, err := readProcessTable(); err == nil {
-		m.resources.NodeMemory.raisePeak(table, m.cluster.Nodes)
-		m.resources.RouterMemory.raisePeak(table, m.cluster.Routers)
+		m.resources.NodeMemory.raisePeak(table, m.nodePIDs)
+		m.resources.RouterMemory.raisePeak(table, m.routerPIDs)
 	}
 }
 
-func (u *MemoryUsage) raisePeak(table processTable, processes []*localcluster.Process) {
-	for _, process := range processes {
-		sample := table.measureMemory(process.GetPID())
+func (u *MemoryUsage) raisePeak(table processTable, pids []int) {
+	for _, pid := range pids {
+		sample := table.measureMemory(pid)
 		u.ResidentBytes, u.AnonymousBytes = max(u.ResidentBytes, sample.ResidentBytes), max(u.AnonymousBytes, sample.AnonymousBytes)
 	}
 }
@@ -96,16 +103,16 @@ func (m *resourceMonitor) readCPUUsage() CPUUsage {
 	if m == nil {
 		return CPUUsage{}
 	}
-	sumCPUTime := func(processes []*localcluster.Process) (total time.Duration) {
-		for _, process := range processes {
-			used, err := readTreeCPUTime(process.GetPID())
+	sumCPUTime := func(pids []int) (total time.Duration) {
+		for _, pid := range pids {
+			used, err := readTreeCPUTime(pid)
 			total, m.err = total+used, errors.Join(m.err, err)
 		}
 		return total
 	}
 	self, err := readProcessStatus(os.Getpid())
 	m.err = errors.Join(m.err, err)
-	return CPUUsage{sumCPUTime(m.cluster.Nodes), sumCPUTime(m.cluster.Routers), convertTicks(self.UTime + self.STime)}
+	return CPUUsage{sumCPUTime(m.nodePIDs), sumCPUTime(m.routerPIDs), convertTicks(self.UTime + self.STime)}
 }
 
 // waitUntilIdle reports whether background work, such as merges, ended within idleTimeout.
@@ -113,7 +120,7 @@ func (m *resourceMonitor) waitUntilIdle(ctx context.Context) bool {
 	if m == nil {
 		return true
 	}
-	limit := time.Duration(idleCoresPerProcess * float64(len(m.cluster.GetProcesses())) * float64(idleSampleInterval))
+	limit := time.Duration(idleCoresPerProcess * float64(len(m.nodePIDs)+len(m.routerPIDs)) * float64(idleSampleInterval))
 	for start := time.Now(); time.Since(start) < idleTimeout; {
 		before := m.readCPUUsage()
 		if sleepFor(ctx, idleSampleInterval) != nil {
@@ -141,8 +148,8 @@ func (m *resourceMonitor) collectResources(loadCPU, rebuildCPU CPUUsage) (*Resou
 	m.sampleMemory()
 	r := &m.resources
 	r.LoadCPU, r.RebuildCPU, r.TotalCPU, r.DiskBytes = loadCPU, rebuildCPU, m.readCPUUsage(), map[string]int64{}
-	for _, node := range m.cluster.Nodes {
-		m.err = errors.Join(m.err, addDiskUsage(r.DiskBytes, node.DataDirectory))
+	for _, directory := range m.dataDirectories {
+		m.err = errors.Join(m.err, addDiskUsage(r.DiskBytes, directory))
 	}
 	return r, m.err
 }

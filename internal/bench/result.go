@@ -68,6 +68,9 @@ type Result struct {
 	Report    *history.Report `json:"report"`
 }
 
+// GetReport returns the verdict on each promise.
+func (r *Result) GetReport() *history.Report { return r.Report }
+
 func (r *Result) addNote(format string, arguments ...any) {
 	r.Notes = append(r.Notes, fmt.Sprintf(format, arguments...))
 }

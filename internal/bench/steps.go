@@ -40,14 +40,14 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 		return loaded, fmt.Errorf("load the corpus: %w", err)
 	}
 	e.progress.printStep("Loaded %.0f MB in %.1f s", float64(loaded.TextBytes)/bytesPerMegabyte, loaded.Elapsed.Seconds())
-	return loaded, e.waitUntilIndexed(ctx)
+	return loaded, e.waitUntilIndexed(ctx, initialGeneration)
 }
 
-// waitUntilIndexed returns once the initial generation has indexed the load.
-func (e *environment) waitUntilIndexed(ctx context.Context) error {
+// waitUntilIndexed returns once the generation with a name has indexed the acknowledged writes.
+func (e *environment) waitUntilIndexed(ctx context.Context, name string) error {
 	const maxLagSeconds = 0.25
 	for {
-		generation, err := e.client.GetGeneration(ctx, initialGeneration)
+		generation, err := e.client.GetGeneration(ctx, name)
 		if err != nil || generation.LagSeconds <= maxLagSeconds {
 			return err
 		}
@@ -100,9 +100,11 @@ func (e *environment) showBuildProgress(generation client.Generation) {
 
 // checkHistory reads everything back and checks the history. The traffic must have stopped.
 func (e *environment) checkHistory(ctx context.Context) (*history.Report, error) {
-	e.progress.printStep("Reading back what was written")
-	if err := e.workload.Audit(ctx); err != nil {
-		return nil, fmt.Errorf("audit: %w", err)
+	if len(e.config.PeerProcessIDs) == 0 {
+		e.progress.printStep("Reading back what was written")
+		if err := e.workload.Audit(ctx); err != nil {
+			return nil, fmt.Errorf("audit: %w", err)
+		}
 	}
 	finished := e.workload
 	e.workload = nil

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 
 	"github.com/spf13/cobra"
@@ -11,7 +13,7 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand())
+	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand())
 }
 
 // registerRunFlags adds the flags that bench and demo share.
@@ -28,7 +30,7 @@ func registerRunFlags(command *cobra.Command, config *bench.Config) {
 	}
 }
 
-// benchFlags are the flags of "bench rebuild".
+// benchFlags are the flags of the subcommands of "bench".
 type benchFlags struct {
 	config      bench.Config
 	profileName string
@@ -36,9 +38,13 @@ type benchFlags struct {
 	connection  connectionFlags
 }
 
+// benchResult is the outcome of a subcommand of "bench".
+type benchResult interface {
+	WriteText(io.Writer) error
+	GetReport() *history.Report
+}
+
 func newBenchRebuildCommand() *cobra.Command {
-	var f benchFlags
-	output := new(printer)
 	command := &cobra.Command{
 		Use:   "rebuild",
 		Short: "Run the main job under live load, check every answer and print the rebuild rate",
@@ -49,48 +55,57 @@ and by the cluster's cores. A run that breaks a guard has none.
 Progress goes to standard error. The exit code is 1 if the run fails or a promise is violated, but
 not if only a latency guard breaks. With --url or --data-dir, the run uses an existing cluster,
 which must be new, and leaves its data there.`,
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if err := f.completeConfig(command); err != nil {
-				return err
-			}
-			result, err := bench.RunRebuild(command.Context(), f.config)
-			if err != nil {
-				return err
-			}
-			if output.usesJSON {
-				err = output.printResult(result, nil)
-			} else {
-				err = result.WriteText(command.OutOrStdout())
-			}
-			if err != nil {
-				return err
-			}
-			return checkNoViolation(result.Report, f.config.Seed)
-		},
+	}
+	var f benchFlags
+	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) { return bench.RunRebuild(ctx, f.config) })
+	command.Flags().BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
+	return command
+}
+
+// attachRun gives command the flags that all benchmarks share, and makes it print the result of run.
+func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, run func(context.Context) (benchResult, error)) {
+	output := new(printer)
+	command.Args = cobra.NoArgs
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := f.completeConfig(command); err != nil {
+			return err
+		}
+		result, err := run(command.Context())
+		if err != nil {
+			return err
+		}
+		if output.usesJSON {
+			err = output.printResult(result, nil)
+		} else {
+			err = result.WriteText(command.OutOrStdout())
+		}
+		if err != nil {
+			return err
+		}
+		return checkNoViolation(result.GetReport(), f.config.Seed)
 	}
 	output.command = command
 	registerRunFlags(command, &f.config)
 	f.connection.registerFlags(command)
 	flags := command.Flags()
-	flags.StringVar(&f.profileName, "profile", "small", "small (20,000 documents, 3 nodes, 4 cores) or standard (1.5 million, 6 nodes, 24 cores)")
+	flags.StringVar(&f.profileName, "profile", defaultProfile,
+		"small (20,000 documents, 3 nodes, 4 cores), serving (100,000, 3 nodes, 12 cores) or standard (1.5 million, 6 nodes, 24 cores)")
 	flags.StringVar(&f.config.CorpusPath, "corpus", "", "NDJSON `FILE` with org, id, title and body, in place of synthetic text")
-	flags.BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
 	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "serve pprof from each process and print the addresses")
+	flags.StringArrayVar(&f.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node, such as --node-flag=--result-cache-mib=0 (repeatable)")
 	flags.BoolVar(&output.usesJSON, "json", false, "print the result as JSON")
 	flags.IntVar(&f.overrides.DocumentCount, "documents", 0, "number of synthetic documents (default the profile's)")
 	flags.IntVar(&f.overrides.NodeCount, "nodes", 0, "number of data nodes (default the profile's)")
 	flags.IntVar(&f.overrides.RouterCount, "routers", 0, "number of routers (default the profile's)")
 	flags.IntVar(&f.overrides.PartitionCount, "partitions", 0, "number of partitions (default that of init)")
 	flags.IntVar(&f.overrides.CoreCount, "cores", 0, "cores of the whole cluster, which also set the live load (default the profile's)")
-	flags.DurationVar(&f.overrides.WarmUpDuration, "warm-up", 0, "time under traffic before the rebuild (default the profile's)")
-	flags.DurationVar(&f.overrides.ServeDuration, "serve", 0, "time under traffic after each switch (default the profile's)")
+	flags.DurationVar(&f.overrides.WarmUpDuration, "warm-up", 0, "time under traffic before the rebuild or the first measurement (default the profile's)")
+	flags.DurationVar(&f.overrides.ServeDuration, "serve", 0, "time under traffic after each switch, or of each measurement (default the profile's)")
 	command.MarkFlagsMutuallyExclusive("corpus", "documents")
-	for _, name := range []string{"binary", "nodes", "routers", "partitions", "pprof"} {
+	for _, name := range []string{"binary", "nodes", "routers", "partitions", "pprof", "node-flag"} {
 		command.MarkFlagsMutuallyExclusive("url", name)
 		command.MarkFlagsMutuallyExclusive("data-dir", name)
 	}
-	return command
 }
 
 func (f *benchFlags) completeConfig(command *cobra.Command) error {

@@ -89,6 +89,9 @@ func (w *Workload) sendSearch(ctx context.Context, search *history.Search, curso
 
 func (w *Workload) recordSearch(search *history.Search) {
 	w.countCall(&w.counters.Queries, &search.Call, search.Stale)
+	if search.Scheduled != 0 {
+		w.hitCount.Add(int64(len(search.Hits)))
+	}
 	w.recorder.AddRecord(history.Record{Search: search})
 }
 

@@ -26,6 +26,11 @@ const (
 // Traffic describes an open-loop load: arrivals are a Poisson process, whatever the cluster does.
 type Traffic struct {
 	QueriesPerSecond, EditsPerSecond, PermissionChangesPerSecond float64
+	// QueryClientCount closed-loop clients each send one query after another, in addition.
+	QueryClientCount int
+	// EditClientCount, if not 0, replaces all open-loop arrivals by that many closed-loop clients
+	// that send edits.
+	EditClientCount int
 	// ProbeShare is the share of writes that are followed by probes, which are queries in addition
 	// to QueriesPerSecond: about two for each live generation.
 	ProbeShare float64
@@ -107,7 +112,15 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 
 	stillRandom := forkRandom(w.events.random)
 	r.tasks.Go(func() { r.holdOrgsStill(arrivalCtx, stillRandom) })
-	r.tasks.Go(func() { r.scheduleArrivals(arrivalCtx) })
+	for range traffic.QueryClientCount {
+		random := forkRandom(w.events.random)
+		r.tasks.Go(func() { r.runQueryClient(arrivalCtx, random) })
+	}
+	if traffic.EditClientCount > 0 {
+		r.startEditClients(arrivalCtx)
+	} else {
+		r.tasks.Go(func() { r.scheduleArrivals(arrivalCtx) })
+	}
 	return sync.OnceFunc(func() {
 		stopArrivals()
 		defer cancelRequests()
@@ -158,29 +171,35 @@ func newDroppedCall(scheduled history.Time) history.Call {
 }
 
 func (r *trafficRun) startQuery(random *rand.Rand, org *orgLayout, scheduled history.Time) {
-	isStarted := r.startTask(r.querySlots, func() {
-		search := r.drawSearch(random, org)
-		search.Scheduled = scheduled
-		if drawChance(random, standbyShare) {
-			targets := r.generations.listTargets()
-			search.RequestedGeneration = targets[len(targets)-1]
-		}
-		r.runQuery(r.requestCtx, search, drawChance(random, nextPageShare), drawChance(random, snippetSampleShare))
-	})
-	if !isStarted {
+	if !r.startTask(r.querySlots, func() { r.runScheduledQuery(random, org, scheduled) }) {
 		r.recordSearch(&history.Search{Call: newDroppedCall(scheduled), Org: org.index})
 	}
 }
 
-func (r *trafficRun) startWrite(random *rand.Rand, stream *writeStream, scheduled history.Time) {
-	e := stream.redeliveries.popDueEvent(scheduled)
-	if e == nil {
-		next, late := stream.drawEvent()
-		e = &next
-		if late != nil {
-			stream.redeliveries.pushEvent(late, scheduled)
-		}
+func (r *trafficRun) runScheduledQuery(random *rand.Rand, org *orgLayout, scheduled history.Time) {
+	search := r.drawSearch(random, org)
+	search.Scheduled = scheduled
+	if drawChance(random, standbyShare) {
+		targets := r.generations.listTargets()
+		search.RequestedGeneration = targets[len(targets)-1]
 	}
+	r.runQuery(r.requestCtx, search, drawChance(random, nextPageShare), drawChance(random, snippetSampleShare))
+}
+
+// takeEvent returns a redelivery that is due, or else a new event. The caller must own the event source.
+func (s *writeStream) takeEvent(now history.Time) *event {
+	if e := s.redeliveries.popDueEvent(now); e != nil {
+		return e
+	}
+	next, late := s.drawEvent()
+	if late != nil {
+		s.redeliveries.pushEvent(late, now)
+	}
+	return &next
+}
+
+func (r *trafficRun) startWrite(random *rand.Rand, stream *writeStream, scheduled history.Time) {
+	e := stream.takeEvent(scheduled)
 	if !r.startTask(stream.slots, func() { r.runWrite(random, stream, e, scheduled) }) {
 		r.recordWrite(e, &history.Write{Call: newDroppedCall(scheduled), Org: e.org.index, Change: e.change})
 	}
@@ -188,7 +207,7 @@ func (r *trafficRun) startWrite(random *rand.Rand, stream *writeStream, schedule
 
 // runWrite sends e and starts its probes. A refused event is never sent again, so that the checker
 // can require that it never shows.
-func (r *trafficRun) runWrite(random *rand.Rand, stream *writeStream, e *event, scheduled history.Time) {
+func (r *trafficRun) runWrite(random *rand.Rand, stream *writeStream, e *event, scheduled history.Time) history.Outcome {
 	isProbed := drawChance(random, r.traffic.ProbeShare)
 	if isProbed && drawChance(random, racingProbeShare) {
 		r.startTask(r.probeSlots, func() { r.probeDuringWrite(r.requestCtx, e) })
@@ -198,10 +217,11 @@ func (r *trafficRun) runWrite(random *rand.Rand, stream *writeStream, e *event, 
 		stream.redeliveries.pushEvent(e, write.End)
 	}
 	if !isProbed {
-		return
+		return write.Outcome
 	}
 	for _, generation := range r.generations.listTargets() {
 		probeRandom := forkRandom(random)
 		r.startTask(r.probeSlots, func() { r.probeAfterWrite(r.requestCtx, probeRandom, e, write, generation) })
 	}
+	return write.Outcome
 }

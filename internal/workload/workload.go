@@ -56,9 +56,11 @@ type Workload struct {
 	events          *eventSource
 	generations     generationSet
 	nextRouter      atomic.Uint64
+	hitCount        atomic.Int64 // of scheduled queries
 
 	mutex      sync.Mutex
 	counters   Counters
+	samples    *sampleSet // nil outside MeasureTraffic
 	openFaults map[*history.Fault]bool
 }
 
@@ -160,6 +162,7 @@ func (w *Workload) countCall(total *int64, call *history.Call, isStale bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	*total++
+	w.addSampleLocked(total, call, isStale)
 	switch {
 	case isStale:
 		w.counters.Stale++

@@ -1,0 +1,46 @@
+package bench_test
+
+import (
+	"encoding/json"
+	"errors"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/bench"
+	"github.com/genswitch/genswitch/internal/history"
+	"github.com/genswitch/genswitch/internal/testcluster"
+)
+
+func runServingBenchmark(t *testing.T, arguments string, result any) {
+	testcluster.RunInParallel(t)
+	command, assertCleanedUp := newRunCommand(t, "bench "+arguments+" --json --cores=2 --warm-up=200ms --serve=2s")
+	var progress strings.Builder
+	command.Stderr = &progress
+	output, err := command.Output()
+	if err := errors.Join(err, json.Unmarshal(output, result)); err != nil {
+		t.Fatalf("%v\n%s\n%s", err, &progress, output)
+	}
+	assertCleanedUp(progress.String())
+}
+
+func TestQueryBenchmarkChecksAnswersWithoutResultCache(t *testing.T) {
+	var result bench.QueryResult
+	runServingBenchmark(t, "queries --steps=1 --rate=50 --node-flag=--result-cache-mib=0", &result)
+	if len(result.Steps) != 1 || result.Steps[0].OfferedRate != 50 || result.MeanHitCount <= 0 {
+		t.Errorf("steps %+v with %.2f hits, expected one step of 50 queries a second, and hits", result.Steps, result.MeanHitCount)
+	}
+	if result.Report.GetRule(history.RuleNoLeak).CheckCount == 0 {
+		t.Error("no hit was checked against the permissions")
+	}
+}
+
+func TestWriteBenchmarkReadsItsWritesBack(t *testing.T) {
+	var result bench.WriteResult
+	runServingBenchmark(t, "writes --clients=4", &result)
+	if result.BulkRate <= 0 || result.EditRate <= 0 {
+		t.Errorf("bulk rate %f and edit rate %f, expected both positive", result.BulkRate, result.EditRate)
+	}
+	if result.Report.GetRule(history.RuleNoLostWrite).CheckCount == 0 {
+		t.Error("no write was read back")
+	}
+}

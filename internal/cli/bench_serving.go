@@ -1,0 +1,49 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/internal/bench"
+)
+
+func newBenchQueriesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "queries",
+		Short: "Find the highest query rate at a p99 of 150 ms, and check every answer",
+		Long: `Start a cluster, load a corpus and cut over to a second generation. Then saturate the cluster with
+closed-loop clients, and search around their rate for the highest open-loop rate whose p99 is at
+most 150 ms. Queries have permissions and snippets, and the live edits run throughout.`,
+	}
+	var f benchFlags
+	var options bench.QueryOptions
+	f.attachRun(command, "serving", func(ctx context.Context) (benchResult, error) {
+		if err := checkPositiveFlags(command, "steps", "rate"); err != nil {
+			return nil, err
+		}
+		return bench.RunQueries(ctx, f.config, options)
+	})
+	command.Flags().IntVar(&options.StepCount, "steps", bench.DefaultStepCount, "number of open-loop measurements")
+	command.Flags().IntVar(&options.FixedRate, "rate", 0, "queries a second of every step (default a search for the highest)")
+	return command
+}
+
+func newBenchWritesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "writes",
+		Short: "Measure the bulk load and durable single edits with two generations, and check the result",
+		Long: `Start a cluster with two generations and load a corpus in bulk. Then send single edits from
+closed-loop clients. Each clock stops when both generations have indexed the writes.`,
+	}
+	var f benchFlags
+	var clientCount int
+	f.attachRun(command, "serving", func(ctx context.Context) (benchResult, error) {
+		if err := checkPositiveFlags(command, "clients"); err != nil {
+			return nil, err
+		}
+		return bench.RunWrites(ctx, f.config, clientCount)
+	})
+	command.Flags().IntVar(&clientCount, "clients", 0, "number of edits in flight (default 32 for each core)")
+	return command
+}
