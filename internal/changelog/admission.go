@@ -115,7 +115,7 @@ func (g *Group) isApplyBacklogFull() bool {
 
 // isCatchingUp means that this replica would be a poor voter or leader.
 func (g *Group) isCatchingUp() bool {
-	return g.proof != nil || !g.isInitialized() || g.isRestoring() || g.isDiskStalled() ||
+	return g.proof != nil || !g.isInitialized() || g.isRestoring() || g.isDiskStalled() || g.host.isStopping.Load() ||
 		g.countCommittedBacklog() > editBacklogFactor*g.host.config.GroupBacklogBytes
 }
 
@@ -132,7 +132,9 @@ func (h *Host) measureDiskSpace() {
 	} else if err == nil && usage.GetBuildBytes() == 0 {
 		lowestClass = ClassEdit
 	}
-	h.lowestClass.Store(int32(lowestClass))
+	if Class(h.lowestClass.Swap(int32(lowestClass))) != lowestClass {
+		h.wakeGroups(func(*Group) bool { return true }) // Leaders learn the class from heartbeat responses.
+	}
 }
 
 // checkDiskSpace refuses class if the disk of this node or of a reachable member is too full for it.

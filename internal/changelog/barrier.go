@@ -37,8 +37,8 @@ func (r *readRound) finishRound(err error) {
 // readBarrier moves rounds from collecting through requested to confirmed. One round at a time is
 // requested, so the cost in messages does not grow with the rate of queries.
 type readBarrier struct {
-	nonce, roundCount     uint64
-	collecting, requested *readRound
+	nonce, roundCount, readCount uint64
+	collecting, requested        *readRound
 	// confirmed holds the rounds that wait for their readIndex to be applied.
 	confirmed []*readRound
 }
@@ -57,6 +57,7 @@ func (g *Group) WaitForReadBarrier(ctx context.Context) error {
 			g.barrier.collecting = &readRound{creationTick: g.tick, done: make(chan struct{})}
 		}
 		round = g.barrier.collecting
+		g.barrier.readCount++
 	})
 	if round == nil {
 		return g.newNotReadyError(reason)
@@ -104,6 +105,9 @@ func (g *Group) requestReadIndex() {
 	}
 	round := b.requested
 	if round.requestLeader != g.leader || round.requestTerm != g.state.Term || g.tick-round.requestTick >= retryTicks {
+		if round.requestLeader != 0 {
+			g.wakeAllReplicas()
+		}
 		round.requestLeader, round.requestTerm, round.requestTick = g.leader, g.state.Term, g.tick
 		g.node.ReadIndex(round.requestContext)
 	}

@@ -62,6 +62,8 @@ type Config struct {
 	// GroupBacklogBytes and NodeBacklogBytes are the sizes of proposed but unapplied entries at which
 	// ClassBulk is refused. The defaults are 8 MiB and 32 MiB. The other limits are multiples of them.
 	GroupBacklogBytes, NodeBacklogBytes int64
+	// SnapshotBytesPerSecond limits the sum of all outgoing snapshots. The default is 128 MiB.
+	SnapshotBytesPerSecond int64
 }
 
 func (c Config) fillDefaults() Config {
@@ -74,5 +76,6 @@ func (c Config) fillDefaults() Config {
 	c.SegmentCount = cmp.Or(c.SegmentCount, 16)
 	c.GroupBacklogBytes = cmp.Or(c.GroupBacklogBytes, 8<<20)
 	c.NodeBacklogBytes = cmp.Or(c.NodeBacklogBytes, 32<<20)
+	c.SnapshotBytesPerSecond = cmp.Or(c.SnapshotBytesPerSecond, 128<<20)
 	return c
 }

@@ -46,7 +46,12 @@ type Group struct {
 	leader        memberID
 	peers         map[memberID]*peerState
 
-	tick int64
+	// tick stands still while the replica is quiescent. isScheduled means that the host will offer it
+	// the next one.
+	tick                     int64
+	isQuiescent, isScheduled bool
+	// activityTick is when this replica last wrote or was woken.
+	activityTick int64
 	// leaderContactTick is when this replica last was the leader or heard from one.
 	leaderContactTick int64
 	// Until earlyCampaignEndTick, the preferred leader does not wait for an election timeout.
@@ -116,6 +121,9 @@ func (g *Group) update(change func()) (isRunning bool) {
 	}()
 	change()
 	g.processReady()
+	if !g.isStopped {
+		g.scheduleTick()
+	}
 	return true
 }
 
@@ -148,6 +156,7 @@ func (g *Group) advanceTick() {
 		g.removeReplica() // The leader that asked for this replica never added it, or has removed it.
 		return
 	}
+	g.updateQuiescence()
 	g.queryPeers()
 	if g.isAwaitingPeers() {
 		return
@@ -185,6 +194,6 @@ func (g *Group) GetStatus() GroupStatus {
 		Voters: collectNodeIDs(membership.GetVoters()), Learners: collectNodeIDs(membership.GetLearners()),
 		PlacementVersion: membership.GetPlacementVersion(),
 		Unproven:         g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()),
-		LogBytes: g.log.countBytes(0, g.state.LastIndex),
+		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
 	}
 }

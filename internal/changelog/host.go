@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/changelog/wal"
 	"github.com/genswitch/genswitch/internal/fault"
@@ -32,12 +34,19 @@ type Host struct {
 	wal       *wal.Log
 	transport *transport
 	backlog   nodeBacklog
+	schedule  tickSchedule
+	// writeCount counts the log appends of all groups and the chunks of incoming snapshots.
+	writeCount atomic.Uint64
+	// isStopping is set by HandOverLeadership.
+	isStopping atomic.Bool
 	// lowestClass is the lowest Class for which the disk has space.
 	lowestClass atomic.Int32
 	// isBehindMark means that Open found a mark that the log does not contain.
 	isBehindMark bool
 	// Semaphores that bound concurrent snapshot transfers.
 	outgoingSnapshots, incomingSnapshots chan struct{}
+	// snapshotLimiter paces the bytes of all outgoing snapshots.
+	snapshotLimiter *rate.Limiter
 
 	// context is canceled by Close or a fatal error.
 	context    context.Context
@@ -49,6 +58,8 @@ type Host struct {
 	lifecycleMutex sync.Mutex
 
 	mutex sync.Mutex
+	// groupAdded holds a signal from the registration of a group until a caller takes it.
+	groupAdded chan struct{}
 	// groups is replaced, under mutex, and never modified.
 	groups atomic.Pointer[map[GroupID]*Group]
 	// tombstones holds the last state of each removed replica. No group is also in groups.
@@ -65,21 +76,20 @@ func Open(config Config) (*Host, error) {
 		outgoingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		tombstones:        map[GroupID]*pb.RaftReplicaState{},
+		groupAdded:        make(chan struct{}, 1),
+		schedule:          tickSchedule{suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)},
 	}
 	h.context, h.cancel = context.WithCancel(context.Background())
 	h.transport = newTransport(h)
+	h.snapshotLimiter = rate.NewLimiter(rate.Limit(h.config.SnapshotBytesPerSecond), snapshotChunkBytes)
 	h.groups.Store(&map[GroupID]*Group{})
 	if err := h.recoverReplicas(); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
-	h.startPeriodicTask(1, func() {
-		for _, group := range *h.groups.Load() {
-			group.update(group.advanceTick)
-		}
-	})
-	h.startPeriodicTask(retryTicks, h.compactLog)
+	h.startGoroutine(h.runTicks)
+	h.startPeriodicTask(h.compactLog)
 	h.measureDiskSpace()
-	h.startPeriodicTask(retryTicks, h.measureDiskSpace)
+	h.startPeriodicTask(h.measureDiskSpace)
 	return h, nil
 }
 
@@ -133,6 +143,10 @@ func (h *Host) GetGroups() []*Group {
 	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
 }
 
+// GetGroupAddedSignal returns a channel for one receiver, which is ready if a replica has been opened
+// or created since the last receive.
+func (h *Host) GetGroupAddedSignal() <-chan struct{} { return h.groupAdded }
+
 // Close stops all groups and waits for calls into their state machines, which it does not close.
 func (h *Host) Close() (err error) {
 	h.stopOnce.Do(h.cancelContext)
@@ -181,10 +195,16 @@ func (h *Host) startGoroutine(task func()) {
 	}
 }
 
-func (h *Host) startPeriodicTask(tickCount int, task func()) {
+// startPeriodicTask repeats task every retryTicks, or less often while nothing is written.
+func (h *Host) startPeriodicTask(task func()) {
 	h.startGoroutine(func() {
-		for h.waitForTicks(tickCount) {
+		for tickCount, lastWriteCount := retryTicks, uint64(0); h.waitForTicks(tickCount); {
 			task()
+			writeCount := h.writeCount.Load()
+			if tickCount = retryTicks; writeCount == lastWriteCount {
+				tickCount = electionTicks
+			}
+			lastWriteCount = writeCount
 		}
 	})
 }

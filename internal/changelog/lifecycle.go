@@ -134,6 +134,10 @@ func (h *Host) registerGroup(group *Group) {
 	groups[group.id] = group
 	h.groups.Store(&groups)
 	delete(h.tombstones, group.id)
+	select {
+	case h.groupAdded <- struct{}{}:
+	default:
+	}
 }
 
 func newTombstone(state *pb.RaftReplicaState, lifecycle pb.RaftReplicaState_Lifecycle) *pb.RaftReplicaState {

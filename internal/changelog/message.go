@@ -17,6 +17,7 @@ type peerState struct {
 	// healthySinceTick starts the period in which the peer has been responsive and caught up.
 	healthySinceTick int64
 	isCatchingUp     bool
+	isQuiescent      bool
 	// lowestClass is the lowest class for which the peer's disk has space.
 	lowestClass Class
 	// absentCount is the number of consecutive reports that the peer's node does not have it.
@@ -53,7 +54,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return // This replica's log may lack entries that it acknowledged.
 	}
 	body := convertFromRaftMessage(message)
-	body.IsCatchingUp, body.LowestClass = g.isCatchingUp(), g.host.lowestClass.Load()
+	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()
 	// A forwarded MsgReadIndex names its origin, not this member.
 	outgoing := &pb.RaftMessage{GroupId: uint32(g.id), FromMemberId: message.GetFrom(), ToMemberId: uint64(recipient), Body: &pb.RaftMessage_Protocol{Protocol: body}}
 	if messageType != raftpb.MsgApp {
@@ -88,6 +89,8 @@ func (h *Host) receiveMessage(message *pb.RaftMessage) {
 				group.receiveStateReply(sender, body.Reply)
 			case *pb.RaftMessage_MemberAbsent:
 				group.getPeer(sender).absentCount++
+			case *pb.RaftMessage_Wake:
+				group.wakeReplica()
 			}
 		})
 	case raftpb.MessageType(message.GetProtocol().GetType()) == raftpb.MsgHeartbeat:
@@ -110,6 +113,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 	peer := g.getPeer(sender)
 	peer.contactTick, peer.absentCount = g.tick, 0
 	peer.isCatchingUp, peer.lowestClass = body.IsCatchingUp, Class(body.LowestClass)
+	g.followQuiescence(peer, body)
 	isCurrentTerm := body.Term >= g.state.Term
 	switch raftpb.MessageType(body.Type) {
 	case raftpb.MsgHeartbeat:

@@ -3,6 +3,7 @@ package changelog
 import (
 	"context"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -24,22 +25,46 @@ const (
 type placement struct {
 	version uint64
 	nodes   []NodeID
+	// learners are the nodes whose replicas are never promoted.
+	learners []NodeID
 	// creatingNodes have a CreateReplica call in progress.
-	creatingNodes      []NodeID
-	lastTransferTick   int64
+	creatingNodes    []NodeID
+	lastTransferTick int64
+	// lastTransferTime, unlike a tick, also ages while the group is quiescent.
+	lastTransferTime   time.Time
 	transferDelayTicks int64
 }
 
 // SetPlacement names the nodes that should hold the group, with the preferred leader first. Call it
 // on every replica. A leader converges one member at a time: it creates the replica, adds it as a
 // learner, promotes it once it has caught up, and only then removes other voters. It does nothing
-// while version is below the version of the last membership change.
-func (g *Group) SetPlacement(version uint64, nodes []NodeID) {
+// while version is below the version of the last membership change. The nodes in learners hold
+// replicas that follow the log and pass read barriers, but do not vote.
+func (g *Group) SetPlacement(version uint64, nodes []NodeID, learners ...NodeID) {
 	g.update(func() {
-		if version >= g.placement.version && len(nodes) > 0 {
-			g.placement.version, g.placement.nodes = version, slices.Clone(nodes)
+		p := &g.placement
+		isKnown := version == p.version && slices.Equal(nodes, p.nodes) && slices.Equal(learners, p.learners)
+		if version >= p.version && len(nodes) > 0 && !isKnown {
+			p.version, p.nodes, p.learners, p.transferDelayTicks = version, slices.Clone(nodes), slices.Clone(learners), 0
+			g.wakeAllReplicas()
 		}
 	})
+}
+
+// mayContainNode is true for every node until the placement is known.
+func (p *placement) mayContainNode(nodeID NodeID) bool {
+	return len(p.nodes) == 0 || slices.Contains(p.nodes, nodeID) || slices.Contains(p.learners, nodeID)
+}
+
+// isPlacementReached reports whether a leader has nothing left to do for the placement that it knows.
+func (g *Group) isPlacementReached() bool {
+	p, current := &g.placement, g.state.Membership
+	if len(p.nodes) == 0 || p.version < current.PlacementVersion {
+		return true
+	}
+	return p.nodes[0] == g.host.config.NodeID && len(current.Voters) == len(p.nodes) && len(g.findPlacedVoters()) == len(p.nodes) &&
+		len(current.Learners) == len(p.learners) &&
+		!slices.ContainsFunc(current.Learners, func(learner uint64) bool { return !g.isMemberOn(p.learners, learner) })
 }
 
 // canChangeMembership requires that the leader has applied every membership change in its log.
@@ -48,18 +73,30 @@ func (g *Group) canChangeMembership() bool {
 		g.log.getTerm(g.appliedIndex) == g.state.Term && len(g.log.readMemberships(g.appliedIndex, g.state.LastIndex)) == 0
 }
 
-// isMemberPlaced reports whether member exists and is on a node of the placement.
-func (g *Group) isMemberPlaced(member uint64) bool {
-	return slices.Contains(g.placement.nodes, memberID(member).getNodeID()) && g.getPeer(memberID(member)).absentCount < absentReportLimit
+// isMemberPlaced reports whether member exists and is on a node that is to vote.
+func (g *Group) isMemberPlaced(member uint64) bool { return g.isMemberOn(g.placement.nodes, member) }
+
+func (g *Group) isMemberOn(nodes []NodeID, member uint64) bool {
+	return slices.Contains(nodes, memberID(member).getNodeID()) && g.getPeer(memberID(member)).absentCount < absentReportLimit
 }
 
-func (g *Group) findPlacedMember(members []uint64, nodeID NodeID) (member uint64, isPresent bool) {
+func (g *Group) findMember(members []uint64, nodeID NodeID) (member uint64, isPresent bool) {
 	for _, member := range members {
-		if memberID(member).getNodeID() == nodeID && g.isMemberPlaced(member) {
+		if g.isMemberOn([]NodeID{nodeID}, member) {
 			return member, true
 		}
 	}
 	return 0, false
+}
+
+// findPlacedVoters returns the voters that the placement names, in its order.
+func (g *Group) findPlacedVoters() (voters []uint64) {
+	for _, nodeID := range g.placement.nodes {
+		if voter, isPresent := g.findMember(g.state.Membership.Voters, nodeID); isPresent {
+			voters = append(voters, voter)
+		}
+	}
+	return voters
 }
 
 func (g *Group) countHealthyTicks(member memberID) int64 {
@@ -81,6 +118,10 @@ func (g *Group) updatePeerHealth() {
 func (g *Group) convergePlacement() {
 	g.updatePeerHealth()
 	current := g.state.Membership
+	if g.host.isStopping.Load() {
+		g.transferToSuccessor()
+		return
+	}
 	if g.isDiskStalled() {
 		g.transferLeadership(current.Voters) // This replica cannot apply, so it answers no proposal.
 		return
@@ -90,7 +131,7 @@ func (g *Group) convergePlacement() {
 	}
 	for _, learner := range current.Learners {
 		isPlaced := g.isMemberPlaced(learner)
-		if isPlaced && g.countHealthyTicks(memberID(learner)) < retryTicks {
+		if isPlaced && g.countHealthyTicks(memberID(learner)) < retryTicks || g.isMemberOn(g.placement.learners, learner) {
 			continue
 		}
 		next := current.CloneVT()
@@ -100,14 +141,13 @@ func (g *Group) convergePlacement() {
 		g.proposeMembership(next)
 		return
 	}
-	var placedVoters []uint64
-	for _, nodeID := range g.placement.nodes {
-		if voter, isPresent := g.findPlacedMember(current.Voters, nodeID); isPresent {
-			placedVoters = append(placedVoters, voter)
-		} else if _, isPresent := g.findPlacedMember(current.Learners, nodeID); !isPresent {
+	members := listMembers(current)
+	for _, nodeID := range slices.Concat(g.placement.nodes, g.placement.learners) {
+		if _, isPresent := g.findMember(members, nodeID); !isPresent {
 			g.startReplicaCreation(nodeID)
 		}
 	}
+	placedVoters := g.findPlacedVoters()
 	if len(placedVoters) < len(g.placement.nodes) || g.removeUnplacedVoter() {
 		return
 	}
@@ -144,12 +184,13 @@ func (g *Group) removeUnplacedVoter() (isProposed bool) {
 // enough, if there is one.
 func (g *Group) transferLeadership(candidates []uint64) {
 	p := &g.placement
-	if p.transferDelayTicks == 0 || g.tick-p.lastTransferTick > 2*maxTransferDelayTicks {
+	if p.transferDelayTicks == 0 || time.Since(p.lastTransferTime) > g.host.convertToDuration(2*maxTransferDelayTicks) {
 		p.transferDelayTicks = minTransferDelayTicks
 	}
 	for _, voter := range candidates {
 		if memberID(voter) != g.memberID && min(g.countHealthyTicks(memberID(voter)), g.tick-p.lastTransferTick) >= p.transferDelayTicks {
 			p.lastTransferTick, p.transferDelayTicks = g.tick, min(2*p.transferDelayTicks, maxTransferDelayTicks)
+			p.lastTransferTime = time.Now()
 			g.node.TransferLeader(voter)
 			return
 		}

@@ -65,6 +65,7 @@ func (g *Group) startProof() {
 		return
 	}
 	g.proof, g.state.Unproven = newDiskProof(), true
+	g.wakeReplica()
 	g.barrier.failRounds(g.newNotReadyError(g.findUnreadableReason()))
 	g.writeState(nil)
 }

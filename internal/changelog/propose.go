@@ -50,6 +50,7 @@ func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*p
 		var backlogReduced <-chan struct{}
 		var err error
 		isRunning := g.update(func() {
+			g.wakeAllReplicas()
 			if !g.isLeader() {
 				err = g.newNotLeaderError(g.leader)
 			} else if err = g.checkDiskSpace(class); err != nil {

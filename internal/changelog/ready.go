@@ -62,6 +62,7 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 		}
 	}
 	g.role, g.leader = role, leader
+	g.wakeReplica()
 }
 
 // writeAppend handles a MsgStorageAppend. A change of the commit index alone costs no write.
@@ -80,6 +81,7 @@ func (g *Group) writeAppend(message *raftpb.Message) {
 		g.log.putSlot(entry.GetIndex(), newLogSlot(entry))
 	}
 	if mustWrite {
+		g.wakeReplica()
 		g.writeState(entries).snapshot = snapshot
 	}
 	g.deliverWhenDurable(message.GetResponses())
@@ -91,6 +93,7 @@ func (g *Group) writeState(entries []*raftpb.Entry) *pendingWrite {
 	for _, entry := range entries {
 		records = append(records, encodeEntryRecord(g.id, entry))
 	}
+	g.host.writeCount.Add(1)
 	write := &pendingWrite{startTick: g.tick}
 	g.pendingWrites = append(g.pendingWrites, write)
 	g.host.wal.Append(append(records, encodeStateRecord(g.id, g.state)), func(locations []wal.Location) {

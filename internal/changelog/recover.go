@@ -40,6 +40,7 @@ func (h *Host) RecoverGroups(ctx context.Context, lost []NodeID) ([]GroupRecover
 	var report []GroupRecovery
 	for _, group := range h.GetGroups() {
 		group.update(func() {
+			group.wakeAllReplicas()
 			if recovery := group.recoverReplica(lost); recovery.Action != "" {
 				group.logger.Warn("operator recovery", "action", recovery.Action, "lost_nodes", lost)
 				report = append(report, recovery)

@@ -10,6 +10,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -97,7 +98,7 @@ func (g *Group) sendSnapshot(recipient memberID) (err error) {
 		return err
 	}
 	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil {
-		err = encodeSnapshot(chunkWriter{stream, stallTimer}, snapshot)
+		err = encodeSnapshot(chunkWriter{stream, stallTimer, g.host.snapshotLimiter}, snapshot)
 	}
 	if err != nil && !errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the recipient's error.
 		return err
@@ -110,10 +111,14 @@ func (g *Group) sendSnapshot(recipient memberID) (err error) {
 type chunkWriter struct {
 	stream     pb.Raft_InstallSnapshotClient
 	stallTimer *time.Timer
+	limiter    *rate.Limiter
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
 	for chunk := range slices.Chunk(data, snapshotChunkBytes) {
+		if err := w.limiter.WaitN(w.stream.Context(), len(chunk)); err != nil {
+			return 0, err
+		}
 		// gRPC forbids changing a message after Send, and the caller reuses data.
 		if err := w.stream.Send(&pb.RaftSnapshotChunk{Data: bytes.Clone(chunk)}); err != nil {
 			return 0, err

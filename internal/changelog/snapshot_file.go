@@ -69,6 +69,7 @@ func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, er
 	for unsyncedBytes := 0; err == nil; {
 		var chunk []byte
 		if chunk, err = readChunk(); err == nil {
+			h.writeCount.Add(1)
 			_, err = file.Write(chunk)
 		}
 		if unsyncedBytes += len(chunk); err == nil && unsyncedBytes >= snapshotSyncBytes {

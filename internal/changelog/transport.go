@@ -94,6 +94,7 @@ func (t *transport) runQueue(key queueKey, queue *sendQueue) {
 	err := t.streamBatches(key.nodeID, queue)
 	t.host.config.Logger.Debug("stream ended", "node", key.nodeID, "error", err)
 	t.reportFailure(key.nodeID)
+	t.host.suspectNode(key.nodeID)
 	t.host.waitForTicks(1)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

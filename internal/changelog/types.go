@@ -88,4 +88,6 @@ type GroupStatus struct {
 	AwaitedNodes []NodeID
 	// LogBytes is the size of the retained log entries.
 	LogBytes int64
+	// ReadCount is the number of read barriers since the replica was opened.
+	ReadCount uint64
 }

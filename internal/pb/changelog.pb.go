@@ -233,6 +233,7 @@ type RaftMessage struct {
 	//	*RaftMessage_Query
 	//	*RaftMessage_Reply
 	//	*RaftMessage_MemberAbsent
+	//	*RaftMessage_Wake
 	Body          isRaftMessage_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -332,6 +333,15 @@ func (x *RaftMessage) GetMemberAbsent() *RaftEmpty {
 	return nil
 }
 
+func (x *RaftMessage) GetWake() *RaftEmpty {
+	if x != nil {
+		if x, ok := x.Body.(*RaftMessage_Wake); ok {
+			return x.Wake
+		}
+	}
+	return nil
+}
+
 type isRaftMessage_Body interface {
 	isRaftMessage_Body()
 }
@@ -353,6 +363,11 @@ type RaftMessage_MemberAbsent struct {
 	MemberAbsent *RaftEmpty `protobuf:"bytes,7,opt,name=member_absent,json=memberAbsent,proto3,oneof"`
 }
 
+type RaftMessage_Wake struct {
+	// The sender has not heard from a leader. The recipient ends its quiescence.
+	Wake *RaftEmpty `protobuf:"bytes,20,opt,name=wake,proto3,oneof"`
+}
+
 func (*RaftMessage_Protocol) isRaftMessage_Body() {}
 
 func (*RaftMessage_Query) isRaftMessage_Body() {}
@@ -360,6 +375,8 @@ func (*RaftMessage_Query) isRaftMessage_Body() {}
 func (*RaftMessage_Reply) isRaftMessage_Body() {}
 
 func (*RaftMessage_MemberAbsent) isRaftMessage_Body() {}
+
+func (*RaftMessage_Wake) isRaftMessage_Body() {}
 
 // The fields of raftpb.Message that cross the network.
 type RaftProtocolMessage struct {
@@ -376,7 +393,9 @@ type RaftProtocolMessage struct {
 	// The sender is not yet fit to become a voter or the leader.
 	IsCatchingUp bool `protobuf:"varint,10,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
 	// The lowest admission class for which the sender's disk has space.
-	LowestClass   int32 `protobuf:"varint,11,opt,name=lowest_class,json=lowestClass,proto3" json:"lowest_class,omitempty"`
+	LowestClass int32 `protobuf:"varint,11,opt,name=lowest_class,json=lowestClass,proto3" json:"lowest_class,omitempty"`
+	// In a heartbeat, asks the follower to stop its timeouts. In the response, confirms that.
+	IsQuiescent   bool `protobuf:"varint,20,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -486,6 +505,13 @@ func (x *RaftProtocolMessage) GetLowestClass() int32 {
 		return x.LowestClass
 	}
 	return 0
+}
+
+func (x *RaftProtocolMessage) GetIsQuiescent() bool {
+	if x != nil {
+		return x.IsQuiescent
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -1154,7 +1180,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x11recipient_node_id\x18\x03 \x01(\x06R\x0frecipientNodeId\"z\n" +
 	"\tRaftBatch\x126\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1a.genswitch.v1.RaftEnvelopeR\benvelope\x125\n" +
-	"\bmessages\x18\x02 \x03(\v2\x19.genswitch.v1.RaftMessageR\bmessages\"\xe5\x02\n" +
+	"\bmessages\x18\x02 \x03(\v2\x19.genswitch.v1.RaftMessageR\bmessages\"\x94\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -1163,8 +1189,9 @@ const file_changelog_proto_rawDesc = "" +
 	"\bprotocol\x18\x04 \x01(\v2!.genswitch.v1.RaftProtocolMessageH\x00R\bprotocol\x124\n" +
 	"\x05query\x18\x05 \x01(\v2\x1c.genswitch.v1.RaftStateQueryH\x00R\x05query\x124\n" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
-	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsentB\x06\n" +
-	"\x04body\"\xd5\x02\n" +
+	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
+	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wakeB\x06\n" +
+	"\x04body\"\xf8\x02\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1178,7 +1205,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\acontext\x18\t \x01(\fR\acontext\x12$\n" +
 	"\x0eis_catching_up\x18\n" +
 	" \x01(\bR\fisCatchingUp\x12!\n" +
-	"\flowest_class\x18\v \x01(\x05R\vlowestClass\"]\n" +
+	"\flowest_class\x18\v \x01(\x05R\vlowestClass\x12!\n" +
+	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
@@ -1290,26 +1318,27 @@ var file_changelog_proto_depIdxs = []int32{
 	7,  // 3: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
 	8,  // 4: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
 	1,  // 5: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
-	6,  // 6: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	9,  // 7: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	11, // 8: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 9: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	9,  // 10: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 11: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	9,  // 12: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 13: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	9,  // 14: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	3,  // 15: genswitch.v1.Raft.Send:input_type -> genswitch.v1.RaftBatch
-	10, // 16: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	12, // 17: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	1,  // 18: genswitch.v1.Raft.Send:output_type -> genswitch.v1.RaftEmpty
-	1,  // 19: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	13, // 20: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	1,  // 6: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
+	6,  // 7: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	9,  // 8: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	11, // 9: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 10: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	9,  // 11: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 12: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	9,  // 13: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 14: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	9,  // 15: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	3,  // 16: genswitch.v1.Raft.Send:input_type -> genswitch.v1.RaftBatch
+	10, // 17: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	12, // 18: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	1,  // 19: genswitch.v1.Raft.Send:output_type -> genswitch.v1.RaftEmpty
+	1,  // 20: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	13, // 21: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -1322,6 +1351,7 @@ func file_changelog_proto_init() {
 		(*RaftMessage_Query)(nil),
 		(*RaftMessage_Reply)(nil),
 		(*RaftMessage_MemberAbsent)(nil),
+		(*RaftMessage_Wake)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

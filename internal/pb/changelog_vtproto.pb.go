@@ -137,6 +137,15 @@ func (m *RaftMessage_MemberAbsent) CloneVT() isRaftMessage_Body {
 	return r
 }
 
+func (m *RaftMessage_Wake) CloneVT() isRaftMessage_Body {
+	if m == nil {
+		return (*RaftMessage_Wake)(nil)
+	}
+	r := new(RaftMessage_Wake)
+	r.Wake = m.Wake.CloneVT()
+	return r
+}
+
 func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	if m == nil {
 		return (*RaftProtocolMessage)(nil)
@@ -151,6 +160,7 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.RejectHint = m.RejectHint
 	r.IsCatchingUp = m.IsCatchingUp
 	r.LowestClass = m.LowestClass
+	r.IsQuiescent = m.IsQuiescent
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -590,6 +600,31 @@ func (this *RaftMessage_MemberAbsent) EqualVT(thatIface isRaftMessage_Body) bool
 	return true
 }
 
+func (this *RaftMessage_Wake) EqualVT(thatIface isRaftMessage_Body) bool {
+	that, ok := thatIface.(*RaftMessage_Wake)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Wake, that.Wake; p != q {
+		if p == nil {
+			p = &RaftEmpty{}
+		}
+		if q == nil {
+			q = &RaftEmpty{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 	if this == that {
 		return true
@@ -641,6 +676,9 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 		return false
 	}
 	if this.LowestClass != that.LowestClass {
+		return false
+	}
+	if this.IsQuiescent != that.IsQuiescent {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1226,6 +1264,33 @@ func (m *RaftMessage_MemberAbsent) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	}
 	return len(dAtA) - i, nil
 }
+func (m *RaftMessage_Wake) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RaftMessage_Wake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Wake != nil {
+		size, err := m.Wake.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *RaftProtocolMessage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1255,6 +1320,18 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsQuiescent {
+		i--
+		if m.IsQuiescent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.LowestClass != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestClass))
@@ -2022,6 +2099,20 @@ func (m *RaftMessage_MemberAbsent) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *RaftMessage_Wake) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Wake != nil {
+		l = m.Wake.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *RaftProtocolMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2064,6 +2155,9 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 	}
 	if m.LowestClass != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestClass))
+	}
+	if m.IsQuiescent {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2795,6 +2889,47 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &RaftMessage_MemberAbsent{MemberAbsent: v}
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Wake", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*RaftMessage_Wake); ok {
+				if err := oneof.Wake.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &RaftEmpty{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &RaftMessage_Wake{Wake: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3087,6 +3222,26 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsQuiescent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsQuiescent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
