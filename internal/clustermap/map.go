@@ -29,13 +29,28 @@ type Partition struct {
 	ID       keyspace.PartitionID
 	Range    keyspace.Range
 	Replicas []Node
-	// PlacementVersion is the version of the map in which Replicas last changed.
+	// Readers serve reads like Replicas, but do not vote.
+	Readers []Node
+	// MoveTarget, if not nil, is a new replica that receives no requests yet.
+	MoveTarget *Node
+	// PlacementVersion is the version of the map in which any of these nodes last changed.
 	PlacementVersion uint64
 }
 
 // HasReplica reports whether the node is among p.Replicas.
 func (p *Partition) HasReplica(id NodeID) bool {
 	return slices.ContainsFunc(p.Replicas, func(node Node) bool { return node.ID == id })
+}
+
+// GetServingNodes returns Replicas followed by Readers. The result must not be modified.
+func (p *Partition) GetServingNodes() []Node { return append(slices.Clip(p.Replicas), p.Readers...) }
+
+// GetLearners returns Readers followed by MoveTarget. The result must not be modified.
+func (p *Partition) GetLearners() []Node {
+	if p.MoveTarget == nil {
+		return p.Readers
+	}
+	return append(slices.Clip(p.Readers), *p.MoveTarget)
 }
 
 // Map is one committed version of the cluster's state. It is immutable, with all that it refers to.
@@ -59,7 +74,7 @@ type Map struct {
 func Decode(encoded *pb.ClusterMap) (*Map, error) {
 	m := &Map{
 		Version: encoded.GetVersion(), Configuration: encoded.GetConfiguration(), Encoded: encoded,
-		nodesByID: map[NodeID]Node{}, groupsByID: map[keyspace.PartitionID]*Partition{},
+		nodesByID: make(map[NodeID]Node, len(encoded.GetNodes())), groupsByID: make(map[keyspace.PartitionID]*Partition, len(encoded.GetPartitions())+1),
 	}
 	for _, info := range encoded.GetNodes() {
 		node := Node{NodeID(info.Id), info.Address}
@@ -90,16 +105,31 @@ func (m *Map) addGroup(id keyspace.PartitionID, placement *pb.Placement) (*Parti
 	if len(placement.GetNodeIds()) == 0 || m.groupsByID[id] != nil {
 		return nil, fmt.Errorf("cluster map version %d: group %d is repeated or has no replica", m.Version, id)
 	}
-	group := &Partition{ID: id, PlacementVersion: placement.Version}
-	for _, nodeID := range placement.NodeIds {
-		node, found := m.FindNode(NodeID(nodeID))
-		if !found {
-			return nil, fmt.Errorf("cluster map version %d: group %d names the unknown node %s", m.Version, id, NodeID(nodeID))
+	nodeIDs := ListPlacedNodes(placement)
+	nodes := make([]Node, len(nodeIDs))
+	for i, nodeID := range nodeIDs {
+		var found bool
+		if nodes[i], found = m.FindNode(NodeID(nodeID)); !found || slices.Contains(nodeIDs[:i], nodeID) {
+			return nil, fmt.Errorf("cluster map version %d: group %d names the unknown or repeated node %s", m.Version, id, NodeID(nodeID))
 		}
-		group.Replicas = append(group.Replicas, node)
+	}
+	voterCount, servingCount := len(placement.NodeIds), len(placement.NodeIds)+len(placement.ReaderNodeIds)
+	group := &Partition{ID: id, PlacementVersion: placement.Version, Replicas: slices.Clip(nodes[:voterCount]), Readers: slices.Clip(nodes[voterCount:servingCount])}
+	if placement.Move != nil {
+		group.MoveTarget = &nodes[servingCount]
 	}
 	m.groupsByID[id] = group
 	return group, nil
+}
+
+// ListPlacedNodes returns the voters, the readers and the target of the move, in that order. The result
+// must not be modified.
+func ListPlacedNodes(placement *pb.Placement) []uint64 {
+	nodeIDs := append(slices.Clip(placement.NodeIds), placement.ReaderNodeIds...)
+	if placement.Move != nil {
+		nodeIDs = append(nodeIDs, placement.Move.TargetNodeId)
+	}
+	return nodeIDs
 }
 
 // FindNode returns the member with this ID.
@@ -110,6 +140,11 @@ func (m *Map) FindNode(id NodeID) (Node, bool) {
 
 // IsRetired reports whether the identity was replaced or removed.
 func (m *Map) IsRetired(id NodeID) bool { return slices.Contains(m.Encoded.RetiredNodeIds, uint64(id)) }
+
+// IsDrained reports whether the identity was retired at the operator's request.
+func (m *Map) IsDrained(id NodeID) bool {
+	return slices.ContainsFunc(m.Encoded.DrainedNodes, func(node *pb.NodeInfo) bool { return NodeID(node.Id) == id })
+}
 
 // GetGroup returns the partition with this ID, the control group for ControlGroupID, or nil.
 func (m *Map) GetGroup(id keyspace.PartitionID) *Partition { return m.groupsByID[id] }

@@ -38,7 +38,9 @@ type Status struct {
 	ControlLeader string `json:"control_leader"`
 	MapVersion    uint64 `json:"map_version"`
 	// Healthy means that every node and every replica is.
-	Healthy    bool          `json:"healthy"`
+	Healthy bool `json:"healthy"`
+	// MoveCount is the number of groups that are creating a replica.
+	MoveCount  int           `json:"move_count"`
 	Nodes      []NodeStatus  `json:"nodes"`
 	Control    GroupStatus   `json:"control"`
 	Partitions []GroupStatus `json:"partitions"`
@@ -51,6 +53,8 @@ type NodeStatus struct {
 	Healthy      bool   `json:"healthy"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
+	Zone         string `json:"zone,omitempty"`
+	Draining     bool   `json:"draining,omitempty"`
 }
 
 // GroupStatus describes a partition or the control group.
@@ -62,6 +66,10 @@ type GroupStatus struct {
 	// Healthy means that there is a leader and that every replica is healthy.
 	Healthy  bool            `json:"healthy"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	// Readers are the addresses of the read-only replicas of a hot partition.
+	Readers []string `json:"readers,omitempty"`
+	// MoveTarget is the address of a replica that is being created.
+	MoveTarget string `json:"move_target,omitempty"`
 }
 
 // ReplicaStatus describes one replica.
@@ -128,10 +136,18 @@ func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *Status {
 			replicaCounts[node.ID]++
 		}
 	}
-	for _, node := range m.Nodes {
+	for _, group := range m.GetGroups() {
+		if group.MoveTarget != nil {
+			status.MoveCount++
+		}
+	}
+	for i, node := range m.Nodes {
 		healthy := descriptions[node.ID] != nil
 		status.Healthy = status.Healthy && healthy
-		status.Nodes = append(status.Nodes, NodeStatus{node.ID.String(), node.Address, healthy, replicaCounts[node.ID], leaderCounts[node.Address]})
+		status.Nodes = append(status.Nodes, NodeStatus{
+			ID: node.ID.String(), Address: node.Address, Healthy: healthy, ReplicaCount: replicaCounts[node.ID], LeaderCount: leaderCounts[node.Address],
+			Zone: m.Encoded.Nodes[i].Zone, Draining: m.Encoded.Nodes[i].IsDraining,
+		})
 	}
 	return status
 }
@@ -154,6 +170,12 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions) GroupS
 		}
 		status.Healthy = status.Healthy && replica.Healthy
 		status.Replicas = append(status.Replicas, replica)
+	}
+	for _, node := range group.Readers {
+		status.Readers = append(status.Readers, node.Address)
+	}
+	if group.MoveTarget != nil {
+		status.MoveTarget = group.MoveTarget.Address
 	}
 	status.Healthy = status.Healthy && status.Leader != ""
 	return status

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// consensusTimeout bounds one read barrier or proposal of the control group.
 	consensusTimeout = 3 * time.Second
 	retryDelay       = 100 * time.Millisecond
+	// surveyScaleReplicaCount replicas double the interval between surveys.
+	surveyScaleReplicaCount = 4000
 )
 
 // controller is the volatile state of one term's leader.
@@ -26,13 +29,17 @@ type controller struct {
 	termContext context.Context
 	// gateSlot admits one gate at a time.
 	gateSlot chan struct{}
-	// acknowledged signals a change of acknowledgedRevisions.
+	// updateSlot admits one update of the map at a time. Racing updates would repeat each other's work.
+	updateSlot chan struct{}
+	// acknowledged signals a change of acknowledgements.
 	acknowledged chan struct{}
 
 	// mutex protects the fields below.
 	mutex sync.Mutex
-	// acknowledgedRevisions holds the configuration revision that each partition confirmed in this term.
-	acknowledgedRevisions map[uint32]uint64
+	// acknowledgements holds what each partition last confirmed in this term.
+	acknowledgements map[uint32]acknowledgement
+	// deliveringPartitions have an append of a configuration in progress.
+	deliveringPartitions map[uint32]bool
 	// buildStarts holds the first observation of each running build, by generation ID.
 	buildStarts map[uint64]progressSample
 }
@@ -40,8 +47,8 @@ type controller struct {
 func newController(ctx context.Context, config Config, log Log, term uint64) *controller {
 	return &controller{
 		Config: config, log: log, term: term, termContext: ctx,
-		gateSlot: make(chan struct{}, 1), acknowledged: make(chan struct{}, 1),
-		acknowledgedRevisions: map[uint32]uint64{}, buildStarts: map[uint64]progressSample{},
+		gateSlot: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), acknowledged: make(chan struct{}, 1),
+		acknowledgements: map[uint32]acknowledgement{}, deliveringPartitions: map[uint32]bool{}, buildStarts: map[uint64]progressSample{},
 	}
 }
 
@@ -69,7 +76,7 @@ func (c *controller) commitFirstMap(ctx context.Context) (*pb.ClusterMap, error)
 	if err != nil {
 		return nil, err
 	}
-	if _, err := c.swapMap(ctx, 0, first.Encoded); err != nil {
+	if _, err := c.swapMap(ctx, nil, first.Encoded); err != nil {
 		return nil, err
 	}
 	return c.State.getMap(), nil
@@ -79,6 +86,12 @@ func (c *controller) commitFirstMap(ctx context.Context) (*pb.ClusterMap, error)
 // resulting map. The copy already has the next version. If modify changes the configuration, its
 // revision is advanced. modify runs again whenever another update wins the race.
 func (c *controller) updateMap(ctx context.Context, modify func(next *pb.ClusterMap) error) (*pb.ClusterMap, error) {
+	select {
+	case c.updateSlot <- struct{}{}:
+		defer func() { <-c.updateSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
 	for {
 		current, err := c.readMap(ctx)
 		if err != nil {
@@ -96,19 +109,24 @@ func (c *controller) updateMap(ctx context.Context, modify func(next *pb.Cluster
 		if !next.Configuration.EqualVT(current.Configuration) {
 			next.Configuration.Revision++
 		}
-		if swapped, err := c.swapMap(ctx, current.Version, next); err != nil || swapped {
+		if swapped, err := c.swapMap(ctx, current, next); err != nil || swapped {
 			return next, err
 		}
 	}
 }
 
-// swapMap reports whether next replaced the map of expectedVersion.
-func (c *controller) swapMap(ctx context.Context, expectedVersion uint64, next *pb.ClusterMap) (bool, error) {
+// swapMap reports whether next replaced expected, which is nil for the first map.
+func (c *controller) swapMap(ctx context.Context, expected, next *pb.ClusterMap) (bool, error) {
 	// An invalid map would stop every replica that applies it.
 	if _, err := clustermap.Decode(next); err != nil {
 		return false, err
 	}
-	data, err := (&pb.ControlCommand{ExpectedVersion: expectedVersion, Map: next}).MarshalVT()
+	command := &pb.ControlCommand{Map: next}
+	if expected != nil {
+		next.Nonce = rand.Uint64()
+		command = &pb.ControlCommand{ExpectedVersion: expected.Version, Delta: clustermap.ComputeDelta(expected, next)}
+	}
+	data, err := command.MarshalVT()
 	if err != nil {
 		return false, err
 	}
@@ -119,6 +137,12 @@ func (c *controller) swapMap(ctx context.Context, expectedVersion uint64, next *
 	defer cancel()
 	result, err := c.log.Propose(ctx, data, changelog.ClassUrgent)
 	return result == true, err
+}
+
+// scaleInterval lengthens the interval between surveys with the size of the cluster, so that they take
+// a bounded share of the controller's processor.
+func scaleInterval(interval time.Duration, m *clustermap.Map) time.Duration {
+	return interval + interval*time.Duration(len(m.Partitions)*int(m.Encoded.ReplicaCount))/surveyScaleReplicaCount
 }
 
 // waitForMap returns the first committed map that satisfies condition.

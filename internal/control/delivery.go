@@ -2,45 +2,95 @@ package control
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/transport"
 )
 
-// runDelivery appends each new configuration to one partition, which the first one initializes.
-// Partitions are independent, so one without a majority delays no other.
-func (c *controller) runDelivery(ctx context.Context, partition *pb.PartitionInfo) {
-	for ctx.Err() == nil {
-		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
-			return c.getAcknowledgedRevision(m, partition.Id) < m.Configuration.Revision
-		})
-		if err != nil {
+// acknowledgement says that the keys have committed a revision. It also holds for any part of them.
+type acknowledgement struct {
+	keys     keyspace.Range
+	revision uint64
+}
+
+// runDelivery appends each new configuration to all partitions, which the first one initializes.
+func (c *controller) runDelivery(ctx context.Context) {
+	var deliveries sync.WaitGroup
+	defer deliveries.Wait()
+	finished := make(chan struct{}, 1)
+	for {
+		current, changed := c.Watcher.SubscribeToMap()
+		if partitions := c.claimPendingPartitions(current); len(partitions) > 0 {
+			deliveries.Go(func() { c.deliverConfiguration(ctx, current, partitions, finished) })
+		}
+		select {
+		case <-changed:
+		case <-finished:
+		case <-ctx.Done():
 			return
 		}
-		if fault.IsPlanted(fault.AcknowledgeRouteEarly) && !isRouteDelivered(current.Encoded) {
-			sleepFor(ctx, 2*time.Second)
+	}
+}
+
+// claimPendingPartitions returns the partitions that lack the configuration and have no append in progress.
+func (c *controller) claimPendingPartitions(m *clustermap.Map) (partitions []*clustermap.Partition) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i, partition := range m.Encoded.Partitions {
+		if !c.deliveringPartitions[partition.Id] && c.isPending(m.Encoded, partition, m.Configuration.Revision) {
+			c.deliveringPartitions[partition.Id] = true
+			partitions = append(partitions, m.Partitions[i])
 		}
-		request := &pb.AppendRequest{PartitionId: partition.Id, Configuration: current.Configuration, InitialRange: partition.Range,
-			CloseTimestamp: getLastSnapshotTimestamp(current.Configuration)}
-		response, err := c.appendRecord(ctx, request, keyspace.DecodeRange(partition.Range))
+	}
+	return partitions
+}
+
+// deliverConfiguration releases each claimed partition as soon as it has a result. It signals finished
+// if that partition may need another append.
+func (c *controller) deliverConfiguration(ctx context.Context, m *clustermap.Map, partitions []*clustermap.Partition, finished chan<- struct{}) {
+	if fault.IsPlanted(fault.AcknowledgeRouteEarly) && !isRouteDelivered(m.Encoded) {
+		sleepFor(ctx, 2*time.Second)
+	}
+	record := &pb.AppendRequest{Configuration: m.Configuration, CloseTimestamp: getLastSnapshotTimestamp(m.Configuration)}
+	c.appendRecords(ctx, partitions, record, func(partition *clustermap.Partition, response *pb.AppendResponse, err error) {
+		if ctx.Err() != nil {
+			return
+		}
 		if err != nil {
-			if sleepFor(ctx, retryDelay) {
-				c.Logger.Warn("a partition lacks the configuration", "partition", partition.Id, "revision", current.Configuration.Revision, "error", err)
-			}
-			continue
+			c.Logger.Warn("a partition lacks the configuration", "partition", partition.ID, "revision", m.Configuration.Revision, "error", err)
+			time.AfterFunc(retryDelay, func() {
+				c.releasePartition(partition, nil)
+				sendSignal(finished)
+			})
+			return
 		}
-		c.mutex.Lock()
-		c.acknowledgedRevisions[partition.Id] = response.ConfigurationRevision
-		c.mutex.Unlock()
-		select {
-		case c.acknowledged <- struct{}{}:
-		default:
+		c.releasePartition(partition, response)
+		if c.Watcher.GetMap() != m {
+			sendSignal(finished)
 		}
+		sendSignal(c.acknowledged)
+	})
+}
+
+// releasePartition ends a claim. response is nil after a failure.
+func (c *controller) releasePartition(partition *clustermap.Partition, response *pb.AppendResponse) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	delete(c.deliveringPartitions, uint32(partition.ID))
+	if response != nil {
+		c.acknowledgements[uint32(partition.ID)] = acknowledgement{partition.Range, response.ConfigurationRevision}
+	}
+}
+
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
 	}
 }
 
@@ -52,25 +102,6 @@ func getLastSnapshotTimestamp(configuration *pb.Configuration) (last uint64) {
 	return last
 }
 
-// appendRecord accepts only a reply that covers exactly expectedRange.
-func (c *controller) appendRecord(ctx context.Context, request *pb.AppendRequest, expectedRange keyspace.Range) (*pb.AppendResponse, error) {
-	response, err := dispatch.CallLeader(ctx, c.Dispatcher, keyspace.PartitionID(request.PartitionId), transport.InteractiveTraffic,
-		func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
-			return client.Append(ctx, request)
-		})
-	if err != nil {
-		return nil, err
-	}
-	return response, checkRange(response.Range, expectedRange)
-}
-
-func checkRange(encoded *pb.KeyRange, expected keyspace.Range) error {
-	if actual := keyspace.DecodeRange(encoded); actual != expected {
-		return apierror.New(apierror.WrongRange, "the reply covers %s, expected %s", actual, expected)
-	}
-	return nil
-}
-
 // runDeliveryRecorder commits the fact that all partitions have a configuration. What clients are
 // told derives from that record, so it does not regress when the controller changes.
 func (c *controller) runDeliveryRecorder(ctx context.Context) {
@@ -80,6 +111,7 @@ func (c *controller) runDeliveryRecorder(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		sleepFor(ctx, time.Millisecond) // Acknowledgements arrive in bursts, and each check reads the whole map.
 		for latest := c.State.getMap(); len(c.getPendingPartitions(latest, latest.Configuration.Revision)) == 0; {
 			_, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
 				if next.DeliveredConfiguration.GetRevision() < latest.Configuration.Revision {
@@ -94,17 +126,22 @@ func (c *controller) runDeliveryRecorder(ctx context.Context) {
 	}
 }
 
-func (c *controller) getAcknowledgedRevision(m *pb.ClusterMap, partitionID uint32) uint64 {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return max(c.acknowledgedRevisions[partitionID], m.DeliveredConfiguration.GetRevision())
+// isPending requires mutex.
+func (c *controller) isPending(m *pb.ClusterMap, partition *pb.PartitionInfo, revision uint64) bool {
+	if m.DeliveredConfiguration.GetRevision() >= revision {
+		return false
+	}
+	confirmed, keys := c.acknowledgements[partition.Id], keyspace.DecodeRange(partition.Range)
+	return confirmed.revision < revision || !confirmed.keys.Contains(keys.First) || !confirmed.keys.Contains(keys.Last)
 }
 
 // getPendingPartitions returns the partitions that are not known to have committed revision.
 func (c *controller) getPendingPartitions(m *pb.ClusterMap, revision uint64) []uint32 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	var pending []uint32
 	for _, partition := range m.Partitions {
-		if c.getAcknowledgedRevision(m, partition.Id) < revision {
+		if c.isPending(m, partition, revision) {
 			pending = append(pending, partition.Id)
 		}
 	}

@@ -160,6 +160,7 @@ func startFixture(t *testing.T) *fixture {
 		nodes = append(nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server *grpc.Server) {
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
+			pb.RegisterBatchServer(server, NewBatchServer(node))
 		})})
 	}
 	config := Config{GetLog: func() Log { return f.log }, Pool: transport.NewPool(credentials), Logger: slog.New(slog.DiscardHandler)}

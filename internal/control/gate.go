@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -163,48 +164,75 @@ func (g *gate) waitUntilUnreachable(ctx context.Context, node clustermap.Node) {
 func (g *gate) runRound(ctx context.Context, clusterMap *clustermap.Map, verificationID uint64, wait time.Duration) {
 	g.roundStart, g.passedTimestamp = time.Now(), math.MaxUint64
 	closeTimestamp := max(uint64(fault.GetWallTime().UnixNano()), getLastSnapshotTimestamp(clusterMap.Configuration))
-	var partitions sync.WaitGroup
-	for _, partition := range clusterMap.Partitions {
-		partitions.Go(func() {
-			appendContext, cancel := context.WithTimeout(ctx, maxGateLag)
-			defer cancel()
-			request := &pb.AppendRequest{PartitionId: uint32(partition.ID), CloseTimestamp: closeTimestamp,
-				Configuration: clusterMap.Configuration, VerificationId: verificationID}
-			record, err := g.appendRecord(appendContext, request, partition.Range)
-			if err != nil {
-				g.recordFailure(fmt.Sprintf("partition %d did not commit the verification record: %v", partition.ID, err), allChecks...)
-				return
-			}
-			g.resultMutex.Lock()
-			g.passedTimestamp = min(g.passedTimestamp, record.Timestamp)
-			g.resultMutex.Unlock()
-			g.verifyPartition(partition, &pb.VerifyRequest{
-				PartitionId: request.PartitionId, VerificationId: verificationID, Timestamp: record.Timestamp,
-				CandidateGenerationId: g.candidate.Id, ActiveGenerationId: g.route.ActiveGenerationId,
-				WaitMilliseconds: uint32(wait.Milliseconds()),
-			})
-		})
+	appendContext, cancel := context.WithTimeout(ctx, maxGateLag)
+	defer cancel()
+	var recorded []*clustermap.Partition
+	batches := map[clustermap.Node][]*pb.VerifyRequest{}
+	request := &pb.AppendRequest{CloseTimestamp: closeTimestamp, Configuration: clusterMap.Configuration, VerificationId: verificationID}
+	g.appendRecords(appendContext, clusterMap.Partitions, request, func(partition *clustermap.Partition, record *pb.AppendResponse, err error) {
+		if err != nil {
+			g.recordFailure(fmt.Sprintf("partition %d did not commit the verification record: %v", partition.ID, err), allChecks...)
+			return
+		}
+		verification := &pb.VerifyRequest{
+			PartitionId: uint32(partition.ID), VerificationId: verificationID, Timestamp: record.Timestamp,
+			CandidateGenerationId: g.candidate.Id, ActiveGenerationId: g.route.ActiveGenerationId,
+			WaitMilliseconds: uint32(wait.Milliseconds()),
+		}
+		g.resultMutex.Lock()
+		defer g.resultMutex.Unlock()
+		g.passedTimestamp, recorded = min(g.passedTimestamp, record.Timestamp), append(recorded, partition)
+		for _, node := range partition.GetServingNodes() {
+			batches[node] = append(batches[node], verification)
+		}
+	})
+	results := g.verifyNodes(batches)
+	for _, partition := range recorded {
+		g.judgePartition(partition, verificationID, results)
 	}
-	partitions.Wait()
 }
 
-// verifyPartition requires every replica that answers to pass, and a majority to answer.
-func (g *gate) verifyPartition(partition *clustermap.Partition, request *pb.VerifyRequest) {
-	responses := make([]*pb.VerifyResponse, len(partition.Replicas))
-	errs := make([]error, len(partition.Replicas))
-	var calls sync.WaitGroup
-	for i, node := range partition.Replicas {
-		calls.Go(func() { responses[i], errs[i] = g.verifyReplica(node, request, partition) })
-	}
-	calls.Wait()
+// verifyNodes returns a result for every request, with one call to each node.
+func (g *gate) verifyNodes(batches map[clustermap.Node][]*pb.VerifyRequest) map[replicaKey]*pb.VerifyResult {
+	results := map[replicaKey]*pb.VerifyResult{}
+	runInParallel(slices.Collect(maps.Keys(batches)), func(_ int, node clustermap.Node) {
+		var response *pb.VerifyBatchResponse
+		connection, err := g.Pool.Dial(node.Address)
+		if err == nil {
+			response, err = pb.NewBatchClient(connection).VerifyBatch(g.nodeContexts[node.ID], &pb.VerifyBatchRequest{Requests: batches[node]})
+		}
+		g.resultMutex.Lock()
+		defer g.resultMutex.Unlock()
+		for i, request := range batches[node] {
+			if key := (replicaKey{node.ID, request.PartitionId}); err != nil {
+				results[key] = &pb.VerifyResult{Error: err.Error()}
+			} else {
+				results[key] = response.Results[i]
+			}
+		}
+	})
+	return results
+}
 
+// judgePartition requires every replica that answers to pass, readers included, and a majority of the
+// voters to answer.
+func (g *gate) judgePartition(partition *clustermap.Partition, verificationID uint64, results map[replicaKey]*pb.VerifyResult) {
+	voterCount := 0
 	var silent, digests []string
 	distinctDigests := map[uint64]bool{}
-	for i, response := range responses {
-		address := partition.Replicas[i].Address
-		if errs[i] != nil {
-			silent = append(silent, fmt.Sprintf("%s: %v", address, errs[i]))
+	for _, node := range partition.GetServingNodes() {
+		result := results[replicaKey{node.ID, uint32(partition.ID)}]
+		address, response := node.Address, result.Response
+		if response == nil {
+			silent = append(silent, address+": "+result.Error)
 			continue
+		}
+		if err := checkRange(response.Range, partition.Range); err != nil {
+			silent = append(silent, address+": "+err.Error())
+			continue
+		}
+		if partition.HasReplica(node.ID) {
+			voterCount++
 		}
 		for name, failure := range map[checkName]string{
 			checkBuilt: response.BuiltFailure, checkLag: response.LagFailure,
@@ -214,7 +242,7 @@ func (g *gate) verifyPartition(partition *clustermap.Partition, request *pb.Veri
 				g.recordFailure(fmt.Sprintf("partition %d on %s: %s", partition.ID, address, failure), name)
 			}
 		}
-		if request.VerificationId != 0 && response.PermissionsFailure == "" {
+		if verificationID != 0 && response.PermissionsFailure == "" {
 			distinctDigests[response.PermissionsDigest] = true
 			digests = append(digests, fmt.Sprintf("%016x on %s", response.PermissionsDigest, address))
 		}
@@ -222,21 +250,9 @@ func (g *gate) verifyPartition(partition *clustermap.Partition, request *pb.Veri
 	if len(distinctDigests) > 1 {
 		g.recordFailure(fmt.Sprintf("partition %d: the digests of ACLs and memberships differ: %s", partition.ID, strings.Join(digests, ", ")), checkPermissions)
 	}
-	if !isMajority(len(responses)-len(silent), partition) {
-		g.recordFailure(fmt.Sprintf("partition %d: no majority of %d replicas answered (%s)", partition.ID, len(responses), strings.Join(silent, ", ")), allChecks...)
+	if !isMajority(voterCount, partition) {
+		g.recordFailure(fmt.Sprintf("partition %d: no majority of %d replicas answered (%s)", partition.ID, len(partition.Replicas), strings.Join(silent, ", ")), allChecks...)
 	}
-}
-
-func (g *gate) verifyReplica(node clustermap.Node, request *pb.VerifyRequest, partition *clustermap.Partition) (*pb.VerifyResponse, error) {
-	connection, err := g.Pool.Dial(node.Address)
-	if err != nil {
-		return nil, err
-	}
-	response, err := pb.NewDataClient(connection).Verify(g.nodeContexts[node.ID], request)
-	if err != nil {
-		return nil, err
-	}
-	return response, checkRange(response.Range, partition.Range)
 }
 
 func (g *gate) recordFailure(detail string, names ...checkName) {

@@ -18,6 +18,7 @@ const FirstMapVersion = 1
 const (
 	defaultReplicaCount      = 3
 	defaultPartitionsPerNode = 4
+	maxControlSize           = 5
 	maxPartitionCount        = 1 << 14
 	firstGenerationID        = 1
 	firstGenerationName      = "g1"
@@ -32,6 +33,8 @@ type Layout struct {
 	ReplicaCount int
 	// SplitOrgs maps an organization to the exact number of partitions that it spans.
 	SplitOrgs map[string]int
+	// Placement may be nil.
+	Placement *pb.PlacementPolicy
 }
 
 // Validate reports a value that is out of range.
@@ -66,7 +69,7 @@ func BuildFirstMap(nodes []*pb.NodeInfo, layout Layout) (*pb.ClusterMap, error) 
 	first := &pb.ClusterMap{
 		ClusterId: rand.Uint64(), Version: FirstMapVersion, Nodes: nodes, ReplicaCount: uint32(replicaCount),
 		Control:     buildPlacement(nodes, 0, getControlSize(len(nodes))),
-		RouteChange: &pb.RouteChange{Revision: 1},
+		RouteChange: &pb.RouteChange{Revision: 1}, PlacementPolicy: layout.Placement,
 		Configuration: &pb.Configuration{
 			Revision: 1, LastGenerationId: firstGenerationID,
 			Generations: []*pb.Generation{{Id: firstGenerationID, Name: firstGenerationName, Scheme: scheme.EncodeJSON(), Ready: true}},
@@ -76,13 +79,14 @@ func BuildFirstMap(nodes []*pb.NodeInfo, layout Layout) (*pb.ClusterMap, error) 
 	for i, keys := range layout.buildRanges(len(nodes)) {
 		first.Partitions = append(first.Partitions, &pb.PartitionInfo{Id: uint32(i + 1), Range: keys.Encode(), Placement: buildPlacement(nodes, i, replicaCount)})
 	}
+	balanceFirstMap(first)
 	return first, nil
 }
 
 // getControlSize returns how many nodes of a cluster belong to the control group.
 func getControlSize(nodeCount int) int {
 	if nodeCount >= 7 {
-		return 5
+		return maxControlSize
 	}
 	return min(nodeCount, 3)
 }

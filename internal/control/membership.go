@@ -58,22 +58,25 @@ func registerNode(next *pb.ClusterMap, node *pb.NodeInfo) {
 		return
 	}
 	if i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Id == node.Id }); i >= 0 {
-		next.Nodes[i].Address = node.Address
+		next.Nodes[i].Address, next.Nodes[i].Zone = node.Address, node.Zone
 		return
 	}
 	i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Address == node.Address })
 	if i < 0 {
 		next.Nodes = append(next.Nodes, node)
-		fillPlacements(next)
+		if len(next.Nodes) <= int(next.ReplicaCount) {
+			fillPlacements(next) // There is no choice for the planner to make.
+		}
 		return
 	}
 	replacedID := next.Nodes[i].Id
-	next.Nodes[i] = node
+	next.Nodes[i].Id, next.Nodes[i].Zone = node.Id, node.Zone
 	next.RetiredNodeIds = append(next.RetiredNodeIds, replacedID)
 	for _, placement := range getPlacements(next) {
 		if j := slices.Index(placement.NodeIds, replacedID); j >= 0 {
 			placement.NodeIds[j], placement.Version = node.Id, next.Version
 		}
+		dropLearners(placement, next.Version, replacedID)
 	}
 }
 
@@ -92,9 +95,20 @@ func removeNodes(next *pb.ClusterMap, lostIDs []uint64) error {
 	}
 	for _, placement := range getPlacements(next) {
 		placement.NodeIds, placement.Version = slices.DeleteFunc(placement.NodeIds, isLost), next.Version
+		placement.ReaderNodeIds, placement.Move = nil, nil
 	}
 	fillPlacements(next)
 	return nil
+}
+
+// dropLearners removes a node from the readers, and cancels a move that involves it.
+func dropLearners(placement *pb.Placement, version, nodeID uint64) {
+	if move := placement.Move; move.GetTargetNodeId() == nodeID || move.GetSourceNodeId() == nodeID {
+		placement.Move, placement.Version = nil, version
+	}
+	if i := slices.Index(placement.ReaderNodeIds, nodeID); i >= 0 {
+		placement.ReaderNodeIds, placement.Version = slices.Delete(placement.ReaderNodeIds, i, i+1), version
+	}
 }
 
 // fillPlacements adds the least loaded members to each group that has too few replicas.
@@ -118,6 +132,8 @@ func fillPlacements(next *pb.ClusterMap) {
 					bestID = member.Id
 				}
 			}
+			placement.Move = nil
+			dropLearners(placement, next.Version, bestID)
 			replicaCounts[bestID]++
 			placement.NodeIds, placement.Version = append(placement.NodeIds, bestID), next.Version
 		}

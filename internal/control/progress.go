@@ -23,6 +23,14 @@ type survey struct {
 	clusterMap *clustermap.Map
 	// nodes holds the answers of the reachable nodes.
 	nodes map[clustermap.NodeID]*pb.GetStatusResponse
+	// replicas indexes the replicas in nodes.
+	replicas map[replicaKey]*pb.ReplicaStatus
+}
+
+// replicaKey names a node's replica of a partition.
+type replicaKey struct {
+	nodeID      clustermap.NodeID
+	partitionID uint32
 }
 
 // surveyNodes takes statusTimeout at most.
@@ -44,17 +52,24 @@ func (c *controller) surveyNodes(ctx context.Context) *survey {
 		})
 	}
 	calls.Wait()
+	s.replicas = make(map[replicaKey]*pb.ReplicaStatus, len(s.clusterMap.Partitions)*int(s.clusterMap.Encoded.ReplicaCount))
+	for nodeID, node := range s.nodes {
+		for _, replica := range node.Replicas {
+			s.replicas[replicaKey{nodeID, replica.PartitionId}] = replica
+		}
+	}
 	return s
 }
 
-// getReplicas returns the reachable, initialized replicas of partition.
+// getReplicas returns the reachable, initialized voters of partition.
 func (s *survey) getReplicas(partition *clustermap.Partition) []*pb.ReplicaStatus {
-	var replicas []*pb.ReplicaStatus
-	for _, node := range partition.Replicas {
-		for _, replica := range s.nodes[node.ID].GetReplicas() {
-			if replica.PartitionId == uint32(partition.ID) && checkRange(replica.Range, partition.Range) == nil {
-				replicas = append(replicas, replica)
-			}
+	return s.findReplicas(partition, partition.Replicas)
+}
+
+func (s *survey) findReplicas(partition *clustermap.Partition, nodes []clustermap.Node) (replicas []*pb.ReplicaStatus) {
+	for _, node := range nodes {
+		if replica := s.replicas[replicaKey{node.ID, uint32(partition.ID)}]; replica != nil && checkRange(replica.Range, partition.Range) == nil {
+			replicas = append(replicas, replica)
 		}
 	}
 	return replicas
@@ -82,7 +97,7 @@ func (s *survey) isCaughtUp(generationID, revision uint64) bool {
 		if !isMajority(len(replicas), partition) {
 			return false
 		}
-		for _, replica := range replicas {
+		for _, replica := range append(replicas, s.findReplicas(partition, partition.Readers)...) {
 			status := findGenerationStatus(replica, generationID)
 			if replica.ConfigurationRevision < revision || !status.GetBuilt() || status.LagSeconds > maxReadyLag.Seconds() {
 				return false
@@ -159,7 +174,7 @@ func isIndexingUnready(generation *pb.Generation) bool {
 
 // runReadiness marks generations ready. Only a pause takes that back: lag does not.
 func (c *controller) runReadiness(ctx context.Context) {
-	for sleepFor(ctx, readinessInterval) {
+	for sleepFor(ctx, scaleInterval(readinessInterval, c.Watcher.GetMap())) {
 		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
 			return slices.ContainsFunc(m.Configuration.Generations, isIndexingUnready)
 		})
@@ -168,8 +183,11 @@ func (c *controller) runReadiness(ctx context.Context) {
 		}
 		s := c.surveyNodes(ctx)
 		for _, generation := range current.Configuration.Generations {
+			if !isIndexingUnready(generation) {
+				continue
+			}
 			c.estimateSeconds(generation, s.summarizeGeneration(generation.Id))
-			if isIndexingUnready(generation) && s.isCaughtUp(generation.Id, current.Configuration.Revision) {
+			if s.isCaughtUp(generation.Id, current.Configuration.Revision) {
 				c.markReady(ctx, generation, current.Configuration.Revision)
 			}
 		}

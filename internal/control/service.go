@@ -15,7 +15,11 @@ import (
 	"github.com/genswitch/genswitch/internal/transport"
 )
 
-const leadershipPollInterval = 20 * time.Millisecond
+const (
+	leadershipPollInterval = 20 * time.Millisecond
+	// membershipPollInterval applies on the many nodes outside the control group.
+	membershipPollInterval = time.Second
+)
 
 // Log is the node's replica of the control group. *changelog.Group implements it.
 type Log interface {
@@ -49,11 +53,21 @@ func NewService(config Config) *Service { return &Service{config: config} }
 
 // Run runs a controller for each term in which the node leads, until ctx ends.
 func (s *Service) Run(ctx context.Context) {
-	for sleepFor(ctx, leadershipPollInterval) {
-		if log := s.config.GetLog(); log != nil {
-			if status := log.GetStatus(); status.IsLeader {
-				s.leadTerm(ctx, log, status.Term)
+	for ctx.Err() == nil {
+		_, mapChanged := s.config.Watcher.SubscribeToMap()
+		interval := leadershipPollInterval
+		if log := s.config.GetLog(); log == nil {
+			// The first map is about to create the group, and `init` is waiting for its leader.
+			if current := s.config.Watcher.GetMap(); current == nil || current.Version > FirstMapVersion {
+				interval = membershipPollInterval
 			}
+		} else if status := log.GetStatus(); status.IsLeader {
+			s.leadTerm(ctx, log, status.Term)
+		}
+		select {
+		case <-time.After(interval):
+		case <-mapChanged:
+		case <-ctx.Done():
 		}
 	}
 }
@@ -77,9 +91,8 @@ func (s *Service) leadTerm(ctx context.Context, log Log, term uint64) {
 		return
 	}
 	s.config.Logger.Info("leading the control group", "term", term, "map_version", first.Version)
-	for _, partition := range first.Partitions {
-		tasks.Go(func() { c.runDelivery(ctx, partition) })
-	}
+	tasks.Go(func() { c.runDelivery(ctx) })
+	tasks.Go(func() { c.runPlacement(ctx) })
 	tasks.Go(func() { c.runDeliveryRecorder(ctx) })
 	tasks.Go(func() { c.runReadiness(ctx) })
 	s.current.Store(c)

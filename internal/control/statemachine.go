@@ -1,7 +1,7 @@
 // Package control manages generations, the route and the placement of replicas.
 //
 // The control group replicates one value, the cluster map, and its only command is a
-// compare-and-swap. Every rule runs on the group's leader, as a function from one map to the next.
+// compare-and-swap, logged as a delta. Every rule runs on the group's leader, as a function from one map to the next.
 // The leader also runs the controller, which carries the committed configuration to the partitions
 // and decides when a generation is ready. The controller keeps nothing durable outside the map, so
 // a new leader simply starts it again.
@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/changelog"
+	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/statefile"
 )
@@ -70,7 +71,13 @@ func (m *StateMachine) Apply(entries []changelog.Entry) ([]any, error) {
 		if err := command.UnmarshalVT(entry.Data); err != nil {
 			return nil, fmt.Errorf("decode control entry %d: %w", entry.Index, err)
 		}
-		swapped := command.Map != nil && command.ExpectedVersion == state.Map.GetVersion()
+		swapped := (command.Map != nil || command.Delta != nil) && command.ExpectedVersion == state.Map.GetVersion()
+		if swapped && command.Delta != nil {
+			var err error
+			if command.Map, err = clustermap.ApplyDelta(state.Map, command.Delta); err != nil {
+				return nil, fmt.Errorf("apply control entry %d: %w", entry.Index, err)
+			}
+		}
 		if swapped {
 			state.Map = command.Map
 		}

@@ -56,7 +56,7 @@ func New(pool *transport.Pool, getMap func() *clustermap.Map) *Dispatcher {
 // Close ends the Dispatcher's background probes. It does not close the pool.
 func (d *Dispatcher) Close() { d.cancel() }
 
-// getReplicas returns the nodes of a group in the newest map.
+// getReplicas returns the nodes that serve reads of a group in the newest map.
 func (d *Dispatcher) getReplicas(id keyspace.PartitionID) ([]clustermap.Node, error) {
 	current := d.getMap()
 	if current == nil {
@@ -66,7 +66,7 @@ func (d *Dispatcher) getReplicas(id keyspace.PartitionID) ([]clustermap.Node, er
 	if group == nil {
 		return nil, apierror.New(apierror.WrongRange, "partition %d is not in cluster map version %d", id, current.Version)
 	}
-	return group.Replicas, nil
+	return group.GetServingNodes(), nil
 }
 
 // attemptResult is the reply of one node.

@@ -142,6 +142,10 @@ func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clu
 		node, found = c.dispatcher.getMap().FindNode(leader.(clustermap.NodeID))
 		found = found && !c.isRunning(node.ID) && !slices.Contains(c.failed, node)
 	}
+	if !found && len(c.running) == 0 && len(c.failed) == 0 {
+		node = replicas[0] // The preferred leader.
+		found = !c.dispatcher.getPeer(node.ID).suspected.Load()
+	}
 	if !found && len(c.running) == 0 {
 		node, found = c.dispatcher.chooseNode(replicas, nil, c.failed)
 	}
@@ -167,6 +171,12 @@ func (c *leaderCall[Reply]) startLookup(ctx context.Context, replicas []clusterm
 			}
 		}
 	}()
+}
+
+// FindProbableLeader returns the last known leader of partition, or else the preferred one.
+func (d *Dispatcher) FindProbableLeader(partition *clustermap.Partition) clustermap.Node {
+	leader, _ := d.leaders.Load(partition.ID)
+	return partition.Replicas[max(0, slices.IndexFunc(partition.Replicas, func(node clustermap.Node) bool { return leader == node.ID }))]
 }
 
 func (d *Dispatcher) recordLeader(id keyspace.PartitionID, leader clustermap.NodeID) {

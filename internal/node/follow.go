@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,9 +15,12 @@ import (
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
-// followInterval is how soon a replica that a leader created here learns its placement, and how
-// often failed steps are repeated.
-const followInterval = 250 * time.Millisecond
+const (
+	// followInterval is how often failed steps are repeated.
+	followInterval = 250 * time.Millisecond
+	// mapSaveInterval bounds how often the whole map is written.
+	mapSaveInterval = time.Second
+)
 
 // followMap makes the member agree with each new cluster map. It returns when ctx ends or the
 // identity is retired.
@@ -42,25 +46,29 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 	tasks.Go(func() { m.deleteDiscardedOnceHealed(ctx) })
 
 	for followedVersion := uint64(0); ctx.Err() == nil; {
-		current := m.watcher.GetMap()
+		current, mapChanged := m.watcher.SubscribeToMap()
 		if current.Version != followedVersion {
 			if err := m.removeRetiredMarks(current); err != nil {
 				return err
 			}
 			followedVersion = current.Version
 		}
+		if current.IsDrained(m.id) {
+			return errNodeDrained
+		}
 		if current.IsRetired(m.id) {
 			return errIdentityRetired
 		}
 		for _, group := range m.host.Load().GetGroups() {
 			if placement := current.GetGroup(keyspace.PartitionID(group.GetStatus().ID)); placement != nil {
-				group.SetPlacement(placement.PlacementVersion, getReplicaIDs(placement))
+				group.SetPlacement(placement.PlacementVersion, getNodeIDs(placement.Replicas), getNodeIDs(placement.GetLearners())...)
 			}
 		}
-		waitContext, cancelWait := context.WithTimeout(ctx, followInterval)
-		// The loop repeats after a new map and after the timeout alike.
-		_, _ = m.watcher.WaitForMap(waitContext, current.Version)
-		cancelWait()
+		select {
+		case <-mapChanged:
+		case <-m.host.Load().GetGroupAddedSignal():
+		case <-ctx.Done():
+		}
 	}
 	return ctx.Err()
 }
@@ -83,7 +91,7 @@ func (m *member) bootstrapGroups(current *clustermap.Map) error {
 	groups := map[changelog.GroupID][]changelog.NodeID{}
 	for _, group := range current.GetGroups() {
 		if group.PlacementVersion == control.FirstMapVersion && group.HasReplica(m.id) {
-			groups[changelog.GroupID(group.ID)] = getReplicaIDs(group)
+			groups[changelog.GroupID(group.ID)] = getNodeIDs(group.Replicas)
 		}
 	}
 	if len(groups) == 0 {
@@ -92,19 +100,21 @@ func (m *member) bootstrapGroups(current *clustermap.Map) error {
 	return m.host.Load().Bootstrap(groups)
 }
 
-func getReplicaIDs(group *clustermap.Partition) []changelog.NodeID {
-	ids := make([]changelog.NodeID, len(group.Replicas))
-	for i, node := range group.Replicas {
+func getNodeIDs(nodes []clustermap.Node) []changelog.NodeID {
+	ids := make([]changelog.NodeID, len(nodes))
+	for i, node := range nodes {
 		ids[i] = changelog.NodeID(node.ID)
 	}
 	return ids
 }
 
-// keepRegistered registers the member whenever the map lacks it or has another address for it.
+// keepRegistered registers the member whenever the map lacks it or has another address or zone for it.
 func (m *member) keepRegistered(ctx context.Context) {
 	for ctx.Err() == nil {
 		current := m.watcher.GetMap()
-		if node, _ := current.FindNode(m.id); node.Address == m.Advertise {
+		if slices.ContainsFunc(current.Encoded.Nodes, func(node *pb.NodeInfo) bool {
+			return node.Id == uint64(m.id) && node.Address == m.Advertise && node.Zone == m.Zone
+		}) {
 			if _, err := m.watcher.WaitForMap(ctx, current.Version); err != nil {
 				return
 			}
@@ -136,6 +146,7 @@ func (m *member) keepMapSaved(ctx context.Context) {
 			continue
 		}
 		savedVersion = current.Version
+		sleepFor(ctx, mapSaveInterval)
 	}
 }
 

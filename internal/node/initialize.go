@@ -29,6 +29,7 @@ type InitializeConfig struct {
 	PartitionCount int
 	ReplicaCount   int
 	SplitOrgs      map[string]int
+	Placement      *pb.PlacementPolicy
 }
 
 // InitializeResult describes the cluster that the nodes belong to.
@@ -43,6 +44,7 @@ type InitializeResult struct {
 // nodes knows a cluster, it only waits for that one, so a retry is safe.
 func InitializeCluster(ctx context.Context, config InitializeConfig) (*InitializeResult, error) {
 	layout := control.Layout{PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, SplitOrgs: config.SplitOrgs}
+	layout.Placement = config.Placement
 	if err := layout.Validate(); err != nil {
 		return nil, err
 	}
@@ -85,7 +87,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 // fetchNewestMap returns the newest map on the nodes that answer, if any, and the others' errors.
 func fetchNewestMap(ctx context.Context, pool *transport.Pool, addresses []string) (*pb.ClusterMap, error) {
 	maps, err := callEachAddress(addresses, func(address string) (*pb.ClusterMap, error) {
-		return clustermap.FetchMap(ctx, pool, address, 0, 0)
+		return clustermap.FetchMap(ctx, pool, address, nil, 0)
 	})
 	var newest *pb.ClusterMap
 	for _, candidate := range maps {

@@ -61,7 +61,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	host, err := changelog.Open(changelog.Config{
 		NodeID: changelog.NodeID(m.id), Address: p.Advertise,
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
-		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount,
+		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, OnFatalError: stop, Logger: p.Logger,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
@@ -80,9 +80,11 @@ func (p *process) runMember(parent context.Context) (err error) {
 		GetLog: m.getControlLog, State: controlState,
 		Watcher: p.watcher, Pool: p.pool, Dispatcher: p.dispatcher, Logger: p.Logger,
 	})
-	server := transport.NewServer(p.Credentials)
+	var requests requestTracker
+	server := transport.NewServer(p.Credentials, requests.interceptRequest)
 	host.RegisterService(server)
 	pb.RegisterDataServer(server, replicas)
+	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterControlServer(server, controlService)
 	pb.RegisterNodeServer(server, m)
 
@@ -92,6 +94,10 @@ func (p *process) runMember(parent context.Context) (err error) {
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })
 	p.Logger.Info("node is serving", "node_id", m.id.String(), "listen", p.Listen, "advertise", p.Advertise)
 	<-ctx.Done()
+	if parent.Err() != nil {
+		host.HandOverLeadership(context.WithoutCancel(ctx))
+		requests.drainRequests(context.WithoutCancel(ctx))
+	}
 	server.Stop()
 	tasks.Wait()
 	if parent.Err() != nil {

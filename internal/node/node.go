@@ -28,6 +28,9 @@ const rejoinDelay = 500 * time.Millisecond
 // errIdentityRetired ends a member whose identity the cluster has replaced or removed.
 var errIdentityRetired = errors.New("the cluster has retired this node's identity")
 
+// errNodeDrained ends a member that the operator has emptied and retired.
+var errNodeDrained = errors.New("the node is drained")
+
 // Config describes a data node.
 type Config struct {
 	DataDirectory string
@@ -38,6 +41,10 @@ type Config struct {
 	LogRetentionBytes int64
 	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
 	ResultCacheBytes uint64
+	// SnapshotBytesPerSecond limits what the node sends to new replicas. 0 means changelog's default.
+	SnapshotBytesPerSecond int64
+	// Zone names the node's failure domain, or is empty.
+	Zone string
 	// Listen is a TCP address. Without a host, it is on loopback.
 	Listen string
 	// Advertise is the address at which others reach the node. It defaults to Listen.
@@ -57,8 +64,8 @@ type process struct {
 	dispatcher *dispatch.Dispatcher
 }
 
-// Run serves until ctx ends, and then returns nil. If the node's data is corrupt or its identity
-// is retired, it moves the data aside and rejoins under a new identity. If a write that
+// Run serves until ctx ends or the node is drained, and then returns nil. If the node's data is corrupt
+// or its identity is retired otherwise, it moves the data aside and rejoins under a new identity. If a write that
 // cannot wait finds the disk full, it recovers as from a crash.
 func Run(ctx context.Context, config Config) (err error) {
 	if config.Logger == nil {
@@ -90,6 +97,10 @@ func Run(ctx context.Context, config Config) (err error) {
 	tasks.Go(func() { p.watcher.Run(ctx) })
 	for {
 		err := p.runMember(ctx)
+		if errors.Is(err, errNodeDrained) {
+			config.Logger.Info("the node is drained and retired; delete its data directory to let it join again")
+			return nil
+		}
 		if errors.Is(err, syscall.ENOSPC) && !isCorruption(err) && ctx.Err() == nil {
 			config.Logger.Error("the disk is full: reopening the data once there is space", "cause", err)
 			if !sleepFor(ctx, rejoinDelay) {

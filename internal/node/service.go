@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"time"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/changelog"
@@ -11,13 +10,7 @@ import (
 
 // WatchMap implements pb.NodeServer.
 func (m *member) WatchMap(ctx context.Context, request *pb.WatchMapRequest) (*pb.WatchMapResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMilliseconds)*time.Millisecond)
-	defer cancel()
-	response := &pb.WatchMapResponse{}
-	if current, err := m.watcher.WaitForMap(ctx, request.KnownVersion); err == nil {
-		response.Map = current.Encoded
-	}
-	return response, nil
+	return m.watcher.ServeMap(ctx, request), nil
 }
 
 // DescribeNode implements pb.NodeServer.
@@ -28,6 +21,7 @@ func (m *member) DescribeNode(_ context.Context, request *pb.DescribeNodeRequest
 	}
 	for _, id := range request.GroupIds {
 		if group := m.getGroup(changelog.GroupID(id)); group != nil {
+			group.WakeReplicas()
 			groups = append(groups, group)
 		}
 	}
@@ -59,7 +53,7 @@ func (m *member) RecoverNode(ctx context.Context, request *pb.RecoverNodeRequest
 }
 
 func (m *member) getNodeInfo() *pb.NodeInfo {
-	return &pb.NodeInfo{Id: uint64(m.id), Address: m.Advertise}
+	return &pb.NodeInfo{Id: uint64(m.id), Address: m.Advertise, Zone: m.Zone}
 }
 
 // describeGroup returns nil for a nil group.
@@ -72,7 +66,7 @@ func describeGroup(group *changelog.Group) *pb.GroupInfo {
 		Id: uint32(status.ID), LeaderNodeId: uint64(status.Leader),
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		Voters: convertIDs[uint64](status.Voters), Learners: convertIDs[uint64](status.Learners),
-		Unproven: status.Unproven, AwaitedNodeIds: convertIDs[uint64](status.AwaitedNodes),
+		Unproven: status.Unproven, AwaitedNodeIds: convertIDs[uint64](status.AwaitedNodes), ReadCount: status.ReadCount,
 	}
 }
 

@@ -22,9 +22,13 @@ const (
 )
 
 type NodeInfo struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
-	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The failure domain. Nodes without one constrain no placement.
+	Zone string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
+	// The operator has asked to empty and retire the node.
+	IsDraining    bool `protobuf:"varint,21,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,13 +77,30 @@ func (x *NodeInfo) GetAddress() string {
 	return ""
 }
 
+func (x *NodeInfo) GetZone() string {
+	if x != nil {
+		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeInfo) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
+}
+
 // The nodes that are to hold the replicas of one Raft group.
 type Placement struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The version of the map in which node_ids last changed.
+	// The version of the map in which this message last changed.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// The first node of a new group campaigns first.
-	NodeIds       []uint64 `protobuf:"fixed64,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The voters. The first is the preferred leader.
+	NodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// Learners that serve reads of a hot partition.
+	ReaderNodeIds []uint64     `protobuf:"fixed64,20,rep,packed,name=reader_node_ids,json=readerNodeIds,proto3" json:"reader_node_ids,omitempty"`
+	Move          *ReplicaMove `protobuf:"bytes,21,opt,name=move,proto3" json:"move,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -128,6 +149,147 @@ func (x *Placement) GetNodeIds() []uint64 {
 	return nil
 }
 
+func (x *Placement) GetReaderNodeIds() []uint64 {
+	if x != nil {
+		return x.ReaderNodeIds
+	}
+	return nil
+}
+
+func (x *Placement) GetMove() *ReplicaMove {
+	if x != nil {
+		return x.Move
+	}
+	return nil
+}
+
+// A new replica. It is a learner that receives no requests until it can answer them.
+type ReplicaMove struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	TargetNodeId uint64                 `protobuf:"fixed64,1,opt,name=target_node_id,json=targetNodeId,proto3" json:"target_node_id,omitempty"`
+	// The voter that the target then replaces, or 0 if it is added.
+	SourceNodeId uint64 `protobuf:"fixed64,2,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
+	// The target becomes a reader, not a voter.
+	IsReader      bool `protobuf:"varint,3,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplicaMove) Reset() {
+	*x = ReplicaMove{}
+	mi := &file_control_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplicaMove) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplicaMove) ProtoMessage() {}
+
+func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplicaMove.ProtoReflect.Descriptor instead.
+func (*ReplicaMove) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReplicaMove) GetTargetNodeId() uint64 {
+	if x != nil {
+		return x.TargetNodeId
+	}
+	return 0
+}
+
+func (x *ReplicaMove) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
+	}
+	return 0
+}
+
+func (x *ReplicaMove) GetIsReader() bool {
+	if x != nil {
+		return x.IsReader
+	}
+	return false
+}
+
+// The operator's limits on automatic placement. A zero field selects the default.
+type PlacementPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// How long a node must be unreachable before its replicas are replaced.
+	DeadNodeTimeoutMilliseconds uint64 `protobuf:"varint,1,opt,name=dead_node_timeout_milliseconds,json=deadNodeTimeoutMilliseconds,proto3" json:"dead_node_timeout_milliseconds,omitempty"`
+	// The concurrent moves to, and from, one node.
+	MovesPerNode uint32 `protobuf:"varint,2,opt,name=moves_per_node,json=movesPerNode,proto3" json:"moves_per_node,omitempty"`
+	// The reads per second on each replica above which a partition gets a reader.
+	HotReadsPerSecond uint32 `protobuf:"varint,3,opt,name=hot_reads_per_second,json=hotReadsPerSecond,proto3" json:"hot_reads_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PlacementPolicy) Reset() {
+	*x = PlacementPolicy{}
+	mi := &file_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlacementPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlacementPolicy) ProtoMessage() {}
+
+func (x *PlacementPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlacementPolicy.ProtoReflect.Descriptor instead.
+func (*PlacementPolicy) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PlacementPolicy) GetDeadNodeTimeoutMilliseconds() uint64 {
+	if x != nil {
+		return x.DeadNodeTimeoutMilliseconds
+	}
+	return 0
+}
+
+func (x *PlacementPolicy) GetMovesPerNode() uint32 {
+	if x != nil {
+		return x.MovesPerNode
+	}
+	return 0
+}
+
+func (x *PlacementPolicy) GetHotReadsPerSecond() uint32 {
+	if x != nil {
+		return x.HotReadsPerSecond
+	}
+	return 0
+}
+
 type PartitionInfo struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -139,7 +301,7 @@ type PartitionInfo struct {
 
 func (x *PartitionInfo) Reset() {
 	*x = PartitionInfo{}
-	mi := &file_control_proto_msgTypes[2]
+	mi := &file_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -151,7 +313,7 @@ func (x *PartitionInfo) String() string {
 func (*PartitionInfo) ProtoMessage() {}
 
 func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[2]
+	mi := &file_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -164,7 +326,7 @@ func (x *PartitionInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionInfo.ProtoReflect.Descriptor instead.
 func (*PartitionInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{2}
+	return file_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartitionInfo) GetId() uint32 {
@@ -201,7 +363,7 @@ type RouteChange struct {
 
 func (x *RouteChange) Reset() {
 	*x = RouteChange{}
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +375,7 @@ func (x *RouteChange) String() string {
 func (*RouteChange) ProtoMessage() {}
 
 func (x *RouteChange) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[3]
+	mi := &file_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +388,7 @@ func (x *RouteChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteChange.ProtoReflect.Descriptor instead.
 func (*RouteChange) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{3}
+	return file_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RouteChange) GetRevision() uint64 {
@@ -267,13 +429,18 @@ type ClusterMap struct {
 	// The latest configuration that every partition is known to have committed.
 	DeliveredConfiguration *Configuration `protobuf:"bytes,9,opt,name=delivered_configuration,json=deliveredConfiguration,proto3" json:"delivered_configuration,omitempty"`
 	RouteChange            *RouteChange   `protobuf:"bytes,10,opt,name=route_change,json=routeChange,proto3" json:"route_change,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Random for each version. After a forced recovery, two different maps can have one version.
+	Nonce uint64 `protobuf:"fixed64,20,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The retired identities that were drained. Their processes exit instead of rejoining.
+	DrainedNodes    []*NodeInfo      `protobuf:"bytes,21,rep,name=drained_nodes,json=drainedNodes,proto3" json:"drained_nodes,omitempty"`
+	PlacementPolicy *PlacementPolicy `protobuf:"bytes,22,opt,name=placement_policy,json=placementPolicy,proto3" json:"placement_policy,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
 	*x = ClusterMap{}
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -285,7 +452,7 @@ func (x *ClusterMap) String() string {
 func (*ClusterMap) ProtoMessage() {}
 
 func (x *ClusterMap) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[4]
+	mi := &file_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -298,7 +465,7 @@ func (x *ClusterMap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterMap.ProtoReflect.Descriptor instead.
 func (*ClusterMap) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{4}
+	return file_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterMap) GetClusterId() uint64 {
@@ -371,18 +538,189 @@ func (x *ClusterMap) GetRouteChange() *RouteChange {
 	return nil
 }
 
+func (x *ClusterMap) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetDrainedNodes() []*NodeInfo {
+	if x != nil {
+		return x.DrainedNodes
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetPlacementPolicy() *PlacementPolicy {
+	if x != nil {
+		return x.PlacementPolicy
+	}
+	return nil
+}
+
+// The changes from one cluster map to another.
+type MapDelta struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	BaseVersion uint64                 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseNonce   uint64                 `protobuf:"fixed64,2,opt,name=base_nonce,json=baseNonce,proto3" json:"base_nonce,omitempty"`
+	// The new values of changed_fields, and the literals of the runs.
+	Values *ClusterMap `protobuf:"bytes,3,opt,name=values,proto3" json:"values,omitempty"`
+	// Field numbers of ClusterMap, other than those of nodes and partitions.
+	ChangedFields []uint32   `protobuf:"varint,4,rep,packed,name=changed_fields,json=changedFields,proto3" json:"changed_fields,omitempty"`
+	NodeRuns      []*ListRun `protobuf:"bytes,5,rep,name=node_runs,json=nodeRuns,proto3" json:"node_runs,omitempty"`
+	PartitionRuns []*ListRun `protobuf:"bytes,6,rep,name=partition_runs,json=partitionRuns,proto3" json:"partition_runs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MapDelta) Reset() {
+	*x = MapDelta{}
+	mi := &file_control_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MapDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MapDelta) ProtoMessage() {}
+
+func (x *MapDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MapDelta.ProtoReflect.Descriptor instead.
+func (*MapDelta) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MapDelta) GetBaseVersion() uint64 {
+	if x != nil {
+		return x.BaseVersion
+	}
+	return 0
+}
+
+func (x *MapDelta) GetBaseNonce() uint64 {
+	if x != nil {
+		return x.BaseNonce
+	}
+	return 0
+}
+
+func (x *MapDelta) GetValues() *ClusterMap {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *MapDelta) GetChangedFields() []uint32 {
+	if x != nil {
+		return x.ChangedFields
+	}
+	return nil
+}
+
+func (x *MapDelta) GetNodeRuns() []*ListRun {
+	if x != nil {
+		return x.NodeRuns
+	}
+	return nil
+}
+
+func (x *MapDelta) GetPartitionRuns() []*ListRun {
+	if x != nil {
+		return x.PartitionRuns
+	}
+	return nil
+}
+
+// The next literal_count literals, followed by base_count elements of the base list.
+type ListRun struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LiteralCount  uint32                 `protobuf:"varint,1,opt,name=literal_count,json=literalCount,proto3" json:"literal_count,omitempty"`
+	BaseIndex     uint32                 `protobuf:"varint,2,opt,name=base_index,json=baseIndex,proto3" json:"base_index,omitempty"`
+	BaseCount     uint32                 `protobuf:"varint,3,opt,name=base_count,json=baseCount,proto3" json:"base_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListRun) Reset() {
+	*x = ListRun{}
+	mi := &file_control_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListRun) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListRun) ProtoMessage() {}
+
+func (x *ListRun) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListRun.ProtoReflect.Descriptor instead.
+func (*ListRun) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *ListRun) GetLiteralCount() uint32 {
+	if x != nil {
+		return x.LiteralCount
+	}
+	return 0
+}
+
+func (x *ListRun) GetBaseIndex() uint32 {
+	if x != nil {
+		return x.BaseIndex
+	}
+	return 0
+}
+
+func (x *ListRun) GetBaseCount() uint32 {
+	if x != nil {
+		return x.BaseCount
+	}
+	return 0
+}
+
 // One entry of the control group's log: a compare-and-swap of the cluster map.
 type ControlCommand struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	ExpectedVersion uint64                 `protobuf:"varint,1,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
-	Map             *ClusterMap            `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The first command has map, and the others have delta.
+	Map           *ClusterMap `protobuf:"bytes,2,opt,name=map,proto3" json:"map,omitempty"`
+	Delta         *MapDelta   `protobuf:"bytes,20,opt,name=delta,proto3" json:"delta,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlCommand) Reset() {
 	*x = ControlCommand{}
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +732,7 @@ func (x *ControlCommand) String() string {
 func (*ControlCommand) ProtoMessage() {}
 
 func (x *ControlCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[5]
+	mi := &file_control_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +745,7 @@ func (x *ControlCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlCommand.ProtoReflect.Descriptor instead.
 func (*ControlCommand) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{5}
+	return file_control_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlCommand) GetExpectedVersion() uint64 {
@@ -424,6 +762,13 @@ func (x *ControlCommand) GetMap() *ClusterMap {
 	return nil
 }
 
+func (x *ControlCommand) GetDelta() *MapDelta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
 // The payload of the control group's state file.
 type ControlState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -435,7 +780,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +792,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[6]
+	mi := &file_control_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +805,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{6}
+	return file_control_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControlState) GetAppliedIndex() uint64 {
@@ -489,7 +834,7 @@ type NodeIdentity struct {
 
 func (x *NodeIdentity) Reset() {
 	*x = NodeIdentity{}
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +846,7 @@ func (x *NodeIdentity) String() string {
 func (*NodeIdentity) ProtoMessage() {}
 
 func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[7]
+	mi := &file_control_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +859,7 @@ func (x *NodeIdentity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeIdentity.ProtoReflect.Descriptor instead.
 func (*NodeIdentity) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{7}
+	return file_control_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeIdentity) GetNodeId() uint64 {
@@ -535,13 +880,14 @@ type WatchMapRequest struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	KnownVersion     uint64                 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	WaitMilliseconds uint32                 `protobuf:"varint,2,opt,name=wait_milliseconds,json=waitMilliseconds,proto3" json:"wait_milliseconds,omitempty"`
+	KnownNonce       uint64                 `protobuf:"fixed64,20,opt,name=known_nonce,json=knownNonce,proto3" json:"known_nonce,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *WatchMapRequest) Reset() {
 	*x = WatchMapRequest{}
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +899,7 @@ func (x *WatchMapRequest) String() string {
 func (*WatchMapRequest) ProtoMessage() {}
 
 func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[8]
+	mi := &file_control_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +912,7 @@ func (x *WatchMapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapRequest.ProtoReflect.Descriptor instead.
 func (*WatchMapRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{8}
+	return file_control_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WatchMapRequest) GetKnownVersion() uint64 {
@@ -583,17 +929,26 @@ func (x *WatchMapRequest) GetWaitMilliseconds() uint32 {
 	return 0
 }
 
+func (x *WatchMapRequest) GetKnownNonce() uint64 {
+	if x != nil {
+		return x.KnownNonce
+	}
+	return 0
+}
+
 type WatchMapResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unset if the node has nothing newer than known_version.
+	// Both are unset if the node has nothing newer than known_version. It sends delta if it still has
+	// the caller's map.
 	Map           *ClusterMap `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
+	Delta         *MapDelta   `protobuf:"bytes,20,opt,name=delta,proto3" json:"delta,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchMapResponse) Reset() {
 	*x = WatchMapResponse{}
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +960,7 @@ func (x *WatchMapResponse) String() string {
 func (*WatchMapResponse) ProtoMessage() {}
 
 func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[9]
+	mi := &file_control_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +973,7 @@ func (x *WatchMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchMapResponse.ProtoReflect.Descriptor instead.
 func (*WatchMapResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{9}
+	return file_control_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WatchMapResponse) GetMap() *ClusterMap {
@@ -628,9 +983,17 @@ func (x *WatchMapResponse) GetMap() *ClusterMap {
 	return nil
 }
 
+func (x *WatchMapResponse) GetDelta() *MapDelta {
+	if x != nil {
+		return x.Delta
+	}
+	return nil
+}
+
 type DescribeNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The groups to report, unless all_groups is set. The control group is 0.
+	// The groups to report, unless all_groups is set. The control group is 0. Naming a quiescent group
+	// makes it check its leader.
 	GroupIds      []uint32 `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
 	AllGroups     bool     `protobuf:"varint,2,opt,name=all_groups,json=allGroups,proto3" json:"all_groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -639,7 +1002,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +1014,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[10]
+	mi := &file_control_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +1027,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{10}
+	return file_control_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DescribeNodeRequest) GetGroupIds() []uint32 {
@@ -694,13 +1057,15 @@ type GroupInfo struct {
 	Unproven     bool     `protobuf:"varint,8,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// The voters whose answers an unproven replica still needs.
 	AwaitedNodeIds []uint64 `protobuf:"fixed64,9,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The read barriers since the replica was opened.
+	ReadCount     uint64 `protobuf:"varint,20,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupInfo) Reset() {
 	*x = GroupInfo{}
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +1077,7 @@ func (x *GroupInfo) String() string {
 func (*GroupInfo) ProtoMessage() {}
 
 func (x *GroupInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[11]
+	mi := &file_control_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +1090,7 @@ func (x *GroupInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupInfo.ProtoReflect.Descriptor instead.
 func (*GroupInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{11}
+	return file_control_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GroupInfo) GetId() uint32 {
@@ -791,6 +1156,13 @@ func (x *GroupInfo) GetAwaitedNodeIds() []uint64 {
 	return nil
 }
 
+func (x *GroupInfo) GetReadCount() uint64 {
+	if x != nil {
+		return x.ReadCount
+	}
+	return 0
+}
+
 type DescribeNodeResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -801,7 +1173,7 @@ type DescribeNodeResponse struct {
 
 func (x *DescribeNodeResponse) Reset() {
 	*x = DescribeNodeResponse{}
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -813,7 +1185,7 @@ func (x *DescribeNodeResponse) String() string {
 func (*DescribeNodeResponse) ProtoMessage() {}
 
 func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[12]
+	mi := &file_control_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -826,7 +1198,7 @@ func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{12}
+	return file_control_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DescribeNodeResponse) GetNode() *NodeInfo {
@@ -852,7 +1224,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1236,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[13]
+	mi := &file_control_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1249,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{13}
+	return file_control_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BootstrapRequest) GetMap() *ClusterMap {
@@ -895,7 +1267,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1279,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[14]
+	mi := &file_control_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1292,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{14}
+	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
 type RecoverNodeRequest struct {
@@ -932,7 +1304,7 @@ type RecoverNodeRequest struct {
 
 func (x *RecoverNodeRequest) Reset() {
 	*x = RecoverNodeRequest{}
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -944,7 +1316,7 @@ func (x *RecoverNodeRequest) String() string {
 func (*RecoverNodeRequest) ProtoMessage() {}
 
 func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[15]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -957,7 +1329,7 @@ func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{15}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverNodeRequest) GetLostNodeIds() []uint64 {
@@ -975,7 +1347,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1359,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[16]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1372,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{16}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 type GenerationProgress struct {
@@ -1017,7 +1389,7 @@ type GenerationProgress struct {
 
 func (x *GenerationProgress) Reset() {
 	*x = GenerationProgress{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1401,7 @@ func (x *GenerationProgress) String() string {
 func (*GenerationProgress) ProtoMessage() {}
 
 func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1414,7 @@ func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationProgress.ProtoReflect.Descriptor instead.
 func (*GenerationProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GenerationProgress) GetDocumentsDone() uint64 {
@@ -1101,7 +1473,7 @@ type GenerationInfo struct {
 
 func (x *GenerationInfo) Reset() {
 	*x = GenerationInfo{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1113,7 +1485,7 @@ func (x *GenerationInfo) String() string {
 func (*GenerationInfo) ProtoMessage() {}
 
 func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1126,7 +1498,7 @@ func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationInfo.ProtoReflect.Descriptor instead.
 func (*GenerationInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GenerationInfo) GetId() uint64 {
@@ -1204,7 +1576,7 @@ type CreateGenerationRequest struct {
 
 func (x *CreateGenerationRequest) Reset() {
 	*x = CreateGenerationRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1216,7 +1588,7 @@ func (x *CreateGenerationRequest) String() string {
 func (*CreateGenerationRequest) ProtoMessage() {}
 
 func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1229,7 +1601,7 @@ func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationRequest.ProtoReflect.Descriptor instead.
 func (*CreateGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CreateGenerationRequest) GetName() string {
@@ -1264,7 +1636,7 @@ type CreateGenerationResponse struct {
 
 func (x *CreateGenerationResponse) Reset() {
 	*x = CreateGenerationResponse{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1648,7 @@ func (x *CreateGenerationResponse) String() string {
 func (*CreateGenerationResponse) ProtoMessage() {}
 
 func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1661,7 @@ func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationResponse.ProtoReflect.Descriptor instead.
 func (*CreateGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CreateGenerationResponse) GetGeneration() *GenerationInfo {
@@ -1314,7 +1686,7 @@ type ListGenerationsRequest struct {
 
 func (x *ListGenerationsRequest) Reset() {
 	*x = ListGenerationsRequest{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1326,7 +1698,7 @@ func (x *ListGenerationsRequest) String() string {
 func (*ListGenerationsRequest) ProtoMessage() {}
 
 func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1339,7 +1711,7 @@ func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ListGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 type ListGenerationsResponse struct {
@@ -1351,7 +1723,7 @@ type ListGenerationsResponse struct {
 
 func (x *ListGenerationsResponse) Reset() {
 	*x = ListGenerationsResponse{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1363,7 +1735,7 @@ func (x *ListGenerationsResponse) String() string {
 func (*ListGenerationsResponse) ProtoMessage() {}
 
 func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1376,7 +1748,7 @@ func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*ListGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListGenerationsResponse) GetGenerations() []*GenerationInfo {
@@ -1395,7 +1767,7 @@ type GetGenerationRequest struct {
 
 func (x *GetGenerationRequest) Reset() {
 	*x = GetGenerationRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1407,7 +1779,7 @@ func (x *GetGenerationRequest) String() string {
 func (*GetGenerationRequest) ProtoMessage() {}
 
 func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1420,7 +1792,7 @@ func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
 func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetGenerationRequest) GetName() string {
@@ -1440,7 +1812,7 @@ type SetGenerationPausedRequest struct {
 
 func (x *SetGenerationPausedRequest) Reset() {
 	*x = SetGenerationPausedRequest{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1824,7 @@ func (x *SetGenerationPausedRequest) String() string {
 func (*SetGenerationPausedRequest) ProtoMessage() {}
 
 func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1837,7 @@ func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGenerationPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetGenerationPausedRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetGenerationPausedRequest) GetName() string {
@@ -1492,7 +1864,7 @@ type DropGenerationRequest struct {
 
 func (x *DropGenerationRequest) Reset() {
 	*x = DropGenerationRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1876,7 @@ func (x *DropGenerationRequest) String() string {
 func (*DropGenerationRequest) ProtoMessage() {}
 
 func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1889,7 @@ func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationRequest.ProtoReflect.Descriptor instead.
 func (*DropGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *DropGenerationRequest) GetName() string {
@@ -1542,7 +1914,7 @@ type DropGenerationResponse struct {
 
 func (x *DropGenerationResponse) Reset() {
 	*x = DropGenerationResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1926,7 @@ func (x *DropGenerationResponse) String() string {
 func (*DropGenerationResponse) ProtoMessage() {}
 
 func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1939,7 @@ func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationResponse.ProtoReflect.Descriptor instead.
 func (*DropGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 type VerifyGenerationRequest struct {
@@ -1579,7 +1951,7 @@ type VerifyGenerationRequest struct {
 
 func (x *VerifyGenerationRequest) Reset() {
 	*x = VerifyGenerationRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1963,7 @@ func (x *VerifyGenerationRequest) String() string {
 func (*VerifyGenerationRequest) ProtoMessage() {}
 
 func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1976,7 @@ func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyGenerationRequest.ProtoReflect.Descriptor instead.
 func (*VerifyGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerifyGenerationRequest) GetName() string {
@@ -1626,7 +1998,7 @@ type GateCheck struct {
 
 func (x *GateCheck) Reset() {
 	*x = GateCheck{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1638,7 +2010,7 @@ func (x *GateCheck) String() string {
 func (*GateCheck) ProtoMessage() {}
 
 func (x *GateCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1651,7 +2023,7 @@ func (x *GateCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateCheck.ProtoReflect.Descriptor instead.
 func (*GateCheck) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GateCheck) GetName() string {
@@ -1685,7 +2057,7 @@ type GateResult struct {
 
 func (x *GateResult) Reset() {
 	*x = GateResult{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1697,7 +2069,7 @@ func (x *GateResult) String() string {
 func (*GateResult) ProtoMessage() {}
 
 func (x *GateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1710,7 +2082,7 @@ func (x *GateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateResult.ProtoReflect.Descriptor instead.
 func (*GateResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GateResult) GetPassed() bool {
@@ -1737,7 +2109,7 @@ type CutoverRequest struct {
 
 func (x *CutoverRequest) Reset() {
 	*x = CutoverRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1749,7 +2121,7 @@ func (x *CutoverRequest) String() string {
 func (*CutoverRequest) ProtoMessage() {}
 
 func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1762,7 +2134,7 @@ func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverRequest.ProtoReflect.Descriptor instead.
 func (*CutoverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *CutoverRequest) GetName() string {
@@ -1791,7 +2163,7 @@ type CutoverResponse struct {
 
 func (x *CutoverResponse) Reset() {
 	*x = CutoverResponse{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1803,7 +2175,7 @@ func (x *CutoverResponse) String() string {
 func (*CutoverResponse) ProtoMessage() {}
 
 func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1816,7 +2188,7 @@ func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverResponse.ProtoReflect.Descriptor instead.
 func (*CutoverResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CutoverResponse) GetRoute() *RouteInfo {
@@ -1843,7 +2215,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2227,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2240,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RollbackRequest) GetFrom() string {
@@ -1893,7 +2265,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2277,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2290,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 type RouteInfo struct {
@@ -1935,7 +2307,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1947,7 +2319,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1960,7 +2332,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RouteInfo) GetActive() string {
@@ -1991,6 +2363,361 @@ func (x *RouteInfo) GetPendingPartitions() []uint32 {
 	return nil
 }
 
+type AppendBatchRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without partition_id and initial_range.
+	Record *AppendRequest `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// Without placement.
+	Partitions    []*PartitionInfo `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendBatchRequest) Reset() {
+	*x = AppendBatchRequest{}
+	mi := &file_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendBatchRequest) ProtoMessage() {}
+
+func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
+func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *AppendBatchRequest) GetRecord() *AppendRequest {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *AppendBatchRequest) GetPartitions() []*PartitionInfo {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+type AppendBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By partition ID. A partition is absent if its call failed or was slow.
+	Responses     map[uint32]*AppendResponse `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AppendBatchResponse) Reset() {
+	*x = AppendBatchResponse{}
+	mi := &file_control_proto_msgTypes[40]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AppendBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AppendBatchResponse) ProtoMessage() {}
+
+func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[40]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
+func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{40}
+}
+
+func (x *AppendBatchResponse) GetResponses() map[uint32]*AppendResponse {
+	if x != nil {
+		return x.Responses
+	}
+	return nil
+}
+
+type VerifyBatchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Requests      []*VerifyRequest       `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyBatchRequest) Reset() {
+	*x = VerifyBatchRequest{}
+	mi := &file_control_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyBatchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyBatchRequest) ProtoMessage() {}
+
+func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyBatchRequest.ProtoReflect.Descriptor instead.
+func (*VerifyBatchRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
+	if x != nil {
+		return x.Requests
+	}
+	return nil
+}
+
+// Exactly one field is set.
+type VerifyResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Response      *VerifyResponse        `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyResult) Reset() {
+	*x = VerifyResult{}
+	mi := &file_control_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyResult) ProtoMessage() {}
+
+func (x *VerifyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
+func (*VerifyResult) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *VerifyResult) GetResponse() *VerifyResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *VerifyResult) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+type VerifyBatchResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each request.
+	Results       []*VerifyResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerifyBatchResponse) Reset() {
+	*x = VerifyBatchResponse{}
+	mi := &file_control_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerifyBatchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerifyBatchResponse) ProtoMessage() {}
+
+func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerifyBatchResponse.ProtoReflect.Descriptor instead.
+func (*VerifyBatchResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+type DrainNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An address or a hexadecimal ID.
+	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Cancel        bool   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainNodeRequest) Reset() {
+	*x = DrainNodeRequest{}
+	mi := &file_control_proto_msgTypes[44]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainNodeRequest) ProtoMessage() {}
+
+func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[44]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
+func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{44}
+}
+
+func (x *DrainNodeRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *DrainNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type DrainStatus struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Node      *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	IsRetired bool                   `protobuf:"varint,2,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
+	// The groups that the map still places on the node, the control group included.
+	ReplicaCount  uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainStatus) Reset() {
+	*x = DrainStatus{}
+	mi := &file_control_proto_msgTypes[45]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainStatus) ProtoMessage() {}
+
+func (x *DrainStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[45]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
+func (*DrainStatus) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{45}
+}
+
+func (x *DrainStatus) GetNode() *NodeInfo {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *DrainStatus) GetIsRetired() bool {
+	if x != nil {
+		return x.IsRetired
+	}
+	return false
+}
+
+func (x *DrainStatus) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 type RegisterNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -2000,7 +2727,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2739,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2752,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *RegisterNodeRequest) GetNode() *NodeInfo {
@@ -2046,7 +2773,7 @@ type RemoveNodesRequest struct {
 
 func (x *RemoveNodesRequest) Reset() {
 	*x = RemoveNodesRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2785,7 @@ func (x *RemoveNodesRequest) String() string {
 func (*RemoveNodesRequest) ProtoMessage() {}
 
 func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2798,7 @@ func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *RemoveNodesRequest) GetNodeIds() []uint64 {
@@ -2092,13 +2819,27 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\fgenswitch.v1\x1a\frecord.proto\"4\n" +
+	"\rcontrol.proto\x12\fgenswitch.v1\x1a\n" +
+	"data.proto\x1a\frecord.proto\"i\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"@\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x14 \x01(\tR\x04zone\x12\x1f\n" +
+	"\vis_draining\x18\x15 \x01(\bR\n" +
+	"isDraining\"\x97\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
-	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\"\x84\x01\n" +
+	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x12&\n" +
+	"\x0freader_node_ids\x18\x14 \x03(\x06R\rreaderNodeIds\x12-\n" +
+	"\x04move\x18\x15 \x01(\v2\x19.genswitch.v1.ReplicaMoveR\x04move\"v\n" +
+	"\vReplicaMove\x12$\n" +
+	"\x0etarget_node_id\x18\x01 \x01(\x06R\ftargetNodeId\x12$\n" +
+	"\x0esource_node_id\x18\x02 \x01(\x06R\fsourceNodeId\x12\x1b\n" +
+	"\tis_reader\x18\x03 \x01(\bR\bisReader\"\xad\x01\n" +
+	"\x0fPlacementPolicy\x12C\n" +
+	"\x1edead_node_timeout_milliseconds\x18\x01 \x01(\x04R\x1bdeadNodeTimeoutMilliseconds\x12$\n" +
+	"\x0emoves_per_node\x18\x02 \x01(\rR\fmovesPerNode\x12/\n" +
+	"\x14hot_reads_per_second\x18\x03 \x01(\rR\x11hotReadsPerSecond\"\x84\x01\n" +
 	"\rPartitionInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x125\n" +
@@ -2108,7 +2849,7 @@ const file_control_proto_rawDesc = "" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\x89\x04\n" +
+	"\t_if_epoch\"\xa6\x05\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2124,25 +2865,46 @@ const file_control_proto_rawDesc = "" +
 	"\rconfiguration\x18\b \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12T\n" +
 	"\x17delivered_configuration\x18\t \x01(\v2\x1b.genswitch.v1.ConfigurationR\x16deliveredConfiguration\x12<\n" +
 	"\froute_change\x18\n" +
-	" \x01(\v2\x19.genswitch.v1.RouteChangeR\vrouteChange\"g\n" +
+	" \x01(\v2\x19.genswitch.v1.RouteChangeR\vrouteChange\x12\x14\n" +
+	"\x05nonce\x18\x14 \x01(\x06R\x05nonce\x12;\n" +
+	"\rdrained_nodes\x18\x15 \x03(\v2\x16.genswitch.v1.NodeInfoR\fdrainedNodes\x12H\n" +
+	"\x10placement_policy\x18\x16 \x01(\v2\x1d.genswitch.v1.PlacementPolicyR\x0fplacementPolicy\"\x97\x02\n" +
+	"\bMapDelta\x12!\n" +
+	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
+	"\n" +
+	"base_nonce\x18\x02 \x01(\x06R\tbaseNonce\x120\n" +
+	"\x06values\x18\x03 \x01(\v2\x18.genswitch.v1.ClusterMapR\x06values\x12%\n" +
+	"\x0echanged_fields\x18\x04 \x03(\rR\rchangedFields\x122\n" +
+	"\tnode_runs\x18\x05 \x03(\v2\x15.genswitch.v1.ListRunR\bnodeRuns\x12<\n" +
+	"\x0epartition_runs\x18\x06 \x03(\v2\x15.genswitch.v1.ListRunR\rpartitionRuns\"l\n" +
+	"\aListRun\x12#\n" +
+	"\rliteral_count\x18\x01 \x01(\rR\fliteralCount\x12\x1d\n" +
+	"\n" +
+	"base_index\x18\x02 \x01(\rR\tbaseIndex\x12\x1d\n" +
+	"\n" +
+	"base_count\x18\x03 \x01(\rR\tbaseCount\"\x95\x01\n" +
 	"\x0eControlCommand\x12)\n" +
 	"\x10expected_version\x18\x01 \x01(\x04R\x0fexpectedVersion\x12*\n" +
-	"\x03map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"_\n" +
+	"\x03map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\x12,\n" +
+	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"_\n" +
 	"\fControlState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12*\n" +
 	"\x03map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"?\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x16\n" +
-	"\x06joined\x18\x02 \x01(\bR\x06joined\"c\n" +
+	"\x06joined\x18\x02 \x01(\bR\x06joined\"\x84\x01\n" +
 	"\x0fWatchMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12+\n" +
-	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\">\n" +
+	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\x12\x1f\n" +
+	"\vknown_nonce\x18\x14 \x01(\x06R\n" +
+	"knownNonce\"l\n" +
 	"\x10WatchMapResponse\x12*\n" +
-	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"Q\n" +
+	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\x12,\n" +
+	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"Q\n" +
 	"\x13DescribeNodeRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
-	"all_groups\x18\x02 \x01(\bR\tallGroups\"\x97\x02\n" +
+	"all_groups\x18\x02 \x01(\bR\tallGroups\"\xb6\x02\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -2152,7 +2914,9 @@ const file_control_proto_rawDesc = "" +
 	"\x06voters\x18\x06 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\a \x03(\x06R\blearners\x12\x1a\n" +
 	"\bunproven\x18\b \x01(\bR\bunproven\x12(\n" +
-	"\x10awaited_node_ids\x18\t \x03(\x06R\x0eawaitedNodeIds\"s\n" +
+	"\x10awaited_node_ids\x18\t \x03(\x06R\x0eawaitedNodeIds\x12\x1d\n" +
+	"\n" +
+	"read_count\x18\x14 \x01(\x04R\treadCount\"s\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\">\n" +
@@ -2232,7 +2996,32 @@ const file_control_proto_rawDesc = "" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\"A\n" +
+	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\"\x86\x01\n" +
+	"\x12AppendBatchRequest\x123\n" +
+	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\v2\x1b.genswitch.v1.PartitionInfoR\n" +
+	"partitions\"\xc1\x01\n" +
+	"\x13AppendBatchResponse\x12N\n" +
+	"\tresponses\x18\x01 \x03(\v20.genswitch.v1.AppendBatchResponse.ResponsesEntryR\tresponses\x1aZ\n" +
+	"\x0eResponsesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.AppendResponseR\x05value:\x028\x01\"M\n" +
+	"\x12VerifyBatchRequest\x127\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.genswitch.v1.VerifyRequestR\brequests\"^\n" +
+	"\fVerifyResult\x128\n" +
+	"\bresponse\x18\x01 \x01(\v2\x1c.genswitch.v1.VerifyResponseR\bresponse\x12\x14\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\"K\n" +
+	"\x13VerifyBatchResponse\x124\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.genswitch.v1.VerifyResultR\aresults\">\n" +
+	"\x10DrainNodeRequest\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"}\n" +
+	"\vDrainStatus\x12*\n" +
+	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1d\n" +
+	"\n" +
+	"is_retired\x18\x02 \x01(\bR\tisRetired\x12#\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\"A\n" +
 	"\x13RegisterNodeRequest\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\"h\n" +
 	"\x12RemoveNodesRequest\x12\x19\n" +
@@ -2243,7 +3032,10 @@ const file_control_proto_rawDesc = "" +
 	"\bWatchMap\x12\x1d.genswitch.v1.WatchMapRequest\x1a\x1e.genswitch.v1.WatchMapResponse\x12U\n" +
 	"\fDescribeNode\x12!.genswitch.v1.DescribeNodeRequest\x1a\".genswitch.v1.DescribeNodeResponse\x12L\n" +
 	"\tBootstrap\x12\x1e.genswitch.v1.BootstrapRequest\x1a\x1f.genswitch.v1.BootstrapResponse\x12R\n" +
-	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\x98\a\n" +
+	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
+	"\x05Batch\x12R\n" +
+	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xe0\a\n" +
 	"\aControl\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
 	"\x0fListGenerations\x12$.genswitch.v1.ListGenerationsRequest\x1a%.genswitch.v1.ListGenerationsResponse\x12Q\n" +
@@ -2254,7 +3046,8 @@ const file_control_proto_rawDesc = "" +
 	"\aCutover\x12\x1c.genswitch.v1.CutoverRequest\x1a\x1d.genswitch.v1.CutoverResponse\x12B\n" +
 	"\bRollback\x12\x1d.genswitch.v1.RollbackRequest\x1a\x17.genswitch.v1.RouteInfo\x12B\n" +
 	"\bGetRoute\x12\x1d.genswitch.v1.GetRouteRequest\x1a\x17.genswitch.v1.RouteInfo\x12K\n" +
-	"\fRegisterNode\x12!.genswitch.v1.RegisterNodeRequest\x1a\x18.genswitch.v1.ClusterMap\x12I\n" +
+	"\fRegisterNode\x12!.genswitch.v1.RegisterNodeRequest\x1a\x18.genswitch.v1.ClusterMap\x12F\n" +
+	"\tDrainNode\x12\x1e.genswitch.v1.DrainNodeRequest\x1a\x19.genswitch.v1.DrainStatus\x12I\n" +
 	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMapB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
 var (
@@ -2269,106 +3062,144 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_control_proto_goTypes = []any{
 	(*NodeInfo)(nil),                   // 0: genswitch.v1.NodeInfo
 	(*Placement)(nil),                  // 1: genswitch.v1.Placement
-	(*PartitionInfo)(nil),              // 2: genswitch.v1.PartitionInfo
-	(*RouteChange)(nil),                // 3: genswitch.v1.RouteChange
-	(*ClusterMap)(nil),                 // 4: genswitch.v1.ClusterMap
-	(*ControlCommand)(nil),             // 5: genswitch.v1.ControlCommand
-	(*ControlState)(nil),               // 6: genswitch.v1.ControlState
-	(*NodeIdentity)(nil),               // 7: genswitch.v1.NodeIdentity
-	(*WatchMapRequest)(nil),            // 8: genswitch.v1.WatchMapRequest
-	(*WatchMapResponse)(nil),           // 9: genswitch.v1.WatchMapResponse
-	(*DescribeNodeRequest)(nil),        // 10: genswitch.v1.DescribeNodeRequest
-	(*GroupInfo)(nil),                  // 11: genswitch.v1.GroupInfo
-	(*DescribeNodeResponse)(nil),       // 12: genswitch.v1.DescribeNodeResponse
-	(*BootstrapRequest)(nil),           // 13: genswitch.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),          // 14: genswitch.v1.BootstrapResponse
-	(*RecoverNodeRequest)(nil),         // 15: genswitch.v1.RecoverNodeRequest
-	(*RecoverNodeResponse)(nil),        // 16: genswitch.v1.RecoverNodeResponse
-	(*GenerationProgress)(nil),         // 17: genswitch.v1.GenerationProgress
-	(*GenerationInfo)(nil),             // 18: genswitch.v1.GenerationInfo
-	(*CreateGenerationRequest)(nil),    // 19: genswitch.v1.CreateGenerationRequest
-	(*CreateGenerationResponse)(nil),   // 20: genswitch.v1.CreateGenerationResponse
-	(*ListGenerationsRequest)(nil),     // 21: genswitch.v1.ListGenerationsRequest
-	(*ListGenerationsResponse)(nil),    // 22: genswitch.v1.ListGenerationsResponse
-	(*GetGenerationRequest)(nil),       // 23: genswitch.v1.GetGenerationRequest
-	(*SetGenerationPausedRequest)(nil), // 24: genswitch.v1.SetGenerationPausedRequest
-	(*DropGenerationRequest)(nil),      // 25: genswitch.v1.DropGenerationRequest
-	(*DropGenerationResponse)(nil),     // 26: genswitch.v1.DropGenerationResponse
-	(*VerifyGenerationRequest)(nil),    // 27: genswitch.v1.VerifyGenerationRequest
-	(*GateCheck)(nil),                  // 28: genswitch.v1.GateCheck
-	(*GateResult)(nil),                 // 29: genswitch.v1.GateResult
-	(*CutoverRequest)(nil),             // 30: genswitch.v1.CutoverRequest
-	(*CutoverResponse)(nil),            // 31: genswitch.v1.CutoverResponse
-	(*RollbackRequest)(nil),            // 32: genswitch.v1.RollbackRequest
-	(*GetRouteRequest)(nil),            // 33: genswitch.v1.GetRouteRequest
-	(*RouteInfo)(nil),                  // 34: genswitch.v1.RouteInfo
-	(*RegisterNodeRequest)(nil),        // 35: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),         // 36: genswitch.v1.RemoveNodesRequest
-	(*KeyRange)(nil),                   // 37: genswitch.v1.KeyRange
-	(*Configuration)(nil),              // 38: genswitch.v1.Configuration
+	(*ReplicaMove)(nil),                // 2: genswitch.v1.ReplicaMove
+	(*PlacementPolicy)(nil),            // 3: genswitch.v1.PlacementPolicy
+	(*PartitionInfo)(nil),              // 4: genswitch.v1.PartitionInfo
+	(*RouteChange)(nil),                // 5: genswitch.v1.RouteChange
+	(*ClusterMap)(nil),                 // 6: genswitch.v1.ClusterMap
+	(*MapDelta)(nil),                   // 7: genswitch.v1.MapDelta
+	(*ListRun)(nil),                    // 8: genswitch.v1.ListRun
+	(*ControlCommand)(nil),             // 9: genswitch.v1.ControlCommand
+	(*ControlState)(nil),               // 10: genswitch.v1.ControlState
+	(*NodeIdentity)(nil),               // 11: genswitch.v1.NodeIdentity
+	(*WatchMapRequest)(nil),            // 12: genswitch.v1.WatchMapRequest
+	(*WatchMapResponse)(nil),           // 13: genswitch.v1.WatchMapResponse
+	(*DescribeNodeRequest)(nil),        // 14: genswitch.v1.DescribeNodeRequest
+	(*GroupInfo)(nil),                  // 15: genswitch.v1.GroupInfo
+	(*DescribeNodeResponse)(nil),       // 16: genswitch.v1.DescribeNodeResponse
+	(*BootstrapRequest)(nil),           // 17: genswitch.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),          // 18: genswitch.v1.BootstrapResponse
+	(*RecoverNodeRequest)(nil),         // 19: genswitch.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),        // 20: genswitch.v1.RecoverNodeResponse
+	(*GenerationProgress)(nil),         // 21: genswitch.v1.GenerationProgress
+	(*GenerationInfo)(nil),             // 22: genswitch.v1.GenerationInfo
+	(*CreateGenerationRequest)(nil),    // 23: genswitch.v1.CreateGenerationRequest
+	(*CreateGenerationResponse)(nil),   // 24: genswitch.v1.CreateGenerationResponse
+	(*ListGenerationsRequest)(nil),     // 25: genswitch.v1.ListGenerationsRequest
+	(*ListGenerationsResponse)(nil),    // 26: genswitch.v1.ListGenerationsResponse
+	(*GetGenerationRequest)(nil),       // 27: genswitch.v1.GetGenerationRequest
+	(*SetGenerationPausedRequest)(nil), // 28: genswitch.v1.SetGenerationPausedRequest
+	(*DropGenerationRequest)(nil),      // 29: genswitch.v1.DropGenerationRequest
+	(*DropGenerationResponse)(nil),     // 30: genswitch.v1.DropGenerationResponse
+	(*VerifyGenerationRequest)(nil),    // 31: genswitch.v1.VerifyGenerationRequest
+	(*GateCheck)(nil),                  // 32: genswitch.v1.GateCheck
+	(*GateResult)(nil),                 // 33: genswitch.v1.GateResult
+	(*CutoverRequest)(nil),             // 34: genswitch.v1.CutoverRequest
+	(*CutoverResponse)(nil),            // 35: genswitch.v1.CutoverResponse
+	(*RollbackRequest)(nil),            // 36: genswitch.v1.RollbackRequest
+	(*GetRouteRequest)(nil),            // 37: genswitch.v1.GetRouteRequest
+	(*RouteInfo)(nil),                  // 38: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),         // 39: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),        // 40: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),         // 41: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),               // 42: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),        // 43: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),           // 44: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                // 45: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),        // 46: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),         // 47: genswitch.v1.RemoveNodesRequest
+	nil,                                // 48: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                   // 49: genswitch.v1.KeyRange
+	(*Configuration)(nil),              // 50: genswitch.v1.Configuration
+	(*AppendRequest)(nil),              // 51: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 52: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 53: genswitch.v1.VerifyResponse
+	(*AppendResponse)(nil),             // 54: genswitch.v1.AppendResponse
 }
 var file_control_proto_depIdxs = []int32{
-	37, // 0: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
-	1,  // 1: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
-	0,  // 2: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
-	2,  // 3: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
-	1,  // 4: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	38, // 5: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	38, // 6: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
-	3,  // 7: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
-	4,  // 8: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	4,  // 9: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	4,  // 10: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	0,  // 11: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	11, // 12: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	4,  // 13: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	17, // 14: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	18, // 15: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	18, // 16: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	28, // 17: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	34, // 18: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	29, // 19: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	0,  // 20: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	4,  // 21: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	8,  // 22: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	10, // 23: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	13, // 24: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	15, // 25: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	19, // 26: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	21, // 27: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	23, // 28: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	24, // 29: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	25, // 30: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	27, // 31: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	30, // 32: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	32, // 33: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	33, // 34: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	35, // 35: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	36, // 36: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	9,  // 37: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	12, // 38: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	14, // 39: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	16, // 40: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	20, // 41: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	22, // 42: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	18, // 43: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	18, // 44: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	26, // 45: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	29, // 46: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	31, // 47: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	34, // 48: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	34, // 49: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	4,  // 50: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	4,  // 51: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	37, // [37:52] is the sub-list for method output_type
-	22, // [22:37] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
+	49, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	1,  // 2: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
+	0,  // 3: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
+	4,  // 4: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
+	1,  // 5: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
+	50, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	50, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	5,  // 8: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
+	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
+	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
+	6,  // 11: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 12: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 13: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 14: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 15: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 16: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 17: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 18: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 19: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 20: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	6,  // 21: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	21, // 22: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	22, // 23: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	22, // 24: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	32, // 25: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
+	38, // 26: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	33, // 27: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	51, // 28: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 29: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	48, // 30: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	52, // 31: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	53, // 32: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	42, // 33: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	0,  // 34: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 35: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 36: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	54, // 37: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 38: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 39: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 40: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	19, // 41: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	39, // 42: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	41, // 43: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	23, // 44: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	25, // 45: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	27, // 46: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	28, // 47: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	29, // 48: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	31, // 49: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	34, // 50: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	36, // 51: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	37, // 52: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	46, // 53: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	44, // 54: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	47, // 55: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	13, // 56: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 57: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 58: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	20, // 59: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	40, // 60: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	43, // 61: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	24, // 62: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	26, // 63: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	22, // 64: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	22, // 65: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	30, // 66: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	33, // 67: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	35, // 68: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	38, // 69: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	38, // 70: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	6,  // 71: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	45, // 72: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 73: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	56, // [56:74] is the sub-list for method output_type
+	38, // [38:56] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -2376,20 +3207,21 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_data_proto_init()
 	file_record_proto_init()
-	file_control_proto_msgTypes[3].OneofWrappers = []any{}
-	file_control_proto_msgTypes[17].OneofWrappers = []any{}
-	file_control_proto_msgTypes[30].OneofWrappers = []any{}
-	file_control_proto_msgTypes[32].OneofWrappers = []any{}
+	file_control_proto_msgTypes[5].OneofWrappers = []any{}
+	file_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_control_proto_msgTypes[34].OneofWrappers = []any{}
+	file_control_proto_msgTypes[36].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   37,
+			NumMessages:   49,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_control_proto_goTypes,
 		DependencyIndexes: file_control_proto_depIdxs,

@@ -247,6 +247,150 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Batch_AppendBatch_FullMethodName = "/genswitch.v1.Batch/AppendBatch"
+	Batch_VerifyBatch_FullMethodName = "/genswitch.v1.Batch/VerifyBatch"
+)
+
+// BatchClient is the client API for Batch service.
+//
+// For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
+//
+// Batch is served by every node. It runs calls of Data on many of the node's replicas at once.
+type BatchClient interface {
+	AppendBatch(ctx context.Context, in *AppendBatchRequest, opts ...grpc.CallOption) (*AppendBatchResponse, error)
+	VerifyBatch(ctx context.Context, in *VerifyBatchRequest, opts ...grpc.CallOption) (*VerifyBatchResponse, error)
+}
+
+type batchClient struct {
+	cc grpc.ClientConnInterface
+}
+
+func NewBatchClient(cc grpc.ClientConnInterface) BatchClient {
+	return &batchClient{cc}
+}
+
+func (c *batchClient) AppendBatch(ctx context.Context, in *AppendBatchRequest, opts ...grpc.CallOption) (*AppendBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AppendBatchResponse)
+	err := c.cc.Invoke(ctx, Batch_AppendBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *batchClient) VerifyBatch(ctx context.Context, in *VerifyBatchRequest, opts ...grpc.CallOption) (*VerifyBatchResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(VerifyBatchResponse)
+	err := c.cc.Invoke(ctx, Batch_VerifyBatch_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+// BatchServer is the server API for Batch service.
+// All implementations must embed UnimplementedBatchServer
+// for forward compatibility.
+//
+// Batch is served by every node. It runs calls of Data on many of the node's replicas at once.
+type BatchServer interface {
+	AppendBatch(context.Context, *AppendBatchRequest) (*AppendBatchResponse, error)
+	VerifyBatch(context.Context, *VerifyBatchRequest) (*VerifyBatchResponse, error)
+	mustEmbedUnimplementedBatchServer()
+}
+
+// UnimplementedBatchServer must be embedded to have
+// forward compatible implementations.
+//
+// NOTE: this should be embedded by value instead of pointer to avoid a nil
+// pointer dereference when methods are called.
+type UnimplementedBatchServer struct{}
+
+func (UnimplementedBatchServer) AppendBatch(context.Context, *AppendBatchRequest) (*AppendBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AppendBatch not implemented")
+}
+func (UnimplementedBatchServer) VerifyBatch(context.Context, *VerifyBatchRequest) (*VerifyBatchResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method VerifyBatch not implemented")
+}
+func (UnimplementedBatchServer) mustEmbedUnimplementedBatchServer() {}
+func (UnimplementedBatchServer) testEmbeddedByValue()               {}
+
+// UnsafeBatchServer may be embedded to opt out of forward compatibility for this service.
+// Use of this interface is not recommended, as added methods to BatchServer will
+// result in compilation errors.
+type UnsafeBatchServer interface {
+	mustEmbedUnimplementedBatchServer()
+}
+
+func RegisterBatchServer(s grpc.ServiceRegistrar, srv BatchServer) {
+	// If the following call panics, it indicates UnimplementedBatchServer was
+	// embedded by pointer and is nil.  This will cause panics if an
+	// unimplemented method is ever invoked, so we test this at initialization
+	// time to prevent it from happening at runtime later due to I/O.
+	if t, ok := srv.(interface{ testEmbeddedByValue() }); ok {
+		t.testEmbeddedByValue()
+	}
+	s.RegisterService(&Batch_ServiceDesc, srv)
+}
+
+func _Batch_AppendBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AppendBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BatchServer).AppendBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Batch_AppendBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BatchServer).AppendBatch(ctx, req.(*AppendBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Batch_VerifyBatch_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(VerifyBatchRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BatchServer).VerifyBatch(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Batch_VerifyBatch_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BatchServer).VerifyBatch(ctx, req.(*VerifyBatchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+// Batch_ServiceDesc is the grpc.ServiceDesc for Batch service.
+// It's only intended for direct use with grpc.RegisterService,
+// and not to be introspected or modified (even as a copy)
+var Batch_ServiceDesc = grpc.ServiceDesc{
+	ServiceName: "genswitch.v1.Batch",
+	HandlerType: (*BatchServer)(nil),
+	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "AppendBatch",
+			Handler:    _Batch_AppendBatch_Handler,
+		},
+		{
+			MethodName: "VerifyBatch",
+			Handler:    _Batch_VerifyBatch_Handler,
+		},
+	},
+	Streams:  []grpc.StreamDesc{},
+	Metadata: "control.proto",
+}
+
+const (
 	Control_CreateGeneration_FullMethodName    = "/genswitch.v1.Control/CreateGeneration"
 	Control_ListGenerations_FullMethodName     = "/genswitch.v1.Control/ListGenerations"
 	Control_GetGeneration_FullMethodName       = "/genswitch.v1.Control/GetGeneration"
@@ -257,6 +401,7 @@ const (
 	Control_Rollback_FullMethodName            = "/genswitch.v1.Control/Rollback"
 	Control_GetRoute_FullMethodName            = "/genswitch.v1.Control/GetRoute"
 	Control_RegisterNode_FullMethodName        = "/genswitch.v1.Control/RegisterNode"
+	Control_DrainNode_FullMethodName           = "/genswitch.v1.Control/DrainNode"
 	Control_RemoveNodes_FullMethodName         = "/genswitch.v1.Control/RemoveNodes"
 )
 
@@ -280,6 +425,8 @@ type ControlClient interface {
 	GetRoute(ctx context.Context, in *GetRouteRequest, opts ...grpc.CallOption) (*RouteInfo, error)
 	// Adds a node, records its new address, or lets it replace the identity at its address.
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*ClusterMap, error)
+	// Starts or cancels the emptying of a node, and reports its progress.
+	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainStatus, error)
 	// Retires lost nodes and assigns their replicas to others.
 	RemoveNodes(ctx context.Context, in *RemoveNodesRequest, opts ...grpc.CallOption) (*ClusterMap, error)
 }
@@ -392,6 +539,16 @@ func (c *controlClient) RegisterNode(ctx context.Context, in *RegisterNodeReques
 	return out, nil
 }
 
+func (c *controlClient) DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainStatus, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DrainStatus)
+	err := c.cc.Invoke(ctx, Control_DrainNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) RemoveNodes(ctx context.Context, in *RemoveNodesRequest, opts ...grpc.CallOption) (*ClusterMap, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterMap)
@@ -422,6 +579,8 @@ type ControlServer interface {
 	GetRoute(context.Context, *GetRouteRequest) (*RouteInfo, error)
 	// Adds a node, records its new address, or lets it replace the identity at its address.
 	RegisterNode(context.Context, *RegisterNodeRequest) (*ClusterMap, error)
+	// Starts or cancels the emptying of a node, and reports its progress.
+	DrainNode(context.Context, *DrainNodeRequest) (*DrainStatus, error)
 	// Retires lost nodes and assigns their replicas to others.
 	RemoveNodes(context.Context, *RemoveNodesRequest) (*ClusterMap, error)
 	mustEmbedUnimplementedControlServer()
@@ -463,6 +622,9 @@ func (UnimplementedControlServer) GetRoute(context.Context, *GetRouteRequest) (*
 }
 func (UnimplementedControlServer) RegisterNode(context.Context, *RegisterNodeRequest) (*ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterNode not implemented")
+}
+func (UnimplementedControlServer) DrainNode(context.Context, *DrainNodeRequest) (*DrainStatus, error) {
+	return nil, status.Error(codes.Unimplemented, "method DrainNode not implemented")
 }
 func (UnimplementedControlServer) RemoveNodes(context.Context, *RemoveNodesRequest) (*ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNodes not implemented")
@@ -668,6 +830,24 @@ func _Control_RegisterNode_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_DrainNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DrainNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).DrainNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_DrainNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).DrainNode(ctx, req.(*DrainNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_RemoveNodes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RemoveNodesRequest)
 	if err := dec(in); err != nil {
@@ -732,6 +912,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RegisterNode",
 			Handler:    _Control_RegisterNode_Handler,
+		},
+		{
+			MethodName: "DrainNode",
+			Handler:    _Control_DrainNode_Handler,
 		},
 		{
 			MethodName: "RemoveNodes",

@@ -51,7 +51,8 @@ func NewPool(credentials *Credentials) *Pool {
 			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 			grpc.WithInitialWindowSize(streamWindowBytes),
 			grpc.WithInitialConnWindowSize(connectionWindowBytes),
-			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout, PermitWithoutStream: true}),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+			grpc.WithIdleTimeout(idleConnectionTimeout),
 			grpc.WithConnectParams(grpc.ConnectParams{
 				Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
 				MinConnectTimeout: handshakeTimeout,

@@ -27,6 +27,9 @@ const (
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
 	handshakeTimeout  = 3 * time.Second
+	// A client sends keepalives only during calls, and closes a connection after idleConnectionTimeout
+	// without one. So a server need not probe sooner, and hundreds of idle routers cost it nothing.
+	idleConnectionTimeout = 2 * time.Minute
 )
 
 // Listen listens on the TCP address. An address without a host, such as ":7710", means loopback.
@@ -43,7 +46,7 @@ func Listen(address string) (net.Listener, error) {
 
 // NewServer returns a server that accepts only holders of credentials. A handler's panic fails its
 // request, not the process. Stop waits for running handlers.
-func NewServer(credentials *Credentials) *grpc.Server {
+func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *grpc.Server {
 	return grpc.NewServer(
 		grpc.Creds(grpccredentials.NewTLS(credentials.buildTLSConfig())),
 		grpc.ForceServerCodecV2(codec{}),
@@ -51,7 +54,7 @@ func NewServer(credentials *Credentials) *grpc.Server {
 		grpc.InitialWindowSize(streamWindowBytes),
 		grpc.InitialConnWindowSize(connectionWindowBytes),
 		grpc.ConnectionTimeout(handshakeTimeout),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: idleConnectionTimeout, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
 		// Workers keep their grown stacks. gRPC starts a goroutine when all of them are busy.
 		grpc.NumStreamWorkers(uint32(8*runtime.GOMAXPROCS(0))),
@@ -60,6 +63,7 @@ func NewServer(credentials *Credentials) *grpc.Server {
 			defer recoverPanic(info.FullMethod, &err)
 			return handler(ctx, request)
 		}),
+		grpc.ChainUnaryInterceptor(interceptors...),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 			defer recoverPanic(info.FullMethod, &err)
 			return handler(server, stream)

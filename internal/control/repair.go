@@ -1,0 +1,86 @@
+package control
+
+import "slices"
+
+// getVoterCount returns how many voters a group should have. A control group of five keeps its size
+// for as long as the nodes allow.
+func (p *planner) getVoterCount(group *plannedGroup) int {
+	if !group.isControl() {
+		return int(p.next.ReplicaCount)
+	}
+	nodeCount := countStayingNodes(p.next)
+	if len(group.NodeIds) > getControlSize(nodeCount) && nodeCount >= maxControlSize {
+		return maxControlSize
+	}
+	return getControlSize(nodeCount)
+}
+
+// isMovable reports whether the group can afford a step that is not a repair.
+func (p *planner) isMovable(group *plannedGroup) bool {
+	return group.isSettled && group.Move == nil && !slices.ContainsFunc(group.NodeIds, func(id uint64) bool { return !p.nodesByID[id].isUp })
+}
+
+// repairGroup takes one step toward the right number of voters, on nodes that stay, in distinct zones.
+func (p *planner) repairGroup(group *plannedGroup) {
+	if !group.hasLeader || group.Move != nil {
+		return
+	}
+	var leaving *plannedNode
+	for _, id := range group.NodeIds {
+		if node := p.nodesByID[id]; node.isLeaving && (leaving == nil || !node.isUp) {
+			leaving = node
+		}
+	}
+	switch voterCount := p.getVoterCount(group); {
+	case len(group.NodeIds) > voterCount:
+		p.removeVoter(group, leaving)
+	case leaving != nil && !leaving.isUp:
+		p.replaceVoter(group, leaving, "from a node that is down")
+	case len(group.NodeIds) < voterCount:
+		p.replaceVoter(group, nil, "to add a voter")
+	case leaving != nil:
+		if group.isSettled && leaving.outgoingCount < p.movesPerNode {
+			p.replaceVoter(group, leaving, "from a draining node")
+		}
+	default:
+		p.separateZones(group)
+	}
+}
+
+// removeVoter shrinks the control group, by leaving if that is not nil.
+func (p *planner) removeVoter(group *plannedGroup, leaving *plannedNode) {
+	if leaving == nil && p.isMovable(group) {
+		leaving = p.nodesByID[group.NodeIds[len(group.NodeIds)-1]]
+	}
+	if leaving != nil && group.isSettled {
+		group.NodeIds = slices.DeleteFunc(group.NodeIds, func(id uint64) bool { return id == leaving.Id })
+		p.recordChange(group, "removed a voter", leaving.Id, 0)
+	}
+}
+
+// replaceVoter adds a voter if source is nil.
+func (p *planner) replaceVoter(group *plannedGroup, source *plannedNode, reason string) {
+	if target, _ := p.findTarget(group, source, source == nil || !source.isUp); target != nil {
+		p.startMove(group, source, target, reason)
+	} else if len(group.ReaderNodeIds) > 0 {
+		p.removeReader(group, group.ReaderNodeIds[0]) // Its node may be the only one left.
+	}
+}
+
+// separateZones moves the most loaded of the voters that share a zone, if another zone has fewer.
+func (p *planner) separateZones(group *plannedGroup) {
+	var source *plannedNode
+	var worstCount int
+	for _, id := range group.NodeIds {
+		node := p.nodesByID[id]
+		if count := p.countZoneConflicts(group, node, node); count > worstCount || count > 0 && count == worstCount && comparePartitionCounts(node, source) > 0 {
+			source, worstCount = node, count
+		}
+	}
+	if source == nil || !p.isMovable(group) || source.outgoingCount >= p.movesPerNode {
+		return
+	}
+	if target, conflictCount := p.findTarget(group, source, false); target != nil && conflictCount < worstCount {
+		p.startMove(group, source, target, "to another zone")
+	}
+}
