@@ -12,6 +12,8 @@ type Node struct {
 	Healthy      bool   `json:"healthy"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`
+	Zone         string `json:"zone,omitempty"`
+	Draining     bool   `json:"draining,omitempty"`
 }
 
 // Replica is one node's copy of a partition.
@@ -34,6 +36,10 @@ type Partition struct {
 	// Leader is the address of the leader, or empty.
 	Leader   string    `json:"leader"`
 	Replicas []Replica `json:"replicas"`
+	// Readers are the addresses of the read-only replicas of a hot partition.
+	Readers []string `json:"readers,omitempty"`
+	// MoveTarget is the address of a replica that is being created.
+	MoveTarget string `json:"move_target,omitempty"`
 	// Range is the first and the last key. The control group has none.
 	Range string `json:"range,omitempty"`
 	// Healthy means that there is a leader and that every replica is healthy.
@@ -47,6 +53,8 @@ type Cluster struct {
 	Partitions    []Partition `json:"partitions"`
 	Control       Partition   `json:"control"`
 	MapVersion    uint64      `json:"map_version"`
+	// MoveCount is the number of groups that are creating a replica.
+	MoveCount int `json:"move_count"`
 	// Healthy means that every node and every replica is.
 	Healthy bool `json:"healthy"`
 }

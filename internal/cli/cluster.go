@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,9 +35,13 @@ func newClusterCommand() *cobra.Command {
 }
 
 func formatCluster(cluster *client.Cluster) table {
-	rows := table{{"NODE", "ID", "HEALTH", "REPLICAS", "LEADERS"}}
+	rows := table{{"NODE", "ID", "HEALTH", "REPLICAS", "LEADERS", "ZONE"}}
 	for _, node := range cluster.Nodes {
-		rows = append(rows, []string{node.Address, node.ID, formatHealth(node.Healthy), strconv.Itoa(node.ReplicaCount), strconv.Itoa(node.LeaderCount)})
+		health := formatHealth(node.Healthy)
+		if node.Draining {
+			health += ", draining"
+		}
+		rows = append(rows, []string{node.Address, node.ID, health, strconv.Itoa(node.ReplicaCount), strconv.Itoa(node.LeaderCount), cmp.Or(node.Zone, "-")})
 	}
 	rows = append(rows, nil, []string{"GROUP", "HEALTH", "REPLICAS"}, formatGroup("control", cluster.Control))
 	for _, partition := range cluster.Partitions {
@@ -53,6 +58,12 @@ func formatGroup(name string, group client.Partition) []string {
 			cell += " (waits for " + strings.Join(replica.AwaitedNodes, ", ") + ")"
 		}
 		row = append(row, cell)
+	}
+	for _, address := range group.Readers {
+		row = append(row, address+" reader")
+	}
+	if group.MoveTarget != "" {
+		row = append(row, group.MoveTarget+" copying")
 	}
 	return row
 }

@@ -15,6 +15,7 @@ const defaultInitTimeout = 2 * time.Minute
 func newInitCommand() *cobra.Command {
 	var flags memberFlags
 	var partitioning partitioningFlags
+	var placement placementFlags
 	var replicaCount int
 	var timeout time.Duration
 	command := &cobra.Command{
@@ -27,6 +28,10 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 			if err := checkPositiveFlags(command, "partitions", "replicas"); err != nil {
 				return err
 			}
+			policy, err := placement.buildPolicy(command)
+			if err != nil {
+				return err
+			}
 			credentials, err := flags.loadCredentials()
 			if err != nil {
 				return err
@@ -37,6 +42,7 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 				Join:           flags.join,
 				Credentials:    credentials,
 				PartitionCount: partitioning.partitionCount,
+				Placement:      policy,
 				ReplicaCount:   replicaCount,
 				SplitOrgs:      partitioning.splitOrgs,
 			})
@@ -52,6 +58,7 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 	}
 	flags.registerFlags(command)
 	partitioning.registerFlags(command)
+	placement.registerFlags(command)
 	command.Flags().IntVar(&replicaCount, "replicas", 0, "replicas of each partition (default 3)")
 	command.Flags().DurationVar(&timeout, "timeout", defaultInitTimeout, "how long to wait for the nodes")
 	return command

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"log/slog"
 	"path/filepath"
+	"unicode/utf8"
 
 	"github.com/spf13/cobra"
 
@@ -15,15 +16,15 @@ import (
 func newNodeCommand() *cobra.Command {
 	var flags serverFlags
 	var advertise addressFlag
-	var dataDirectory, markDirectory string
-	var logRetentionMiB int
+	var dataDirectory, markDirectory, zone string
+	var logRetentionMiB, snapshotMiBPerSecond int
 	var resultCacheMiB uint32
 	command := &cobra.Command{
 		Use:   "node",
 		Short: "Run one data node",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if err := checkPositiveFlags(command, "log-retention-mib"); err != nil {
+			if err := checkPositiveFlags(command, "log-retention-mib", "snapshot-mib-per-second"); err != nil {
 				return err
 			}
 			advertised := string(cmp.Or(advertise, flags.listen))
@@ -32,6 +33,9 @@ func newNodeCommand() *cobra.Command {
 			}
 			if dataDirectory == "" {
 				return newUsageError("--data-dir is empty: expected a path")
+			}
+			if !utf8.ValidString(zone) {
+				return newUsageError("--zone %q: expected UTF-8", zone)
 			}
 			// Both must be independent of the disk: it may be replaced, or restored from an old copy.
 			if isInsideDirectory(flags.credentialsDirectory, dataDirectory) {
@@ -42,15 +46,18 @@ func newNodeCommand() *cobra.Command {
 			}
 			return flags.runServer(command, func(credentials *transport.Credentials, logger *slog.Logger) error {
 				return node.Run(command.Context(), node.Config{
-					DataDirectory:     dataDirectory,
-					MarkDirectory:     markDirectory,
-					Listen:            string(flags.listen),
-					Advertise:         advertised,
-					Join:              flags.join,
-					Credentials:       credentials,
-					Logger:            logger,
-					LogRetentionBytes: int64(logRetentionMiB) << 20,
-					ResultCacheBytes:  uint64(resultCacheMiB) << 20,
+					DataDirectory: dataDirectory,
+					MarkDirectory: markDirectory,
+					Listen:        string(flags.listen),
+					Advertise:     advertised,
+					Join:          flags.join,
+					Credentials:   credentials,
+					Logger:        logger,
+					Zone:          zone,
+
+					SnapshotBytesPerSecond: int64(snapshotMiBPerSecond) << 20,
+					LogRetentionBytes:      int64(logRetentionMiB) << 20,
+					ResultCacheBytes:       uint64(resultCacheMiB) << 20,
 				})
 			})
 		},
@@ -61,7 +68,10 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
 	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512)")
 	command.Flags().Uint32Var(&resultCacheMiB, "result-cache-mib", replica.DefaultResultCacheBytes>>20, "size of the cache of search responses; 0 disables it")
+	command.Flags().StringVar(&zone, "zone", "", "`NAME` of the node's failure domain; the replicas of a partition go to different ones")
+	command.Flags().IntVar(&snapshotMiBPerSecond, "snapshot-mib-per-second", 0, "limit on the snapshots that the node sends to new replicas (default 128)")
 	markFlagsRequired(command, "data-dir")
+	command.AddCommand(newNodeDrainCommand())
 	return command
 }
 

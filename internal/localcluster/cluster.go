@@ -21,6 +21,8 @@ type Cluster struct {
 	Token   string
 	Nodes   []*Process
 	Routers []*Process
+	// SpareNodes are not running after Start.
+	SpareNodes []*Process
 
 	config Config
 	// releaseFunctions give up the directory lock and the port reservations.
@@ -28,8 +30,8 @@ type Cluster struct {
 	stopOnce         sync.Once
 }
 
-// GetProcesses returns the nodes followed by the routers.
-func (c *Cluster) GetProcesses() []*Process { return slices.Concat(c.Nodes, c.Routers) }
+// GetProcesses returns the nodes, the spare nodes and the routers.
+func (c *Cluster) GetProcesses() []*Process { return slices.Concat(c.Nodes, c.SpareNodes, c.Routers) }
 
 // GetRouterURLs returns the base URL of each router.
 func (c *Cluster) GetRouterURLs() []string {
@@ -60,7 +62,7 @@ func (c *Cluster) Destroy() error {
 func (c *Cluster) stopProcesses(signal syscall.Signal) (err error) {
 	c.stopOnce.Do(func() {
 		// Routers go first, so that the requests that they drain can still reach the nodes.
-		for _, processes := range [][]*Process{c.Routers, c.Nodes} {
+		for _, processes := range [][]*Process{c.Routers, slices.Concat(c.Nodes, c.SpareNodes)} {
 			var group errgroup.Group
 			for _, process := range processes {
 				group.Go(func() error { return process.stopPermanently(signal) })

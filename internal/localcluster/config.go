@@ -31,6 +31,11 @@ type Config struct {
 
 	NodeCount   int
 	RouterCount int
+	// SpareNodeCount nodes are defined but not started. Each joins the cluster at its first Restart.
+	// They are not part of the stored Layout.
+	SpareNodeCount int
+	// ZoneCount, if not zero, assigns the nodes to that many zones in turn.
+	ZoneCount int
 	// PartitionCount is passed to `init`. Zero selects its default.
 	PartitionCount int
 	// SplitOrgs maps an organization to the number of partitions that it spans from the start.
@@ -42,6 +47,8 @@ type Config struct {
 	CPUs []int
 	// NodeArguments are extra flags for every node.
 	NodeArguments []string
+	// InitArguments are extra flags for `init`.
+	InitArguments []string
 	// Environment returns extra KEY=VALUE entries for the process with a name such as "node1".
 	Environment func(processName string) []string
 	// EnableFaults gives each process a fault file. Only a binary built with the tag "faults" reads it.

@@ -42,7 +42,8 @@ type Process struct {
 	// run is nil while the process is not running.
 	run *processRun
 	// closed is set when the cluster stops, and prevents further runs.
-	closed bool
+	closed               bool
+	allowsSuccessfulExit bool
 }
 
 // processRun is one execution of a Process.
@@ -88,6 +89,13 @@ func (p *Process) Kill() error { return p.requestExit(syscall.SIGKILL) }
 
 // Terminate is like Kill, but first allows a graceful shutdown, also of a paused process.
 func (p *Process) Terminate() error { return p.requestExit(syscall.SIGTERM) }
+
+// AllowSuccessfulExit keeps an exit with status 0, as after a drain, from being reported to OnExit.
+func (p *Process) AllowSuccessfulExit(isAllowed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.allowsSuccessfulExit = isAllowed
+}
 
 // Pause sends SIGSTOP.
 func (p *Process) Pause() error { return p.setPaused(true) }
@@ -146,7 +154,7 @@ func (p *Process) start() error {
 func (p *Process) recordExit(run *processRun, err error) {
 	p.mutex.Lock()
 	p.run = nil
-	unexpected := !run.exitRequested
+	unexpected := !run.exitRequested && (err != nil || !p.allowsSuccessfulExit)
 	p.mutex.Unlock()
 	if unexpected && p.onExit != nil {
 		if err == nil {

@@ -177,14 +177,25 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 	for i := range c.Layout.RouterCount {
 		c.Routers = append(c.Routers, defineProcess("router", i))
 	}
-	for i := range c.Layout.NodeCount {
+	for i := range c.Layout.NodeCount + c.config.SpareNodeCount {
+		if i == c.Layout.NodeCount {
+			reservation, err := ReservePorts(c.config.SpareNodeCount)
+			if err != nil {
+				return err
+			}
+			c.releaseFunctions, port = append(c.releaseFunctions, reservation.Release), reservation.BasePort
+		}
 		node := defineProcess("node", i)
+		if c.config.ZoneCount > 0 {
+			node.Argv = append(node.Argv, "--zone", fmt.Sprint("zone", 1+i%c.config.ZoneCount))
+		}
 		node.DataDirectory = filepath.Join(c.Directory, node.Name)
 		node.MarkDirectory = filepath.Join(getMarkRoot(c.Directory), node.Name)
 		node.Argv = append(node.Argv, "--data-dir", node.DataDirectory, "--mark-dir", node.MarkDirectory)
 		node.Argv = append(node.Argv, c.config.NodeArguments...)
 		c.Nodes = append(c.Nodes, node)
 	}
+	c.Nodes, c.SpareNodes = slices.Clip(c.Nodes[:c.Layout.NodeCount]), c.Nodes[c.Layout.NodeCount:]
 
 	for _, process := range c.GetProcesses() {
 		process.Argv = slices.Concat(process.Argv, []string{"--listen", process.Address}, c.GetJoinArguments())
@@ -232,7 +243,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	if err := c.WaitUntilReady(ctx); err != nil {
 		return err
 	}
-	for _, process := range c.GetProcesses() {
+	for _, process := range slices.Concat(c.Nodes, c.Routers) {
 		if !process.IsRunning() {
 			<-ctx.Done() // The exit handler cancels ctx, with the process's log as the cause.
 			return context.Cause(ctx)
@@ -248,6 +259,7 @@ func (c *Cluster) initializeNodes(ctx context.Context) error {
 		}
 	}
 	arguments := append([]string{"init", "--replicas", strconv.Itoa(min(len(c.Nodes), maxReplicaCount))}, c.GetJoinArguments()...)
+	arguments = append(arguments, c.config.InitArguments...)
 	if c.Layout.PartitionCount > 0 {
 		arguments = append(arguments, "--partitions", strconv.Itoa(c.Layout.PartitionCount))
 	}

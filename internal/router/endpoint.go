@@ -66,6 +66,8 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/rollback", class: classAdmin, handle: (*server).handleRollback, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/route", class: classAdmin, handle: (*server).handleGetRoute},
 	{method: "GET", pattern: "/v1/cluster", class: classAdmin, handle: (*server).handleGetCluster},
+	{method: "POST", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
+	{method: "DELETE", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
 	{method: "POST", pattern: "/v1/orgs/{org}/split", class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes},
 	{method: "GET", pattern: "/v1/openapi.json", class: classAdmin, handle: (*server).handleGetOpenAPI},
 

@@ -77,7 +77,7 @@ func TestOpenAPISchemasMatchTypes(t *testing.T) {
 		"Hit": hitJSON{}, "SearchResponse": searchResponseJSON{}, "CreateGeneration": createGenerationJSON{}, "Progress": progressJSON{},
 		"Generation": generationJSON{}, "Check": checkJSON{}, "Verification": verificationJSON{}, "Cutover": cutoverJSON{},
 		"Rollback": rollbackJSON{}, "Route": routeJSON{}, "AnalyzeRequest": analyzeRequestJSON{}, "Analysis": analyzeResponseJSON{},
-		"Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
+		"Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
 		"GroupStatus": clustermap.GroupStatus{}, "ReplicaStatus": clustermap.ReplicaStatus{},
 	} {
 		if actual, expected := slices.Sorted(maps.Keys(schemas[name].Properties)), listFieldNames(reflect.TypeOf(value)); !slices.Equal(actual, expected) {

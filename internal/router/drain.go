@@ -1,0 +1,32 @@
+package router
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+type drainJSON struct {
+	ID           string `json:"id"`
+	Address      string `json:"address"`
+	State        string `json:"state"`
+	ReplicaCount uint32 `json:"replica_count"`
+}
+
+// handleDrain starts a drain or, with DELETE, cancels one. It returns 202 while the node is draining.
+func (s *server) handleDrain(ctx context.Context, x *exchange) (response, error) {
+	reply, err := callControl(ctx, s, pb.ControlClient.DrainNode, &pb.DrainNodeRequest{Node: x.name, Cancel: x.request.Method == http.MethodDelete})
+	if err != nil {
+		return response{}, err
+	}
+	body := &drainJSON{ID: clustermap.NodeID(reply.Node.GetId()).String(), Address: reply.Node.GetAddress(), State: "active", ReplicaCount: reply.ReplicaCount}
+	if reply.IsRetired {
+		body.State = "retired"
+	} else if reply.Node.GetIsDraining() {
+		body.State = "draining"
+		return response{status: http.StatusAccepted, body: body}, nil
+	}
+	return response{body: body}, nil
+}
