@@ -165,13 +165,13 @@ func (c *Client) send(ctx context.Context, routerURL string, outgoing request, o
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {
-		return err
+		return detachCause(ctx, err)
 	}
 	defer func() { _ = response.Body.Close() }()
 	var body bytes.Buffer
 	body.Grow(int(min(max(response.ContentLength, 0), 1<<20)) + bytes.MinRead)
 	if _, err := body.ReadFrom(response.Body); err != nil {
-		return fmt.Errorf("read response of %s %s: %w", outgoing.method, outgoing.path, err)
+		return fmt.Errorf("read response of %s %s: %w", outgoing.method, outgoing.path, detachCause(ctx, err))
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return decodeError(response, body.Bytes())
@@ -183,6 +183,15 @@ func (c *Client) send(ctx context.Context, routerURL string, outgoing request, o
 		return fmt.Errorf("decode response of %s %s: %w", outgoing.method, outgoing.path, err)
 	}
 	return nil
+}
+
+// detachCause keeps a transport error from passing for a response. net/http wraps the cause of a
+// canceled ctx, and that can be another request's Error, as in an errgroup.
+func detachCause(ctx context.Context, err error) error {
+	if getError(err) == nil {
+		return err
+	}
+	return fmt.Errorf("%w: %s", ctx.Err(), err.Error())
 }
 
 // escapeSegment percent-encodes an identifier. The dots of "." and ".." are encoded too, since

@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -95,5 +97,19 @@ func TestAttributesKeepIntegersExact(t *testing.T) {
 	document, err := New([]string{url}, "token").GetDocument(t.Context(), "o", "d")
 	if err != nil || fmt.Sprint(document.Attributes["n"]) != "9007199254740993" {
 		t.Errorf("document = %+v, %v", document, err)
+	}
+}
+
+func TestWriteCanceledByAnotherRefusalHasUnknownOutcome(t *testing.T) {
+	ctx, cancel := context.WithCancelCause(t.Context())
+	defer cancel(nil)
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
+		cancel(&Error{Status: http.StatusConflict, Code: CodeVersionConflict})
+		<-request.Context().Done()
+	}))
+	defer server.Close()
+	_, err := New([]string{server.URL}, "token").DeleteDocument(ctx, "acme", "t-1", 1)
+	if !IsOutcomeUnknown(err) || HasCode(err, CodeVersionConflict) || !errors.Is(err, context.Canceled) {
+		t.Errorf("error = %v, expected a cancellation with an unknown outcome", err)
 	}
 }
