@@ -5,18 +5,20 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"os"
 	"strconv"
 
 	"golang.org/x/sys/unix"
 )
 
 const (
-	maxPort = 65535
-	// The reservable range is below the kernel's ephemeral range, so that no outgoing connection
-	// takes the port of a process that is restarting.
+	maxPort             = 65535
 	firstReservablePort = 10000
 	lastReservablePort  = 32000
 	reservationAttempts = 1000
+	// minReservableCount is the least size to which getReservableEnd shrinks the range.
+	minReservableCount = 2000
+	ephemeralRangePath = "/proc/sys/net/ipv4/ip_local_port_range"
 )
 
 // PortReservation holds consecutive loopback TCP ports against other reservations on this machine.
@@ -27,11 +29,23 @@ type PortReservation struct {
 	locks    []net.PacketConn
 }
 
+// getReservableEnd ends the reservable range below the kernel's ephemeral range, given as the content
+// of ephemeralRangePath, so that no outgoing connection takes the port of a process that is restarting.
+func getReservableEnd(ephemeralRange string) int {
+	var firstEphemeralPort int
+	if _, err := fmt.Sscan(ephemeralRange, &firstEphemeralPort); err != nil || firstEphemeralPort < firstReservablePort+minReservableCount {
+		return lastReservablePort
+	}
+	return min(firstEphemeralPort, lastReservablePort)
+}
+
 // ReservePorts reserves portCount consecutive ports on which nothing listens.
 func ReservePorts(portCount int) (*PortReservation, error) {
-	candidateCount := lastReservablePort - firstReservablePort - portCount
+	ephemeralRange, _ := os.ReadFile(ephemeralRangePath) // Only Linux has the file.
+	endPort := getReservableEnd(string(ephemeralRange))
+	candidateCount := endPort - firstReservablePort - portCount
 	if candidateCount < 1 {
-		return nil, fmt.Errorf("%d ports do not fit between %d and %d", portCount, firstReservablePort, lastReservablePort)
+		return nil, fmt.Errorf("%d ports do not fit between %d and %d", portCount, firstReservablePort, endPort)
 	}
 	var err error
 	for range reservationAttempts {

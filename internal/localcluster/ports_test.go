@@ -43,3 +43,11 @@ func TestReservedPortIsUsableAndThenNotFree(t *testing.T) {
 	}
 	requireNoError(t, listener.Close())
 }
+
+func TestReservableRangeEndsBelowEphemeralRange(t *testing.T) {
+	for ephemeralRange, expected := range map[string]int{"16384\t65535\n": 16384, "32768\t60999\n": lastReservablePort, "": lastReservablePort} {
+		if actual := getReservableEnd(ephemeralRange); actual != expected {
+			t.Errorf("getReservableEnd(%q) = %d, expected %d", ephemeralRange, actual, expected)
+		}
+	}
+}
