@@ -34,6 +34,7 @@ const (
 	RiskLostIdentity
 )
 
+// allKinds grows only at its end, so that a prefix of it reproduces the schedule of an earlier seed.
 var allKinds = []*Kind{
 	{"kill", 6, RiskAvailability, killNode},
 	{"kill_all", 2, RiskAvailability, killAllNodes},

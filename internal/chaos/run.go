@@ -160,7 +160,7 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 	}
 	r.workload, err = workload.New(ctx, workload.Config{
 		RouterURLs: r.cluster.GetRouterURLs(), Token: r.cluster.Token, Corpus: history.Corpus{Synthetic: &documents},
-		Seed: s.Seed, HistoryPath: filepath.Join(r.directory, historyFileName), Logger: r.logger,
+		Seed: s.Seed, HistoryPath: filepath.Join(r.directory, historyFileName), WaitsForDiskSpace: true, Logger: r.logger,
 	})
 	r.logger.Info("the history's clock started")
 	return err

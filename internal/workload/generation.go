@@ -76,7 +76,10 @@ func (w *Workload) sendAdmin(ctx context.Context, call *history.Admin, attempt a
 }
 
 func (w *Workload) retryAdmin(ctx context.Context, call history.Admin, attempt attemptFunc) error {
-	return w.retryUntilDone(ctx, string(call.Op)+" "+call.Generation, isTransient,
+	isRetryable := func(err error) bool {
+		return isTransient(err) || w.waitsForDiskSpace && client.HasCode(err, client.CodeInsufficientDisk)
+	}
+	return w.retryUntilDone(ctx, string(call.Op)+" "+call.Generation, isRetryable,
 		func() error { return w.sendAdmin(ctx, &call, attempt) })
 }
 

@@ -33,6 +33,8 @@ type Config struct {
 	Seed uint64
 	// HistoryPath is the file to record to.
 	HistoryPath string
+	// WaitsForDiskSpace retries the creation of a generation that is refused for a full disk.
+	WaitsForDiskSpace bool
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 }
@@ -52,11 +54,12 @@ type Workload struct {
 	recorder *history.Recorder
 	// documentIndexes maps hashDocumentID to the document. It holds no pointers, so the garbage
 	// collector does not scan it.
-	documentIndexes map[uint64]history.DocumentIndex
-	events          *eventSource
-	generations     generationSet
-	nextRouter      atomic.Uint64
-	hitCount        atomic.Int64 // of scheduled queries
+	documentIndexes   map[uint64]history.DocumentIndex
+	events            *eventSource
+	generations       generationSet
+	nextRouter        atomic.Uint64
+	hitCount          atomic.Int64 // of scheduled queries
+	waitsForDiskSpace bool
 
 	mutex      sync.Mutex
 	counters   Counters
@@ -77,12 +80,13 @@ func New(ctx context.Context, config Config) (*Workload, error) {
 		return nil, errors.New("the corpus has no document")
 	}
 	w := &Workload{
-		logger:          config.Logger,
-		source:          source,
-		orgs:            source.GetOrgs(),
-		documentIndexes: make(map[uint64]history.DocumentIndex, source.GetDocumentCount()),
-		events:          newEventSource(config.Seed, source),
-		openFaults:      map[*history.Fault]bool{},
+		logger:            config.Logger,
+		source:            source,
+		waitsForDiskSpace: config.WaitsForDiskSpace,
+		orgs:              source.GetOrgs(),
+		documentIndexes:   make(map[uint64]history.DocumentIndex, source.GetDocumentCount()),
+		events:            newEventSource(config.Seed, source),
+		openFaults:        map[*history.Fault]bool{},
 	}
 	if w.logger == nil {
 		w.logger = slog.New(slog.DiscardHandler)

@@ -1,0 +1,41 @@
+package chaos
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+)
+
+var runsRegressionSeeds = flag.Bool("regressions", false, "run every seed that has ever failed, about 40 s each")
+
+// regressionSeeds lists every seed that has failed, with the length of allKinds at that time.
+// journal/chaos.md explains each cause and names its focused test, which always runs.
+var regressionSeeds = []struct {
+	cause     string
+	kindCount int
+	seeds     []uint64
+}{
+	{"truncated_table", 26, []uint64{1, 20}},
+	{"full_disk_during_log_compaction", 26, []uint64{12}},
+	{"damaged_blob_footer", 26, []uint64{24}},
+	{"damaged_blob_footer", 27, []uint64{322}},
+	{"full_disk_during_manifest_write", 26, []uint64{49}},
+	{"full_disk_during_manifest_write", 27, []uint64{133, 153, 248, 321, 347}},
+	{"cancellation_reported_as_refusal", 27, []uint64{283}},
+	{"creation_refused_for_full_disk", 27, []uint64{107, 152, 156, 172, 188, 198, 223, 225, 249, 253, 310, 336, 345}},
+	{"port_in_ephemeral_range", 27, []uint64{184, 191, 263}},
+}
+
+func TestRegressionSeedsBreakNoPromise(t *testing.T) {
+	if !*runsRegressionSeeds {
+		t.Skip("needs the flag -regressions")
+	}
+	t.Parallel()
+	for _, regression := range regressionSeeds {
+		for _, seed := range regression.seeds {
+			t.Run(fmt.Sprint(regression.cause, "/", seed), func(t *testing.T) {
+				requirePassingRun(t, DrawSchedule(seed, allKinds[:regression.kindCount]))
+			})
+		}
+	}
+}
