@@ -7,10 +7,12 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/cli"
 )
 
 func main() {
+	builder.RunIfWorker()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal starts a graceful shutdown. A second one has its default effect.
 	context.AfterFunc(ctx, stop)

@@ -29,7 +29,7 @@ type Entry struct {
 // Org is the mutable state of one organization in one partition.
 type Org struct {
 	Name string
-	hash uint64
+	Hash uint64
 
 	principals principalNames
 
@@ -50,7 +50,7 @@ type Org struct {
 }
 
 func newOrg(name string) *Org {
-	return &Org{Name: name, hash: keyspace.HashName(name), ordinals: map[keyspace.Timestamp]Ordinal{}}
+	return &Org{Name: name, Hash: keyspace.HashName(name), ordinals: map[keyspace.Timestamp]Ordinal{}}
 }
 
 // GetView returns the current state.
@@ -70,13 +70,13 @@ func (o *Org) getViewLocked() *View {
 	return o.view
 }
 
-// FindOrdinal returns the document whose current text has the given identity.
-func (o *Org) FindOrdinal(documentHash uint64, textTimestamp keyspace.Timestamp) (Ordinal, bool) {
+// FindDocument returns the document whose current text has the given identity.
+func (o *Org) FindDocument(documentHash uint64, textTimestamp keyspace.Timestamp) (Ordinal, Entry, bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	ordinal, found := o.ordinals[textTimestamp]
 	entry, _ := o.documents.getSlot(uint32(ordinal))
-	return ordinal, found && entry.DocumentHash == documentHash
+	return ordinal, entry, found && entry.DocumentHash == documentHash
 }
 
 // setDocument reports whether the document's text changed.

@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"iter"
+
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/store"
 )
@@ -32,9 +34,20 @@ func (v *View) GetDocument(ordinal Ordinal) Document {
 	return Document{entry, payload}
 }
 
+// GetEntries yields the live documents in ordinal order.
+func (v *View) GetEntries() iter.Seq2[Ordinal, Entry] {
+	return func(yield func(Ordinal, Entry) bool) {
+		for ordinal := range v.documents.length {
+			if entry, _ := v.documents.getSlot(ordinal); entry.TextTimestamp != 0 && !yield(Ordinal(ordinal), entry) {
+				return
+			}
+		}
+	}
+}
+
 // GetTextKey returns the store key of a live entry's text.
 func (v *View) GetTextKey(entry Entry) store.TextKey {
-	return store.TextKey{Key: keyspace.Key{OrgHash: v.org.hash, DocumentHash: entry.DocumentHash}, Timestamp: entry.TextTimestamp}
+	return store.TextKey{Key: keyspace.Key{OrgHash: v.org.Hash, DocumentHash: entry.DocumentHash}, Timestamp: entry.TextTimestamp}
 }
 
 // GetAttributes returns the attributes in the encoding of package attribute.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/analysis"
-	"github.com/genswitch/genswitch/internal/segment"
+	"github.com/genswitch/genswitch/internal/builder"
 )
 
 // builderIdleTimeout is how long an unused builder keeps its analysis cache and buffers.
@@ -18,10 +18,9 @@ type builderKey struct {
 	isLarge bool
 }
 
-type builder struct {
-	*segment.Builder
+type cachedBuilder struct {
+	*builder.Builder
 	key        builderKey
-	bodyBuffer []byte
 	releasedAt time.Time
 }
 
@@ -29,22 +28,22 @@ type builder struct {
 // first, because its cache is the warmest; a sync.Pool would drop them at each garbage collection.
 type builderCache struct {
 	mutex sync.Mutex
-	idle  map[builderKey][]*builder
+	idle  map[builderKey][]*cachedBuilder
 }
 
-func (c *builderCache) acquireBuilder(key builderKey, scheme *analysis.Scheme) *builder {
+func (c *builderCache) acquireBuilder(key builderKey, scheme *analysis.Scheme) *cachedBuilder {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	idle := c.idle[key]
 	if len(idle) == 0 {
-		return &builder{Builder: segment.NewBuilder(scheme), key: key}
+		return &cachedBuilder{Builder: builder.New(scheme), key: key}
 	}
 	acquired := idle[len(idle)-1]
 	c.idle[key] = slices.Delete(idle, len(idle)-1, len(idle))
 	return acquired
 }
 
-func (c *builderCache) releaseBuilder(released *builder) {
+func (c *builderCache) releaseBuilder(released *cachedBuilder) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	released.releasedAt = time.Now()
@@ -55,7 +54,7 @@ func (c *builderCache) dropIdleBuilders() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for key, idle := range c.idle {
-		c.idle[key] = slices.DeleteFunc(idle, func(b *builder) bool { return time.Since(b.releasedAt) > builderIdleTimeout })
+		c.idle[key] = slices.DeleteFunc(idle, func(b *cachedBuilder) bool { return time.Since(b.releasedAt) > builderIdleTimeout })
 		if len(c.idle[key]) == 0 {
 			delete(c.idle, key)
 		}

@@ -1,15 +1,11 @@
 package generation
 
 import (
-	"bufio"
 	"errors"
-	"fmt"
 	"io/fs"
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/keyspace"
@@ -66,80 +62,49 @@ func (g *Generation) loadFiles() {
 
 func (g *Generation) loadFile(path string) error {
 	file, entries, err := segment.OpenFile(path)
-	if err != nil {
-		return err
+	if err == nil {
+		g.attachFile(file, entries)
 	}
-	g.files[file] = struct{}{}
-	g.diskBytes += int64(file.GetSize())
-	for _, entry := range entries {
-		if t := g.trackers[g.catalog.GetOrg(entry.Org)]; t != nil {
-			g.scan.done.Add(t.attachSegment(entry.Segment))
-		}
-	}
-	return nil
+	return err
 }
 
-// attachSegment adds those documents of a loaded segment that are current and not yet indexed.
+func (g *Generation) attachFile(file *segment.File, entries []segment.Entry) {
+	var attached catalog.Size
+	for _, entry := range entries {
+		if org := g.catalog.GetOrg(entry.Org); org != nil {
+			attached.Add(g.getTracker(org).attachSegment(entry.Segment))
+		}
+	}
+	g.registerFile(file)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.scan.done.Add(attached)
+}
+
+func (g *Generation) registerFile(file *segment.File) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.files[file] = struct{}{}
+}
+
+// attachSegment adds those documents of a segment that are current and not yet indexed. It does
+// nothing once the organization's rounds have started, because only they may change its documents.
 func (t *tracker) attachSegment(loaded *segment.Segment) (attached catalog.Size) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	view := t.org.GetView()
+	if t.hasStartedRounds {
+		return attached
+	}
 	ordinals := make([]search.Ordinal, loaded.GetDocumentCount())
 	for i := range ordinals {
 		ordinals[i] = search.NoOrdinal
-		ordinal, found := t.org.FindOrdinal(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
-		if found && t.index.GetTextTimestamp(search.Ordinal(ordinal)) == 0 {
+		ordinal, entry, found := t.org.FindDocument(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
+		if found && t.isMissingLocked(ordinal, entry) {
 			ordinals[i] = search.Ordinal(ordinal)
-			attached.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(view.GetDocument(ordinal).TextBytes)})
+			attached.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
 		}
 	}
 	t.index.Add(loaded, ordinals)
 	t.publishLocked()
 	return attached
-}
-
-// writeFile durably writes entries to a new file and maps it. It returns the copies in the same order.
-func (g *Generation) writeFile(entries []segment.Entry) ([]segment.Entry, error) {
-	filesystem := g.indexer.FS
-	path := filesystem.PathJoin(g.directory, fmt.Sprintf("%016x%s", g.nextFileNumber, fileSuffix))
-	temporaryPath := path + ".tmp"
-	g.nextFileNumber++
-	if err := filesystem.MkdirAll(g.directory, 0o700); err != nil {
-		return nil, err
-	}
-	output, err := filesystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return nil, err
-	}
-	buffered := bufio.NewWriterSize(output, 256<<10)
-	if err := errors.Join(segment.WriteFile(buffered, entries), buffered.Flush(), output.Sync(), output.Close()); err != nil {
-		return nil, errors.Join(err, filesystem.Remove(temporaryPath))
-	}
-	if err := errors.Join(filesystem.Rename(temporaryPath, path), g.syncDirectories()); err != nil {
-		return nil, err
-	}
-	file, copies, err := segment.OpenFile(path)
-	if err != nil {
-		return nil, errors.Join(err, filesystem.Remove(path))
-	}
-	g.files[file] = struct{}{}
-	return copies, nil
-}
-
-// syncDirectories syncs the generation's directory and, for its first file, the two above it.
-func (g *Generation) syncDirectories() error {
-	paths := []string{g.directory}
-	if len(g.files) == 0 {
-		paths = append(paths, g.indexer.FS.PathDir(g.directory), g.indexer.Directory)
-	}
-	for _, path := range paths {
-		directory, err := g.indexer.FS.OpenDir(path)
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
 }

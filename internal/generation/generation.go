@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"slices"
@@ -36,7 +37,13 @@ type Generation struct {
 	catalog   *catalog.Catalog
 	directory string
 	schemeKey string
-	settings  atomic.Pointer[Settings]
+	partition keyspace.PartitionID
+	peers     Peers
+	bulk      *bulkScan
+	// context ends at Close.
+	context  context.Context
+	cancel   context.CancelFunc
+	settings atomic.Pointer[Settings]
 	// clock is the partition clock up to which every text change has been reported to NotifyChanges.
 	clock atomic.Uint64
 
@@ -51,41 +58,40 @@ type Generation struct {
 	running  sync.WaitGroup
 	scan     scanProgress
 	persistState
-
-	// files is used by Open and then only by the single running persistSegments.
+	// files holds the files whose segments have been attached.
 	files          map[*segment.File]struct{}
 	nextFileNumber uint64
 }
 
-// scanProgress describes the first round of the organizations that existed at Open.
+// scanProgress describes the first round of the organizations that existed when the scan started.
 type scanProgress struct {
-	total, done  catalog.Size
-	pendingCount int
-	isDurable    bool
+	total, done          catalog.Size
+	pendingCount         int
+	isStarted, isDurable bool
 }
 
 // Open loads what a generation has on disk and starts indexing the rest. clock is the partition
 // clock. The catalog must not change during the call.
-func (x *Indexer) Open(partition keyspace.PartitionID, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
+func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
 	scheme, err := analysis.ParseScheme(settings.Scheme)
 	if err != nil {
 		return nil, fmt.Errorf("generation %q: %w", settings.Name, err)
 	}
 	g := &Generation{
-		Scheme: scheme, indexer: x, catalog: documents, schemeKey: string(settings.Scheme),
+		Scheme: scheme, indexer: x, partition: partition, peers: peers, catalog: documents, schemeKey: string(settings.Scheme),
 		directory: x.getGenerationDirectory(partition, ID(settings.Id)),
 		trackers:  map[*catalog.Org]*tracker{}, busy: map[*tracker]struct{}{}, files: map[*segment.File]struct{}{},
 	}
+	g.context, g.cancel = context.WithCancel(context.Background())
+	g.bulk = newBulkScan(g)
 	g.settings.Store(&settings)
 	g.clock.Store(uint64(clock))
+	g.scan.total = documents.GetSize()
 	for _, org := range documents.GetOrgs() {
-		g.trackers[org] = newTracker(g, org, scanTimestamp)
+		g.getTracker(org)
 	}
-	g.scan = scanProgress{total: documents.GetSize(), pendingCount: len(g.trackers), isDurable: len(g.trackers) == 0}
 	g.loadFiles()
-	for _, t := range g.getTrackers() {
-		t.scheduleRound()
-	}
+	g.SetSettings(settings)
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	x.generations[g] = struct{}{}
@@ -98,6 +104,9 @@ func (g *Generation) GetSettings() Settings { return *g.settings.Load() }
 // SetSettings applies a new configuration.
 func (g *Generation) SetSettings(settings Settings) {
 	g.settings.Store(&settings)
+	if !settings.Paused {
+		g.startScan()
+	}
 	g.resumeJobs()
 }
 
@@ -119,7 +128,13 @@ func (g *Generation) getTracker(org *catalog.Org) *tracker {
 	}
 	g.mutex.Lock()
 	if t = g.trackers[org]; t == nil {
-		t = newTracker(g, org, keyspace.Timestamp(g.clock.Load())+1)
+		if g.scan.isStarted {
+			t = newTracker(g, org, keyspace.Timestamp(g.clock.Load())+1)
+		} else {
+			t = newTracker(g, org, scanTimestamp)
+			g.busy[t] = struct{}{}
+			g.scan.pendingCount++
+		}
 		g.trackers[org] = t
 	}
 	g.mutex.Unlock()
@@ -162,8 +177,12 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 	if g.scan.pendingCount == 0 {
 		done = total
 	}
+	diskBytes := 0
+	for file := range g.files {
+		diskBytes += file.GetSize()
+	}
 	return &pb.GenerationStatus{
-		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.diskBytes),
+		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(diskBytes),
 		DocumentsDone: uint64(min(done.DocumentCount, total.DocumentCount)), DocumentsTotal: uint64(total.DocumentCount),
 		BytesDone: uint64(min(done.TextBytes, total.TextBytes)), BytesTotal: uint64(total.TextBytes),
 	}
@@ -185,7 +204,9 @@ func (g *Generation) Close() {
 	g.mutex.Lock()
 	g.isClosed = true
 	g.mutex.Unlock()
+	g.cancel()
 	g.running.Wait()
+	g.bulk.releaseUnits()
 	for _, t := range g.getTrackers() {
 		t.subscription.Cancel()
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -50,6 +51,17 @@ func newFixture(t *testing.T) *fixture {
 	return f
 }
 
+func TestMain(m *testing.M) {
+	builder.RunIfWorker()
+	m.Run()
+}
+
+func (f *fixture) GetNodes() (self, leader NodeID, voters []NodeID) { return 1, 1, []NodeID{1} }
+
+func (f *fixture) DialNode(NodeID, bool) (pb.SegmentsClient, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func newSettings(isPaused bool) Settings {
 	return Settings{Generation: &pb.Generation{Id: 1, Name: "g1", Scheme: []byte(analysis.BenchmarkSchemeJSON), Paused: isPaused, Ready: !isPaused}}
 }
@@ -62,7 +74,7 @@ func (f *fixture) reopenGeneration(isPaused bool) {
 	var err error
 	f.catalog, err = catalog.Load(f.writer.Reader, keyspace.FullRange)
 	storetest.Check(f, err)
-	f.generation, err = f.indexer.Open(storetest.Partition, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
+	f.generation, err = f.indexer.Open(storetest.Partition, f, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
 	storetest.Check(f, err)
 }
 

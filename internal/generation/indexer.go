@@ -3,10 +3,12 @@
 // Building, catching up and staying live are one loop. For each organization, a round takes the
 // documents whose text changed since the last round, indexes their current text, and publishes the
 // result. The first round, in which every document is pending, is the scan. Segment files are the
-// only checkpoint: on open, whatever they hold that the catalog still lists counts as done.
+// only checkpoint: on open, whatever they hold that the catalog still lists counts as done. A bulk
+// scan produces most of those files ahead of the first rounds, once for all replicas.
 package generation
 
 import (
+	"context"
 	"log/slog"
 	"maps"
 	"runtime"
@@ -40,12 +42,13 @@ type Indexer struct {
 	// live runs the small rounds of serving generations, so that they never queue behind a build.
 	live, background *pool
 	builders         builderCache
+	scheduler        *scanScheduler
 	isDiskFull       atomic.Bool
 
 	mutex       sync.Mutex
 	generations map[*Generation]struct{}
 
-	stop    chan struct{}
+	stop    context.CancelFunc
 	stopped sync.WaitGroup
 }
 
@@ -58,12 +61,16 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 		IndexerConfig: config,
 		live:          startPool(runtime.GOMAXPROCS(0)),
 		background:    startPool(max(1, runtime.GOMAXPROCS(0)/2)),
-		builders:      builderCache{idle: map[builderKey][]*builder{}},
+		builders:      builderCache{idle: map[builderKey][]*cachedBuilder{}},
 		generations:   map[*Generation]struct{}{},
-		stop:          make(chan struct{}),
 	}
 	x.measureDisk()
-	x.stopped.Go(x.runMaintenance)
+	ctx, stop := context.WithCancel(context.Background())
+	x.stop, x.scheduler = stop, newScanScheduler(x, runtime.GOMAXPROCS(0))
+	x.stopped.Go(func() { x.runMaintenance(ctx) })
+	for range runtime.GOMAXPROCS(0) {
+		x.stopped.Go(func() { x.scheduler.runSlot(ctx) })
+	}
 	return x, nil
 }
 
@@ -74,17 +81,18 @@ func (x *Indexer) measureDisk() {
 	}
 }
 
-func (x *Indexer) runMaintenance() {
+func (x *Indexer) runMaintenance(ctx context.Context) {
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
 		select {
-		case <-x.stop:
+		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		x.measureDisk()
 		x.builders.dropIdleBuilders()
+		x.scheduler.wakeSlots()
 		x.mutex.Lock()
 		generations := slices.Collect(maps.Keys(x.generations))
 		x.mutex.Unlock()
@@ -97,7 +105,7 @@ func (x *Indexer) runMaintenance() {
 
 // Close stops the workers. All generations must be closed first.
 func (x *Indexer) Close() {
-	close(x.stop)
+	x.stop()
 	x.stopped.Wait()
 	x.live.close()
 	x.background.close()

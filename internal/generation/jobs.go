@@ -52,6 +52,12 @@ func (g *Generation) admitJob(admitted job) bool {
 	return true
 }
 
+func (g *Generation) isBlocked(kind jobKind) bool {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	return g.isBlockedLocked(kind)
+}
+
 func (g *Generation) isBlockedLocked(kind jobKind) bool {
 	settings := g.GetSettings()
 	switch {

@@ -3,6 +3,8 @@ package generation
 import (
 	"errors"
 	"io/fs"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/segment"
@@ -29,7 +31,6 @@ type persistState struct {
 	nextPersistAt time.Time
 	retryAt       time.Time
 	isPersisting  bool
-	diskBytes     int64
 }
 
 func (g *Generation) addUnpersistedBytes(count int) {
@@ -46,7 +47,7 @@ func (g *Generation) startPersistIfDue() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
-	completesScan := g.scan.pendingCount == 0 && !g.scan.isDurable
+	completesScan := g.scan.isStarted && g.scan.pendingCount == 0 && !g.scan.isDurable
 	isDue := completesScan || g.unpersistedBytes >= persistThresholdBytes || g.unpersistedBytes > 0 && now.After(g.nextPersistAt)
 	if !isDue || g.isPersisting || g.isClosed || now.Before(g.retryAt) {
 		return
@@ -72,10 +73,6 @@ func (g *Generation) finishPersist(persistedBytes int, completesScan bool, err e
 	g.unpersistedBytes -= persistedBytes
 	g.nextPersistAt = time.Now().Add(persistInterval)
 	g.scan.isDurable = g.scan.isDurable || completesScan
-	g.diskBytes = 0
-	for file := range g.files {
-		g.diskBytes += int64(file.GetSize())
-	}
 }
 
 // ownedSegment is a segment with the tracker whose index holds it.
@@ -88,13 +85,17 @@ type ownedSegment struct {
 // files that are mostly dead or small. It then deletes the files that hold nothing live: whatever
 // replaced their segments is durable by then.
 func (g *Generation) persistSegments() error {
+	// A file is registered after its segments are attached, so files must be listed first.
+	g.mutex.RLock()
+	files := slices.Collect(maps.Keys(g.files))
+	g.mutex.RUnlock()
 	byFile := map[*segment.File][]ownedSegment{}
 	for _, t := range g.getTrackers() {
 		for live := range t.published.Load().index.GetSegments() {
 			byFile[live.GetFile()] = append(byFile[live.GetFile()], ownedSegment{t, live})
 		}
 	}
-	obsolete := g.selectObsoleteFiles(byFile)
+	obsolete := g.selectObsoleteFiles(files, byFile)
 	written := byFile[nil]
 	for _, file := range obsolete {
 		written = append(written, byFile[file]...)
@@ -106,23 +107,25 @@ func (g *Generation) persistSegments() error {
 		if err := g.indexer.FS.Remove(file.GetPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
+		g.mutex.Lock()
 		delete(g.files, file)
+		g.mutex.Unlock()
 	}
 	return nil
 }
 
-func (g *Generation) selectObsoleteFiles(byFile map[*segment.File][]ownedSegment) (obsolete []*segment.File) {
+func (g *Generation) selectObsoleteFiles(files []*segment.File, byFile map[*segment.File][]ownedSegment) (obsolete []*segment.File) {
 	var small []*segment.File
 	rewriteBytes := 0
 	if g.indexer.isDiskFull.Load() {
 		rewriteBytes = maxRewriteBytes
 	}
-	for file := range g.files {
+	for _, file := range files {
 		liveBytes := 0
 		for _, owned := range byFile[file] {
 			liveBytes += owned.segment.GetSize()
 		}
-		switch size := int(file.GetSize()); {
+		switch size := file.GetSize(); {
 		case liveBytes == 0, size >= smallFileBytes && liveBytes < size/2 && rewriteBytes < maxRewriteBytes:
 			obsolete = append(obsolete, file)
 			rewriteBytes += liveBytes
@@ -144,7 +147,7 @@ func (g *Generation) moveToNewFile(moved []ownedSegment) error {
 	for i, owned := range moved {
 		entries[i] = segment.Entry{Org: owned.tracker.org.Name, Segment: owned.segment}
 	}
-	copies, err := g.writeFile(entries)
+	file, copies, err := g.writeFile(entries)
 	if err != nil {
 		// A damaged segment fails every copy until it is discarded.
 		for _, owned := range moved {
@@ -160,5 +163,6 @@ func (g *Generation) moveToNewFile(moved []ownedSegment) error {
 		owned.tracker.publishLocked()
 		owned.tracker.mutex.Unlock()
 	}
+	g.registerFile(file)
 	return nil
 }

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/catalog"
-	"github.com/genswitch/genswitch/internal/document"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/search"
 	"github.com/genswitch/genswitch/internal/segment"
@@ -58,11 +58,12 @@ func (t *tracker) startRound() {
 func (t *tracker) planRound() (*round, []task) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.hasStartedRounds = true
 	view, changed := t.subscription.TakeChanges()
 	tasks := []task{{}}
 	changed.Iterate(func(value uint32) bool {
 		entry := view.GetDocument(catalog.Ordinal(value)).Entry
-		if t.index.GetTextTimestamp(search.Ordinal(value)) == uint64(entry.TextTimestamp) {
+		if !t.isMissingLocked(catalog.Ordinal(value), entry) {
 			return true
 		}
 		if tasks[len(tasks)-1].bytes >= maxTaskBytes {
@@ -70,7 +71,7 @@ func (t *tracker) planRound() (*round, []task) {
 		}
 		last := &tasks[len(tasks)-1]
 		last.ordinals = append(last.ordinals, catalog.Ordinal(value))
-		last.bytes += int(entry.TextBytes) + documentOverheadBytes
+		last.bytes += int(getCost(entry))
 		return true
 	})
 	return &round{tracker: t, view: view, repairCount: t.repairCount, pendingTaskCount: len(tasks)}, tasks
@@ -120,10 +121,12 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	g := r.tracker.generation
 	b := g.indexer.builders.acquireBuilder(builderKey{g.schemeKey, planned.bytes > maxInlineRoundBytes}, g.Scheme)
 	for _, ordinal := range planned.ordinals {
-		if fault.IsPlanted(fault.OmitDocuments) && !g.GetSettings().IsActive && ordinal%7 == 0 {
-			continue
-		}
-		entry, err := r.tracker.addDocument(b, ordinal, source)
+		entry, err := r.tracker.readText(ordinal, source, func(text builder.Text) error {
+			if err := b.AddText(text); err != nil {
+				return errors.Join(store.ErrCorrupt, err)
+			}
+			return nil
+		})
 		if err != nil {
 			return output, err
 		}
@@ -142,19 +145,16 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	return output, nil
 }
 
-// addDocument adds the text that ordinal has in source, or a later one if that has been swept. It
-// returns the entry that it added, which is zero if ordinal is unused.
-func (t *tracker) addDocument(b *builder, ordinal catalog.Ordinal, source *catalog.View) (catalog.Entry, error) {
+// readText passes to consume the text that ordinal has in source, or a later one if that has been
+// swept. It returns the entry of that text, which is zero if ordinal is unused.
+func (t *tracker) readText(ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
 	entry := source.GetDocument(ordinal).Entry
+	if fault.IsPlanted(fault.OmitDocuments) && !t.generation.GetSettings().IsActive && entry.DocumentHash%4 == 0 {
+		return catalog.Entry{}, nil
+	}
 	for entry.TextTimestamp != 0 {
 		err := t.generation.indexer.Store.ReadText(source.GetTextKey(entry), func(id, text []byte) error {
-			title, body, err := document.DecodeText(text, b.bodyBuffer[:0])
-			if err != nil {
-				return errors.Join(store.ErrCorrupt, err)
-			}
-			b.bodyBuffer = body
-			b.Add(segment.Document{ID: string(id), KeyHash: entry.DocumentHash, TextTimestamp: uint64(entry.TextTimestamp), Title: title, Body: body})
-			return nil
+			return consume(builder.Text{ID: string(id), KeyHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), Encoded: text})
 		})
 		if !errors.Is(err, store.ErrTextNotFound) {
 			return entry, err

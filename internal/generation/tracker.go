@@ -23,9 +23,9 @@ type tracker struct {
 
 	// scheduleMutex guards hasRound. Apply takes it, so it is never held during indexing.
 	scheduleMutex sync.Mutex
-	// hasRound means that a round is queued or running. There is at most one.
+	// hasRound means that a round is queued, running or held. There is at most one.
 	hasRound bool
-	// isScanPending is true until the first round of an organization that existed at Open ends.
+	// isScanPending is true until the first round of an organization that the scan covers ends.
 	// Only that round changes it.
 	isScanPending bool
 
@@ -33,7 +33,8 @@ type tracker struct {
 	mutex sync.Mutex
 	index *search.Index
 	// exactView is the catalog view whose documents are exactly those of index, or nil.
-	exactView *catalog.View
+	exactView        *catalog.View
+	hasStartedRounds bool
 	// repairCount counts the times that documents were removed from index outside a round.
 	repairCount int
 }
@@ -49,7 +50,11 @@ type publication struct {
 }
 
 func newTracker(g *Generation, org *catalog.Org, since keyspace.Timestamp) *tracker {
-	t := &tracker{generation: g, org: org, subscription: org.Subscribe(since), index: search.NewIndex(), isScanPending: since == scanTimestamp}
+	t := &tracker{generation: g, org: org, subscription: org.Subscribe(since), index: search.NewIndex()}
+	if since == scanTimestamp {
+		// The first round is held until the bulk scan releases it.
+		t.isScanPending, t.hasRound = true, true
+	}
 	t.published.Store(&publication{index: t.index.GetView(), isComplete: !t.isScanPending, replaced: make(chan struct{})})
 	return t
 }
@@ -66,6 +71,16 @@ func (t *tracker) scheduleRound() {
 	if !t.hasRound {
 		t.scheduleRoundLocked()
 	}
+}
+
+func (t *tracker) releaseFirstRound() {
+	t.scheduleMutex.Lock()
+	defer t.scheduleMutex.Unlock()
+	t.scheduleRoundLocked()
+}
+
+func (t *tracker) isMissingLocked(ordinal catalog.Ordinal, entry catalog.Entry) bool {
+	return t.index.GetTextTimestamp(search.Ordinal(ordinal)) != uint64(entry.TextTimestamp)
 }
 
 func (t *tracker) scheduleRoundLocked() {

@@ -52,7 +52,8 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	replicas, err := replica.Open(replica.Config{
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
-		GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger, ResultCacheBytes: p.ResultCacheBytes,
+		NodeID: changelog.NodeID(m.id), DialNode: p.dialNode, GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
+		ResultCacheBytes: p.ResultCacheBytes,
 	})
 	if err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
@@ -85,6 +86,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	host.RegisterService(server)
 	pb.RegisterDataServer(server, replicas)
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
+	pb.RegisterSegmentsServer(server, replicas)
 	pb.RegisterControlServer(server, controlService)
 	pb.RegisterNodeServer(server, m)
 
@@ -123,6 +125,14 @@ func (m *member) getControlLog() control.Log {
 // dialForLog keeps replication off the connection that carries probes and the controller's calls.
 func (p *process) dialForLog(address string) (grpc.ClientConnInterface, error) {
 	return p.pool.DialTraffic(address, transport.BulkTraffic)
+}
+
+func (p *process) dialNode(id changelog.NodeID, traffic transport.Traffic) (grpc.ClientConnInterface, error) {
+	address, found := p.resolveAddress(id)
+	if !found {
+		return nil, fmt.Errorf("node %d is not in the cluster map", id)
+	}
+	return p.pool.DialTraffic(address, traffic)
 }
 
 func (p *process) resolveAddress(id changelog.NodeID) (string, bool) {

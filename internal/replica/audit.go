@@ -171,7 +171,7 @@ func (a *audit) compareGeneration(g *generation.Generation, number int, org *cat
 		if expected.seenCount > number {
 			continue
 		}
-		if ordinal, isCurrent := org.FindOrdinal(expected.documentHash, timestamp); isCurrent {
+		if ordinal, _, isCurrent := org.FindDocument(expected.documentHash, timestamp); isCurrent {
 			a.documents.addMismatch("%s lacks %q in organization %q", name, expected.id, org.Name)
 			mismatched = append(mismatched, search.Ordinal(ordinal))
 		}

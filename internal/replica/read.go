@@ -46,7 +46,7 @@ func (r *replica) readDocument(request *pb.GetDocumentRequest) (document store.D
 	if err != nil {
 		return document, false, err
 	}
-	ordinal, found := org.FindOrdinal(document.Key.DocumentHash, keyspace.Timestamp(document.TextTimestamp))
+	ordinal, _, found := org.FindDocument(document.Key.DocumentHash, keyspace.Timestamp(document.TextTimestamp))
 	entry := view.GetDocument(ordinal)
 	return document, found && subject.CanRead(&entry), nil
 }

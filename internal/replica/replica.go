@@ -113,7 +113,7 @@ func (r *replica) configureGenerations(next *state, configuration *pb.Configurat
 		g := previous[id]
 		if g != nil {
 			g.SetSettings(settings)
-		} else if g, err = r.service.indexer.Open(r.id, next.catalog, next.clock, settings); err != nil {
+		} else if g, err = r.service.indexer.Open(r.id, r, next.catalog, next.clock, settings); err != nil {
 			return fmt.Errorf("partition %d: %w", r.id, err)
 		}
 		next.generations[id] = g

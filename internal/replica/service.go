@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/changelog"
@@ -22,6 +23,7 @@ import (
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/store"
+	"github.com/genswitch/genswitch/internal/transport"
 )
 
 // supersededTextRetention is how long a view can still read a text that has been replaced. A query
@@ -32,6 +34,9 @@ const supersededTextRetention = 10 * time.Second
 type Config struct {
 	FS        vfs.FS
 	Directory string
+	NodeID    changelog.NodeID
+	// DialNode returns a connection to another node without blocking.
+	DialNode func(changelog.NodeID, transport.Traffic) (grpc.ClientConnInterface, error)
 	// GetGroup returns nil while the change log has no such group.
 	GetGroup func(changelog.GroupID) *changelog.Group
 	// OnFatalError reports a failure after which the node must stop. It must not block.
@@ -41,9 +46,10 @@ type Config struct {
 	ResultCacheBytes uint64
 }
 
-// Service holds the partition replicas of one node and implements pb.DataServer.
+// Service holds the partition replicas of one node and implements pb.DataServer and pb.SegmentsServer.
 type Service struct {
 	pb.UnimplementedDataServer
+	pb.UnimplementedSegmentsServer
 	config  Config
 	store   *store.Store
 	indexer *generation.Indexer

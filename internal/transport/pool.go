@@ -24,6 +24,8 @@ const (
 	InteractiveTraffic Traffic = iota
 	// BulkTraffic is anything that carries much text.
 	BulkTraffic
+	// SegmentTraffic is copies of segments, which must not delay replication.
+	SegmentTraffic
 )
 
 var errPoolClosed = errors.New("the connection pool is closed")

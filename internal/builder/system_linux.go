@@ -1,0 +1,47 @@
+package builder
+
+import (
+	"errors"
+	"io"
+	"os"
+	"strconv"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// pipeCapacityBytes is the most that Linux grants an unprivileged process by default.
+const pipeCapacityBytes = 1 << 20
+
+// getExecutable names the running program, even if its file has since been replaced by an upgrade.
+func getExecutable() string { return "/proc/self/exe" }
+
+// setIdlePriority moves every thread to SCHED_IDLE. A new thread inherits its creator's policy, so
+// the second pass catches those that were created during the first.
+func setIdlePriority() error {
+	for range 2 {
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, err := strconv.Atoi(thread.Name())
+			if err == nil {
+				err = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+			}
+			if err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// growPipe lets the node write ahead, so that a worker seldom waits for it. It is best effort.
+func growPipe(pipe io.Writer) {
+	if file, isFile := pipe.(syscall.Conn); isFile {
+		if raw, err := file.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETPIPE_SZ, pipeCapacityBytes) })
+		}
+	}
+}
