@@ -18,6 +18,7 @@ import (
 	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/search"
 	"github.com/genswitch/genswitch/internal/store"
@@ -41,7 +42,8 @@ func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, writer: storetest.OpenWriter(t, vfs.NewMem()), catalog: catalog.New()}
 	var err error
 	f.indexer, err = StartIndexer(IndexerConfig{
-		FS: vfs.Default, Directory: t.TempDir(), Store: f.writer.Reader, Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) },
+		FS: vfs.Default, Directory: t.TempDir(), Store: f.writer.Reader, Pacer: pacer.New(),
+		Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) },
 	})
 	storetest.Check(t, err)
 	t.Cleanup(func() {

@@ -20,6 +20,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/diskspace"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/store"
 )
 
@@ -31,6 +32,7 @@ type IndexerConfig struct {
 	FS        vfs.FS
 	Directory string
 	Store     store.Reader
+	Pacer     *pacer.Pacer
 	Logger    *slog.Logger
 	// OnFatalError is called when the store fails.
 	OnFatalError func(error)

@@ -16,7 +16,6 @@ type scanScheduler struct {
 	copySlots chan struct{}
 	// floorSlot is held by the one unit that runs at normal priority because it was starved.
 	floorSlot chan struct{}
-	pacer     *pacer
 
 	mutex  sync.Mutex
 	queues map[*bulkScan]*unitQueue
@@ -31,7 +30,7 @@ type unitQueue struct {
 
 func newScanScheduler(x *Indexer, slotCount int) *scanScheduler {
 	return &scanScheduler{
-		indexer: x, copySlots: make(chan struct{}, 4*slotCount+8), floorSlot: make(chan struct{}, 1), pacer: newPacer(),
+		indexer: x, copySlots: make(chan struct{}, 4*slotCount+8), floorSlot: make(chan struct{}, 1),
 		queues: map[*bulkScan]*unitQueue{}, changed: make(chan struct{}),
 	}
 }

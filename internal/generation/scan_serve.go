@@ -3,7 +3,6 @@ package generation
 import (
 	"context"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/apierror"
@@ -49,20 +48,20 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 		for live := range g.getTracker(org).published.Load().index.GetSegments() {
 			entries = append(entries, segment.Entry{Org: name, Segment: live})
 			if size += live.GetSize(); size >= copyFileBytes {
-				if err := g.indexer.scheduler.sendPacedFile(ctx, entries, send); err != nil {
+				if err := g.indexer.sendPacedFile(ctx, entries, send); err != nil {
 					return err
 				}
 				entries, size = nil, 0
 			}
 		}
 	}
-	return sendFile(entries, send)
+	return g.indexer.sendPacedFile(ctx, entries, send)
 }
 
 // sendPacedFile lets a copy that no build paces back off like one.
-func (c *scanScheduler) sendPacedFile(ctx context.Context, entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
+func (x *Indexer) sendPacedFile(ctx context.Context, entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
 	return sendFile(entries, func(chunk *pb.SegmentChunk) error {
-		c.pacer.waitForBytes(ctx, len(chunk.Data), new(atomic.Int64))
+		x.Pacer.WaitForBytes(ctx, len(chunk.Data))
 		return send(chunk)
 	})
 }

@@ -146,7 +146,7 @@ func (c *scanScheduler) feedWorker(ctx context.Context, worker *builder.Worker, 
 				if err != nil {
 					return err
 				}
-				c.pacer.waitForBytes(ctx, int(getCost(entry)), pacedTime)
+				pacedTime.Add(int64(c.indexer.Pacer.WaitForBytes(ctx, int(getCost(entry)))))
 			}
 		}
 		return nil

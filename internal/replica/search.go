@@ -23,6 +23,7 @@ const maxFreshnessWait = 60 * time.Millisecond
 
 // Search implements pb.DataServer.
 func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	start := time.Now()
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.SearchResponse, error) {
 		g, err := current.selectGeneration(request)
 		if err != nil {
@@ -35,6 +36,7 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 		} else if err != nil {
 			return nil, err
 		}
+		s.indexer.Pacer.RecordWait(time.Since(start))
 		var key cacheKey
 		if s.cache != nil {
 			if key, err = buildCacheKey(current, settings.Id, view.Catalog, request); err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/store"
 	"github.com/genswitch/genswitch/internal/transport"
@@ -78,7 +79,7 @@ func Open(config Config) (*Service, error) {
 	}
 	indexer, err := generation.StartIndexer(generation.IndexerConfig{
 		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "segments"), Store: documents.Reader,
-		Logger: config.Logger, OnFatalError: config.OnFatalError,
+		Pacer: pacer.New(), Logger: config.Logger, OnFatalError: config.OnFatalError,
 	})
 	if err != nil {
 		return nil, errors.Join(err, documents.Close())

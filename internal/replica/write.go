@@ -38,12 +38,16 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 				}
 			}
 		}
+		start := time.Now()
 		result, err := proposeRecord(ctx, group, &pb.Record{Operations: request.Operations}, class)
 		if err != nil {
 			return nil, err
 		}
 		if fault.IsPlanted(fault.ApplyRefusedWrites) {
 			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
+		}
+		if len(request.Operations) == 1 {
+			s.indexer.Pacer.RecordWait(time.Since(start))
 		}
 		if class != changelog.ClassUrgent && countTextBytes(request.Operations) > indexingWaitThresholdBytes {
 			result.waitForIndexing(ctx)

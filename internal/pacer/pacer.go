@@ -1,0 +1,129 @@
+// Package pacer limits background work to the rate at which serving does not suffer.
+//
+// SCHED_IDLE covers contention for cores. It does not cover a container's CPU quota, the disk or
+// the network, so the pacer watches their effects and adjusts a byte rate: down when the cgroup is
+// throttled or requests wait unusually long, and up otherwise. It has no settings.
+package pacer
+
+import (
+	"context"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	adjustmentInterval = 50 * time.Millisecond
+	// After idleInterval without work, the next work starts slowly again.
+	idleInterval = 2 * time.Second
+
+	// The floor, about 3% of a core's indexing rate, makes a build end on any node.
+	minBytesPerCoreSecond     = 4 << 20
+	initialBytesPerCoreSecond = 32 << 20
+	decreaseFactor            = 0.75
+	increaseFactor            = 1.04
+	// startupFactor replaces increaseFactor until the first decrease.
+	startupFactor = 1.5
+	// The rate stays within headroomFactor of what is used, so that a decrease takes effect at once.
+	headroomFactor = 2
+
+	// A wait is slow past minSlowWait, or past slowWaitFactor times the mean wait without background work.
+	minSlowWait    = 15 * time.Millisecond
+	slowWaitFactor = 4
+	// Serving suffers when at least minSlowCount waits of an interval, and one in slowShareDivisor, are slow.
+	minSlowCount     = 2
+	slowShareDivisor = 20
+
+	// Shorter sleeps are carried over.
+	minSleep = time.Millisecond
+)
+
+// Pacer is safe for concurrent use. It has no goroutine: callers of WaitForBytes adjust the rate.
+type Pacer struct {
+	coreCount float64
+	// countThrottles returns how often the cgroup has exhausted its CPU quota.
+	countThrottles func() uint64
+
+	waitCount, slowWaitCount atomic.Int64
+	// meanIdleWait is a moving average, in nanoseconds. Concurrent updates may lose a sample.
+	meanIdleWait atomic.Int64
+	// adjustedAt is the start of the current interval. It is written under mutex.
+	adjustedAt atomic.Pointer[time.Time]
+
+	mutex          sync.Mutex
+	bytesPerSecond float64
+	hasDecreased   bool
+	intervalBytes  int
+	throttleCount  uint64
+	// nextAt is when the bytes granted so far will have been paid for.
+	nextAt time.Time
+}
+
+// New returns a pacer for this process.
+func New() *Pacer {
+	p := &Pacer{coreCount: float64(runtime.GOMAXPROCS(0)), countThrottles: newThrottleCounter()}
+	p.adjustedAt.Store(&time.Time{})
+	return p
+}
+
+// RecordWait reports how long a request waited for the log, the barrier or the indexer. It must not
+// include work that depends on the request, or expensive queries would stop every build.
+func (p *Pacer) RecordWait(wait time.Duration) {
+	mean := p.meanIdleWait.Load()
+	if time.Since(*p.adjustedAt.Load()) > idleInterval {
+		p.meanIdleWait.Store(mean + (int64(wait)-mean)/64)
+		return
+	}
+	p.waitCount.Add(1)
+	if wait > max(minSlowWait, slowWaitFactor*time.Duration(mean)) {
+		p.slowWaitCount.Add(1)
+	}
+}
+
+// WaitForBytes accounts for count bytes of work, sleeps if they are ahead of the rate, and returns for how long.
+func (p *Pacer) WaitForBytes(ctx context.Context, count int) time.Duration {
+	delay := p.reserveBytes(time.Now(), count)
+	if delay < minSleep {
+		return 0
+	}
+	select {
+	case <-time.After(delay):
+	case <-ctx.Done():
+	}
+	return delay
+}
+
+func (p *Pacer) reserveBytes(now time.Time, count int) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if elapsed := now.Sub(*p.adjustedAt.Load()); elapsed >= adjustmentInterval {
+		p.adjustRate(elapsed)
+		p.adjustedAt.Store(new(now))
+	}
+	// Work may use what the last interval left, because it comes in bursts.
+	if earliest := now.Add(-adjustmentInterval); p.nextAt.Before(earliest) {
+		p.nextAt = earliest
+	}
+	p.intervalBytes += count
+	p.nextAt = p.nextAt.Add(time.Duration(float64(count) / p.bytesPerSecond * float64(time.Second)))
+	return p.nextAt.Sub(now)
+}
+
+func (p *Pacer) adjustRate(elapsed time.Duration) {
+	throttleCount, waitCount, slowCount := p.countThrottles(), p.waitCount.Swap(0), p.slowWaitCount.Swap(0)
+	usedRate := float64(p.intervalBytes) / elapsed.Seconds()
+	switch {
+	case elapsed > idleInterval:
+		p.bytesPerSecond, p.hasDecreased = initialBytesPerCoreSecond*p.coreCount, false
+	case throttleCount > p.throttleCount || slowCount >= minSlowCount && slowCount*slowShareDivisor >= waitCount:
+		p.bytesPerSecond, p.hasDecreased = decreaseFactor*p.bytesPerSecond, true
+	case p.bytesPerSecond > headroomFactor*usedRate:
+	case p.hasDecreased:
+		p.bytesPerSecond *= increaseFactor
+	default:
+		p.bytesPerSecond *= startupFactor
+	}
+	p.bytesPerSecond = max(p.bytesPerSecond, minBytesPerCoreSecond*p.coreCount)
+	p.throttleCount, p.intervalBytes = throttleCount, 0
+}

@@ -1,0 +1,54 @@
+package pacer
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// runWork offers unlimited work on a fake clock, calls observe after each piece, and returns MiB a second.
+func runWork(t *testing.T, p *Pacer, duration time.Duration, observe func()) float64 {
+	const pieceBytes, pieceTime = 1 << 20, time.Millisecond
+	pieceCount := 0
+	for start := time.Now(); time.Since(start) < duration; pieceCount++ {
+		time.Sleep(pieceTime)
+		p.WaitForBytes(t.Context(), pieceBytes)
+		observe()
+	}
+	return float64(pieceCount) / duration.Seconds()
+}
+
+func TestRateFallsToTheFloorWhileServingSuffersAndRecovers(t *testing.T) {
+	var throttleCount uint64
+	for name, disturb := range map[string]func(*Pacer){
+		"slow waits": func(p *Pacer) { p.RecordWait(time.Second); p.RecordWait(time.Second) },
+		"CPU quota":  func(*Pacer) { throttleCount++ },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := New()
+			p.coreCount, p.countThrottles = 4, func() uint64 { return throttleCount }
+			recordFastWait := func() { p.RecordWait(time.Millisecond) }
+			initial := runWork(t, p, 5*time.Second, recordFastWait)
+			runWork(t, p, 3*time.Second, func() { disturb(p) })
+			disturbed := runWork(t, p, 3*time.Second, func() { disturb(p) })
+			runWork(t, p, 10*time.Second, recordFastWait)
+			if recovered := runWork(t, p, time.Second, recordFastWait); initial < 900 || disturbed < 15 || disturbed > 17 || recovered < 900 {
+				t.Errorf("%s: rates = %.0f, %.0f and %.0f MiB/s, expected about 1000, 16 and 1000", name, initial, disturbed, recovered)
+			}
+		})
+	}
+}
+
+func TestWaitsThatAreUsualWithoutWorkDoNotSlowIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := New()
+		p.coreCount, p.countThrottles = 4, func() uint64 { return 0 }
+		recordDistantWait := func() { p.RecordWait(40 * time.Millisecond) }
+		for range 500 {
+			recordDistantWait()
+		}
+		if rate := runWork(t, p, 5*time.Second, recordDistantWait); rate < 900 {
+			t.Errorf("rate = %.0f MiB/s, expected about 1000", rate)
+		}
+	})
+}
