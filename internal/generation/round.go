@@ -149,7 +149,7 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 // swept. It returns the entry of that text, which is zero if ordinal is unused.
 func (t *tracker) readText(ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
 	entry := source.GetDocument(ordinal).Entry
-	if fault.IsPlanted(fault.OmitDocuments) && !t.generation.GetSettings().IsActive && entry.DocumentHash%4 == 0 {
+	if fault.IsPlanted(fault.OmitDocuments) && !t.generation.GetSettings().IsActive && ordinal%7 == 0 {
 		return catalog.Entry{}, nil
 	}
 	for entry.TextTimestamp != 0 {
