@@ -85,7 +85,7 @@ func TestViewsMatchTheStoreAndNeverChange(t *testing.T) {
 			t.Errorf("view at revision %d has %d readable pairs that differ from the expected %d", view.Revision, len(actual), len(readable))
 		}
 	}
-	if loaded.GetSize() != documents.GetSize() || loaded.GetView(org).DigestMemberships() != documents.GetView(org).DigestMemberships() {
+	if loaded.GetSize() != documents.GetSize() || loaded.GetView(org).ComputeDigests() != documents.GetView(org).ComputeDigests() {
 		t.Errorf("the loaded catalog (%v) differs from the maintained one (%v)", loaded.GetSize(), documents.GetSize())
 	}
 }

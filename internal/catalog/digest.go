@@ -1,63 +1,98 @@
 package catalog
 
 import (
+	"math/bits"
 	"slices"
 
-	"github.com/zeebo/xxh3"
-
+	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/store"
 )
 
-// Digest summarizes permissions. Digests of disjoint sets add, in any order.
+// Digest summarizes a set. Digests of disjoint sets add, in any order.
 type Digest uint64
 
-// Each principal of an ACL is hashed with the document's hash, inverted for the deny list.
-func digestPrincipal(name string, seed uint64) Digest { return Digest(xxh3.HashStringSeed(name, seed)) }
-
-func digestMembership(member, group string) Digest {
-	return digestPrincipal(member, xxh3.HashString(group))
+// Digests summarizes one organization's live documents, their ACLs, and its memberships.
+type Digests struct {
+	Documents, ACLs, Memberships Digest
 }
 
-// DigestStoredACL returns the digest of a document's ACL in the store.
-func DigestStoredACL(document store.Document) (digest Digest) {
+// mixPair hashes an ordered pair with one 128-bit multiplication.
+func mixPair(first, second uint64) uint64 {
+	high, low := bits.Mul64(first^0x9E3779B97F4A7C15, second^0xC2B2AE3D27D4EB4F)
+	return high ^ low
+}
+
+func digestDocument(entry Entry) Digest {
+	return Digest(mixPair(mixPair(entry.DocumentHash, uint64(entry.TextTimestamp)), uint64(entry.Version)))
+}
+
+// digestRule covers one principal of one document's allow list, or of its deny list.
+func digestRule(documentHash uint64, principal string, isDeny bool) Digest {
+	if isDeny {
+		documentHash = ^documentHash
+	}
+	return Digest(mixPair(documentHash, keyspace.HashName(principal)))
+}
+
+func digestMembership(orgHash uint64, member, group string) Digest {
+	return Digest(mixPair(mixPair(orgHash, keyspace.HashName(member)), keyspace.HashName(group)))
+}
+
+// AddDocument adds a document of the store, if it is live. It returns the digest of its ACL even if not.
+func (d *Digests) AddDocument(document store.Document) (acl Digest) {
 	for _, name := range document.Acl.GetAllow() {
-		digest += digestPrincipal(name, document.Key.DocumentHash)
+		acl += digestRule(document.Key.DocumentHash, name, false)
 	}
 	for _, name := range document.Acl.GetDeny() {
-		digest += digestPrincipal(name, ^document.Key.DocumentHash)
+		acl += digestRule(document.Key.DocumentHash, name, true)
 	}
+	if document.IsLive() {
+		d.ACLs += acl
+		d.Documents += digestDocument(Entry{
+			DocumentHash: document.Key.DocumentHash, TextTimestamp: keyspace.Timestamp(document.TextTimestamp), Version: document.Version,
+		})
+	}
+	return acl
+}
+
+// AddMembership adds a membership of the store, and returns its digest, which is 0 if it is removed.
+func (d *Digests) AddMembership(membership store.Membership) (digest Digest) {
+	if !membership.Removed {
+		digest = digestMembership(keyspace.HashName(membership.Org), membership.Principal, groupPrefix+membership.Group)
+	}
+	d.Memberships += digest
 	return digest
 }
 
-// DigestStoredMembership returns the digest of a membership in the store, which is 0 if it is removed.
-func DigestStoredMembership(membership store.Membership) Digest {
-	if membership.Removed {
-		return 0
-	}
-	return digestMembership(membership.Principal, groupPrefix+membership.Group)
+// DigestACL returns the digest of the ACL that queries enforce for a document.
+func (v *View) DigestACL(ordinal Ordinal) Digest {
+	return v.digestACL(ordinal, v.org.principals.getNames())
 }
 
-// DigestACL returns the digest of the ACL that queries enforce for document.
-func (v *View) DigestACL(document *Document) (digest Digest) {
-	names := v.org.principals.getNames()
+func (v *View) digestACL(ordinal Ordinal, names []string) (digest Digest) {
+	document := v.GetDocument(ordinal)
 	allow, deny := document.getACL()
 	for encoded := range slices.Chunk(allow, principalIDBytes) {
-		digest += digestPrincipal(names[decodePrincipalID(encoded)], document.DocumentHash)
+		digest += digestRule(document.DocumentHash, names[decodePrincipalID(encoded)], false)
 	}
 	for encoded := range slices.Chunk(deny, principalIDBytes) {
-		digest += digestPrincipal(names[decodePrincipalID(encoded)], ^document.DocumentHash)
+		digest += digestRule(document.DocumentHash, names[decodePrincipalID(encoded)], true)
 	}
 	return digest
 }
 
-// DigestMemberships returns the digest of the memberships that queries follow.
-func (v *View) DigestMemberships() (digest Digest) {
+// ComputeDigests summarizes what queries enforce, from the entries themselves.
+func (v *View) ComputeDigests() (digests Digests) {
 	names := v.org.principals.getNames()
+	for ordinal, entry := range v.GetEntries() {
+		digests.Documents += digestDocument(entry)
+		digests.ACLs += v.digestACL(ordinal, names)
+	}
 	for member := range v.memberships.length {
 		_, groups := v.memberships.getSlot(member)
 		for encoded := range slices.Chunk(groups, principalIDBytes) {
-			digest += digestMembership(names[member], names[decodePrincipalID(encoded)])
+			digests.Memberships += digestMembership(v.org.Hash, names[member], names[decodePrincipalID(encoded)])
 		}
 	}
-	return digest
+	return digests
 }

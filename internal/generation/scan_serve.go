@@ -45,7 +45,7 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 		if org == nil {
 			continue
 		}
-		for live := range g.getTracker(org).published.Load().index.GetSegments() {
+		for live := range g.GetIndex(org).GetSegments() {
 			entries = append(entries, segment.Entry{Org: name, Segment: live})
 			if size += live.GetSize(); size >= copyFileBytes {
 				if err := g.indexer.sendPacedFile(ctx, entries, send); err != nil {

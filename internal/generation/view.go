@@ -56,23 +56,18 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 }
 
 func (t *tracker) pinStaleView() (View, error) {
-	index, backlog := t.getIndexState()
+	t.mutex.Lock()
+	index, backlog := t.published.Load().index, t.subscription.GetBacklog()
+	t.mutex.Unlock()
 	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(t.generation.GetSettings().RequiredTimestamp))) {
 		return View{}, ErrCatchingUp
 	}
 	return View{Catalog: t.org.GetView(), Index: index, IsStale: true}, nil
 }
 
-// getIndexState returns the index together with what it lacks.
-func (t *tracker) getIndexState() (*search.View, catalog.Backlog) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.published.Load().index, t.subscription.GetBacklog()
-}
-
-// GetIndex returns an organization's index as it is now, with the changes that it lacks.
-func (g *Generation) GetIndex(org *catalog.Org) (*search.View, catalog.Backlog) {
-	return g.getTracker(org).getIndexState()
+// GetIndex returns an organization's index as it is now.
+func (g *Generation) GetIndex(org *catalog.Org) *search.View {
+	return g.getTracker(org).published.Load().index
 }
 
 // WaitForWatermark returns when an organization's changes up to timestamp are indexed, at once if

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"github.com/bits-and-blooms/bitset"
+
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
@@ -14,9 +16,9 @@ import (
 
 const maxListedMismatches = 5
 
-// audit runs the gate's documents and permissions checks on one replica. The store at the
-// verification record is the reference. It is compared with the document tables of the generations'
-// segments, and with the catalog that queries consult.
+// audit runs the gate's documents and permissions checks on one replica, in two steps. Digests show
+// that the catalog at the verification record equals the store at that record. The document tables
+// of each generation's segments are then compared with that catalog, entry by entry.
 type audit struct {
 	*checkpoint
 	generations []*generation.Generation
@@ -27,27 +29,15 @@ type audit struct {
 	isCatalogDamaged       bool
 }
 
-// auditedDocument is a live document in the store.
-type auditedDocument struct {
-	id           string
-	documentHash uint64
-	version      int64
-	aclDigest    catalog.Digest
-	// seenCount is the number of generations so far that have been checked for the document.
-	seenCount int
-}
-
-// auditedOrg maps text timestamps to the documents that have them.
-type auditedOrg map[keyspace.Timestamp]*auditedDocument
-
 type mismatchList struct {
 	count  int
 	listed []string
 }
 
-func (l *mismatchList) addMismatch(format string, arguments ...any) {
+// addMismatch calls describe only for the mismatches that are listed.
+func (l *mismatchList) addMismatch(describe func() string) {
 	if l.count++; l.count <= maxListedMismatches {
-		l.listed = append(l.listed, fmt.Sprintf(format, arguments...))
+		l.listed = append(l.listed, describe())
 	}
 }
 
@@ -60,121 +50,134 @@ func (l *mismatchList) String() string {
 }
 
 func (a *audit) compareAll(ctx context.Context) error {
-	if err := a.compareMemberships(); err != nil {
+	stored, err := a.digestStore(ctx)
+	if err != nil {
 		return err
 	}
-	// Organizations whose hashes collide are interleaved in the store, so they are collected together.
-	var orgHash uint64
-	collected := map[string]auditedOrg{}
-	isCompared := map[string]bool{}
-	compareCollected := func() {
-		for name, stored := range collected {
-			a.compareOrg(name, stored)
-			isCompared[name] = true
+	for name, expected := range stored {
+		if err := ctx.Err(); err != nil {
+			return err
 		}
-		clear(collected)
+		view := a.views[name]
+		if view == nil {
+			view = catalog.GetEmptyView()
+		}
+		if actual := view.ComputeDigests(); actual != *expected {
+			a.isCatalogDamaged = true
+			if err := a.describeCatalogDamage(name, view, actual, *expected); err != nil {
+				return err
+			}
+		} else if org := a.state.catalog.GetOrg(name); org != nil {
+			for _, g := range a.generations {
+				if mismatched := a.compareGeneration(g, org, view); len(mismatched) > 0 {
+					g.ReindexDocuments(org, mismatched)
+				}
+			}
+		}
 	}
-	err := a.snapshot.ScanDocuments(a.state.keys, func(document store.Document) error {
-		if document.Key.OrgHash != orgHash {
-			compareCollected()
-			orgHash = document.Key.OrgHash
+	return nil
+}
+
+// digestStore returns the digests of every organization of the store or the catalog.
+func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, error) {
+	stored := map[string]*catalog.Digests{}
+	getDigests := func(name string) *catalog.Digests {
+		if stored[name] == nil {
+			stored[name] = &catalog.Digests{}
 		}
-		aclDigest := catalog.DigestStoredACL(document)
-		a.permissionsDigest += aclDigest
+		return stored[name]
+	}
+	for name := range a.views {
+		getDigests(name)
+	}
+	err := a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
+		a.permissionsDigest += getDigests(membership.Org).AddMembership(membership)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return stored, a.snapshot.ScanDocuments(a.state.keys, func(document store.Document) error {
+		a.permissionsDigest += getDigests(document.Org).AddDocument(document)
 		if !document.IsLive() {
 			return nil
 		}
-		if collected[document.Org] == nil {
-			collected[document.Org] = auditedOrg{}
-		}
-		collected[document.Org][keyspace.Timestamp(document.TextTimestamp)] = &auditedDocument{
-			id: document.ID, documentHash: document.Key.DocumentHash, version: document.Version, aclDigest: aclDigest,
-		}
-		if a.documentCount++; a.documentCount%1024 == 0 {
+		if a.documentCount++; a.documentCount%4096 == 0 {
 			return ctx.Err()
 		}
 		return nil
 	})
-	if err != nil {
-		return err
-	}
-	compareCollected()
-	for name := range a.views {
-		if !isCompared[name] {
-			a.compareOrg(name, nil)
-		}
-	}
-	return nil
 }
 
-func (a *audit) compareMemberships() error {
-	stored := map[string]catalog.Digest{}
-	err := a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
-		stored[membership.Org] += catalog.DigestStoredMembership(membership)
+// describeCatalogDamage names what differs in an organization whose digests do.
+func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, expected catalog.Digests) error {
+	if actual.Memberships != expected.Memberships {
+		a.permissions.addMismatch(func() string {
+			return fmt.Sprintf("the enforced memberships of organization %q differ from the stored ones", name)
+		})
+	}
+	if actual.Documents != expected.Documents {
+		a.documents.addMismatch(func() string {
+			return fmt.Sprintf("the catalog of organization %q does not list the store's documents", name)
+		})
+	}
+	if actual.ACLs == expected.ACLs {
+		return nil
+	}
+	enforced := map[uint64]catalog.Digest{}
+	for ordinal, entry := range view.GetEntries() {
+		enforced[entry.DocumentHash] += view.DigestACL(ordinal)
+	}
+	return a.snapshot.ScanDocuments(keyspace.GetOrgRange(name), func(document store.Document) error {
+		if document.Org == name && a.state.keys.Contains(document.Key) && document.IsLive() &&
+			enforced[document.Key.DocumentHash] != new(catalog.Digests).AddDocument(document) {
+			a.permissions.addMismatch(func() string {
+				return fmt.Sprintf("the enforced ACL of %q in organization %q differs from the stored one", document.ID, name)
+			})
+		}
+		return nil
 	})
-	if err != nil {
-		return err
-	}
-	for name, digest := range stored {
-		a.permissionsDigest += digest * catalog.Digest(keyspace.HashName(name)|1)
-	}
-	for name, view := range a.views {
-		if view.DigestMemberships() != stored[name] {
-			a.isCatalogDamaged = true
-			a.permissions.addMismatch("the enforced memberships of organization %q differ from the stored ones", name)
-		}
-	}
-	return nil
-}
-
-func (a *audit) compareOrg(name string, stored auditedOrg) {
-	view := a.views[name]
-	if view == nil || view.Size.DocumentCount != int64(len(stored)) {
-		a.isCatalogDamaged = true
-		a.documents.addMismatch("the catalog of organization %q does not list the store's %d documents", name, len(stored))
-		return
-	}
-	org := a.state.catalog.GetOrg(name)
-	for number, g := range a.generations {
-		if mismatched := a.compareGeneration(g, number, org, stored); len(mismatched) > 0 {
-			g.ReindexDocuments(org, mismatched)
-		}
-	}
 }
 
 // compareGeneration checks the documents that have not changed since the record, and returns the
-// ordinals to index again. number counts the generations checked before.
-func (a *audit) compareGeneration(g *generation.Generation, number int, org *catalog.Org, stored auditedOrg) (mismatched []search.Ordinal) {
+// ordinals to index again.
+func (a *audit) compareGeneration(g *generation.Generation, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
 	name := g.GetSettings().Name
-	index, _ := g.GetIndex(org)
-	for indexed := range index.GetDocuments() {
+	var seen bitset.BitSet
+	for indexed := range g.GetIndex(org).GetDocuments() {
 		timestamp := keyspace.Timestamp(indexed.TextTimestamp)
 		if timestamp > a.state.clock {
 			continue
 		}
-		expected := stored[timestamp]
-		if expected == nil || expected.id != string(indexed.ID) || expected.seenCount > number {
-			a.documents.addMismatch("%s holds a deleted, superseded or repeated text of %q in organization %q", name, indexed.ID, org.Name)
-			mismatched = append(mismatched, indexed.Ordinal)
-			continue
-		}
-		expected.seenCount = number + 1
-		view := a.views[org.Name]
 		entry := view.GetDocument(catalog.Ordinal(indexed.Ordinal))
-		if entry.TextTimestamp != timestamp || entry.DocumentHash != expected.documentHash ||
-			entry.Version != expected.version || view.DigestACL(&entry) != expected.aclDigest {
-			a.isCatalogDamaged = true
-			a.permissions.addMismatch("%s resolves %q in organization %q to another ACL or version than the stored one", name, expected.id, org.Name)
+		if entry.TextTimestamp != timestamp || entry.DocumentHash != keyspace.HashName(string(indexed.ID)) || seen.Test(uint(indexed.Ordinal)) {
+			a.documents.addMismatch(func() string {
+				return fmt.Sprintf("%s holds a deleted, superseded or repeated text of %q in organization %q", name, indexed.ID, org.Name)
+			})
+			mismatched = append(mismatched, indexed.Ordinal)
 		}
+		seen.Set(uint(indexed.Ordinal))
 	}
-	for timestamp, expected := range stored {
-		if expected.seenCount > number {
-			continue
-		}
-		if ordinal, _, isCurrent := org.FindDocument(expected.documentHash, timestamp); isCurrent {
-			a.documents.addMismatch("%s lacks %q in organization %q", name, expected.id, org.Name)
+	// The current view is taken after the index, so whatever has left the index is changed in it.
+	current := org.GetView()
+	for ordinal, entry := range view.GetEntries() {
+		if !seen.Test(uint(ordinal)) && current.GetDocument(ordinal).TextTimestamp == entry.TextTimestamp {
+			a.documents.addMismatch(func() string {
+				return fmt.Sprintf("%s lacks %q in organization %q", name, a.readID(view, entry), org.Name)
+			})
 			mismatched = append(mismatched, search.Ordinal(ordinal))
 		}
 	}
 	return mismatched
+}
+
+// readID returns the ID of a document for a message, or the reason why it cannot be read.
+func (a *audit) readID(view *catalog.View, entry catalog.Entry) (id string) {
+	err := a.snapshot.ReadText(view.GetTextKey(entry), func(stored, _ []byte) error {
+		id = string(stored)
+		return nil
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return id
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/apierror"
@@ -56,6 +57,8 @@ type Service struct {
 	indexer *generation.Indexer
 	cache   *resultCache // nil if disabled
 	limiter *queryLimiter
+	// auditSlots leaves half of the cores to queries during a gate.
+	auditSlots *semaphore.Weighted
 
 	// mutex guards replicas and isClosed.
 	mutex    sync.RWMutex
@@ -86,7 +89,8 @@ func Open(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newQueryLimiter(max(2, runtime.GOMAXPROCS(0))),
-		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
+		auditSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		replicas:   map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.sweepTexts)
 	return s, nil

@@ -134,12 +134,15 @@ func (r Reader) BuildPut(document Document) (*pb.Operation, error) {
 	}, err
 }
 
-// ScanDocuments visits every document of keys in key order, tombstones included.
+// ScanDocuments visits every document of keys in key order, tombstones included. visit must not
+// retain StoredDocument, whose buffers are reused.
 func (r Reader) ScanDocuments(keys keyspace.Range, visit func(Document) error) error {
 	var orgName string
+	stored, acl := &pb.StoredDocument{}, &pb.ACL{}
 	return r.scanSpan(getRangeSpan(tableDocuments, keys), func(key, value []byte) error {
 		var org, id []byte
-		stored := &pb.StoredDocument{}
+		*acl = pb.ACL{Allow: acl.Allow[:0], Deny: acl.Deny[:0]}
+		*stored = pb.StoredDocument{TextDigest: stored.TextDigest[:0], Attributes: stored.Attributes[:0], Acl: acl}
 		if err := errors.Join(decodeRegisterKey(key, &org, &id), decodeMessage(value, stored)); err != nil {
 			return err
 		}
