@@ -36,10 +36,12 @@ type fixture struct {
 	catalog    *catalog.Catalog
 	indexer    *Indexer
 	generation *Generation
+	peers      Peers
 }
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{T: t, writer: storetest.OpenWriter(t, vfs.NewMem()), catalog: catalog.New()}
+	f.peers = replicaPeers{&replicaSet{replicas: []*fixture{f}}, 1}
 	var err error
 	f.indexer, err = StartIndexer(IndexerConfig{
 		FS: vfs.Default, Directory: t.TempDir(), Store: f.writer.Reader, Pacer: pacer.New(),
@@ -58,12 +60,6 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func (f *fixture) GetNodes() (self, leader NodeID, voters []NodeID) { return 1, 1, []NodeID{1} }
-
-func (f *fixture) DialNode(NodeID, bool) (pb.SegmentsClient, error) {
-	return nil, errors.ErrUnsupported
-}
-
 func newSettings(isPaused bool) Settings {
 	return Settings{Generation: &pb.Generation{Id: 1, Name: "g1", Scheme: []byte(analysis.BenchmarkSchemeJSON), Paused: isPaused, Ready: !isPaused}}
 }
@@ -76,7 +72,7 @@ func (f *fixture) reopenGeneration(isPaused bool) {
 	var err error
 	f.catalog, err = catalog.Load(f.writer.Reader, keyspace.FullRange)
 	storetest.Check(f, err)
-	f.generation, err = f.indexer.Open(storetest.Partition, f, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
+	f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
 	storetest.Check(f, err)
 }
 
