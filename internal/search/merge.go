@@ -15,8 +15,12 @@ const (
 	// firstTierBytes is the size below which segments are not distinguished.
 	firstTierBytes = 32 << 10
 	tierCount      = 5
-	maxMergeInputs = 16
-	maxMergeBytes  = 128 << 20
+	// From firstLargeTier (2 MiB) up, a segment costs a query little beyond its postings, so a tier
+	// is merged later. A build's segments are then seldom rewritten.
+	firstLargeTier       = 3
+	segmentsPerLargeTier = 48
+	maxMergeInputs       = 16
+	maxMergeBytes        = 128 << 20
 	// maxDeadFraction is the dead share of a segment's size above which it is rewritten.
 	maxDeadFraction = 1.0 / 3
 	// tokensPerDocumentRow is the number of tokens that take as much space as a document's table row.
@@ -51,10 +55,17 @@ func (m *member) getTier() int {
 	return (bits.Len(uint(size/firstTierBytes)) + tierFactorBits - 1) / tierFactorBits
 }
 
+func getMergeThreshold(tier int) int {
+	if tier >= firstLargeTier {
+		return segmentsPerLargeTier
+	}
+	return segmentsPerTier
+}
+
 // PlanMerge returns the most urgent merge, or nil if none is due. The caller must pass it to
 // FinishMerge; until then its inputs are excluded from other merges.
 func (x *Index) PlanMerge() *Merge {
-	var segmentCounts, byteCounts [tierCount + 1]int
+	var segmentCounts [tierCount + 1]int
 	var sparse *member
 	for _, m := range x.slots {
 		if m == nil || m.isMerging {
@@ -62,13 +73,12 @@ func (x *Index) PlanMerge() *Merge {
 		}
 		tier := m.getTier()
 		segmentCounts[tier]++
-		byteCounts[tier] += m.estimateLiveBytes()
 		if m.estimateLiveFraction() < 1-maxDeadFraction {
 			sparse = m
 		}
 	}
 	for tier := range tierCount {
-		if segmentCounts[tier] >= segmentsPerTier || byteCounts[tier] > maxMergeBytes {
+		if segmentCounts[tier] >= getMergeThreshold(tier) {
 			return x.planTierMerge(tier)
 		}
 	}
