@@ -99,7 +99,7 @@ func (t *tracker) attachSegment(loaded *segment.Segment) (attached catalog.Size)
 	for i := range ordinals {
 		ordinals[i] = search.NoOrdinal
 		ordinal, entry, found := t.org.FindDocument(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
-		if found && t.isMissingLocked(ordinal, entry) {
+		if found && t.isMissingLocked(ordinal, entry) && !t.isOmitted(ordinal) {
 			ordinals[i] = search.Ordinal(ordinal)
 			attached.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
 		}

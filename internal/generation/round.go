@@ -145,11 +145,16 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	return output, nil
 }
 
+// isOmitted selects the documents that the planted defect keeps out of the index.
+func (t *tracker) isOmitted(ordinal catalog.Ordinal) bool {
+	return fault.IsPlanted(fault.OmitDocuments) && !t.generation.GetSettings().IsActive && ordinal%7 == 0
+}
+
 // readText passes to consume the text that ordinal has in source, or a later one if that has been
 // swept. It returns the entry of that text, which is zero if ordinal is unused.
 func (t *tracker) readText(ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
 	entry := source.GetDocument(ordinal).Entry
-	if fault.IsPlanted(fault.OmitDocuments) && !t.generation.GetSettings().IsActive && ordinal%7 == 0 {
+	if t.isOmitted(ordinal) {
 		return catalog.Entry{}, nil
 	}
 	for entry.TextTimestamp != 0 {
