@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/http"
 	"os"
 	"path/filepath"
 	"time"
@@ -17,9 +18,10 @@ import (
 )
 
 const (
-	initialGeneration = "g1"
-	newGeneration     = "g2"
-	exitLogTailBytes  = 4096
+	initialGeneration  = "g1"
+	newGeneration      = "g2"
+	exitLogTailBytes   = 4096
+	maxIdleConnections = 16384
 )
 
 // environment is the cluster, the workload and the directory of one run of the benchmark or demo.
@@ -30,6 +32,8 @@ type environment struct {
 	cluster   *localcluster.Cluster // nil for an existing cluster
 	client    *client.Client
 	workload  *workload.Workload
+	// singleAttemptClient does not hide a refusal behind a retry.
+	singleAttemptClient *client.Client
 }
 
 // runInEnvironment calls run with a started environment, and releases that afterwards, whatever
@@ -69,7 +73,10 @@ func (e *environment) start(ctx context.Context, cores coreAssignment, fail cont
 		}
 		urls, token = e.cluster.GetRouterURLs(), e.cluster.Token
 	}
+	// A flood must not spend the load generator's time and ports on new connections.
+	transport := &http.Transport{MaxIdleConnsPerHost: maxIdleConnections, DisableCompression: true}
 	e.client = client.New(urls, token)
+	e.singleAttemptClient = client.New(urls, token, client.WithoutRetries(), client.WithHTTPClient(&http.Client{Transport: transport}))
 	generations, err := e.client.ListGenerations(ctx)
 	if err != nil {
 		return fmt.Errorf("list generations: %w", err)
@@ -132,6 +139,7 @@ func (e *environment) release() error {
 	}
 	if e.client != nil {
 		e.client.Close()
+		e.singleAttemptClient.Close()
 	}
 	if e.config.KeepData {
 		if e.cluster != nil {

@@ -47,6 +47,11 @@ func (r *Result) evaluateGuards() []Guard {
 	guards = append(guards,
 		newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.P99, load.Count, time.Second, 25*time.Millisecond),
 		newDurationGuard("rollback", "Rollback", r.Job.Rollback, 1, 30*time.Second, time.Second))
+	return judgeGuards(guards)
+}
+
+// judgeGuards sets Held in guards, and returns them.
+func judgeGuards(guards []Guard) []Guard {
 	for i, guard := range guards {
 		guards[i].Held = guard.Limit == nil || guard.SampleCount > 0 && guard.Value <= *guard.Limit
 	}
@@ -54,7 +59,7 @@ func (r *Result) evaluateGuards() []Guard {
 }
 
 func (r *Result) buildTrafficGuards() []Guard {
-	all, warmUp, build := r.Report.Figures, r.findPhase(warmUpPhase), r.findPhase(string(workload.PhaseBuild))
+	all, warmUp, build := r.Report.Figures, findPhase(r.Report, warmUpPhase), findPhase(r.Report, string(workload.PhaseBuild))
 	requestCount := all.RequestCount + int64(r.Load.Revocations.Count)
 	degradedCount := all.StaleCount + all.RefusedCount + all.FailedCount + int64(r.Load.Revocations.FailedCount)
 	return []Guard{

@@ -88,18 +88,18 @@ func (r *Result) recordCores(cores coreAssignment) {
 	}
 }
 
-func (r *Result) findPhase(name string) history.Figures {
-	index := slices.IndexFunc(r.Report.Phases, func(phase history.PhaseFigures) bool { return phase.Name == name })
+func findPhase(report *history.Report, name string) history.Figures {
+	index := slices.IndexFunc(report.Phases, func(phase history.PhaseFigures) bool { return phase.Name == name })
 	if index < 0 {
 		return history.Figures{}
 	}
-	return r.Report.Phases[index].Figures
+	return report.Phases[index].Figures
 }
 
 // computeVerdict derives the rebuild clock, the guards and the rates from the measurements.
 func (r *Result) computeVerdict() {
 	if r.HasTraffic {
-		r.Job.LatencyWait = getLatencyWait(r.findPhase(string(workload.PhaseServe)).Windows, r.Profile.ServeDuration)
+		r.Job.LatencyWait = getLatencyWait(findPhase(r.Report, string(workload.PhaseServe)).Windows, r.Profile.ServeDuration)
 	} else {
 		r.NoRateReasons = append(r.NoRateReasons, "there was no live traffic")
 	}

@@ -13,7 +13,7 @@ import (
 // probeOrgCount organizations outside the corpus spread the probe over the partitions.
 const probeOrgCount = 256
 
-// RevocationFigures describes the membership removals that were sent during the bulk load.
+// RevocationFigures describes the revocations of a probe.
 type RevocationFigures struct {
 	history.Latency
 	FailedCount int `json:"failed_count"`
@@ -22,20 +22,27 @@ type RevocationFigures struct {
 // startRevocationProbe sends membership removals, open-loop, until stop returns their figures.
 // The workload's own traffic cannot do this, because it starts from a loaded corpus.
 func startRevocationProbe(ctx context.Context, api *client.Client, ratePerSecond float64) (stop func() RevocationFigures) {
+	return startProbe(ctx, ratePerSecond, func(number int64) error {
+		_, err := api.RemoveMember(ctx, getProbeOrg(number), "agents", "user:probe", number)
+		return err
+	})
+}
+
+func getProbeOrg(number int64) string {
+	return fmt.Sprintf("revocation-probe-%d", number%probeOrgCount)
+}
+
+// startProbe calls revoke, open-loop, until stop returns the figures.
+func startProbe(ctx context.Context, ratePerSecond float64, revoke func(number int64) error) (stop func() RevocationFigures) {
 	var mutex sync.Mutex // protects latencies and failedCount
 	var latencies []time.Duration
 	var failedCount int
 	var requests sync.WaitGroup
 	scheduling, stopScheduling := context.WithCancel(ctx)
 	requests.Go(func() {
-		start := time.Now()
-		for number := int64(1); ; number++ {
-			scheduled := start.Add(time.Duration(float64(number-1) / ratePerSecond * float64(time.Second)))
-			if sleepFor(scheduling, time.Until(scheduled)) != nil {
-				return
-			}
+		scheduleArrivals(scheduling, ratePerSecond, func(number int64, scheduled time.Time) {
 			requests.Go(func() {
-				_, err := api.RemoveMember(ctx, fmt.Sprintf("revocation-probe-%d", number%probeOrgCount), "agents", "user:probe", number)
+				err := revoke(number)
 				latency := time.Since(scheduled)
 				mutex.Lock()
 				defer mutex.Unlock()
@@ -44,7 +51,7 @@ func startRevocationProbe(ctx context.Context, api *client.Client, ratePerSecond
 					failedCount++
 				}
 			})
-		}
+		})
 	})
 	return func() RevocationFigures {
 		stopScheduling()

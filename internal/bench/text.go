@@ -19,7 +19,7 @@ func (r *Result) WriteText(w io.Writer) error {
 	if err := writeReport(w, r.Report); err != nil {
 		return err
 	}
-	sections := []string{r.formatPhases(), r.formatSetup(), r.formatResources(), r.formatGuards(), r.formatRates()}
+	sections := []string{r.formatPhases(), r.formatSetup(), r.formatResources(), formatGuards(r.Guards), r.formatRates()}
 	sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if _, err := io.WriteString(table, "\n"+strings.Join(sections, "\n")); err != nil {
@@ -57,8 +57,12 @@ func (r *Result) formatPhases() string {
 	if !r.HasTraffic {
 		return ""
 	}
+	return formatPhases(r.Report.Phases)
+}
+
+func formatPhases(phases []history.PhaseFigures) string {
 	text := "Phase\tQueries\tp50\tp99\tLargest organization p99\tEdit p99\tRevocation p99\tStale, refused, failed\n"
-	for _, p := range r.Report.Phases {
+	for _, p := range phases {
 		if p.RequestCount > 0 {
 			text += fmt.Sprintf("%s\t%d\t%s\t%s\t%s\t%s\t%s\t%d, %d, %d\n", p.Name, p.Queries.Count,
 				formatDuration(p.Queries.P50), formatDuration(p.Queries.P99), formatDuration(p.LargestOrgQueries.P99),
@@ -106,9 +110,9 @@ func (r *Result) formatResources() string {
 	return text
 }
 
-func (r *Result) formatGuards() string {
+func formatGuards(guards []Guard) string {
 	text := "Guard\tMeasured\tPromised\tTarget\tSamples\tVerdict\n"
-	for _, guard := range r.Guards {
+	for _, guard := range guards {
 		formatValue := func(value float64, precision int) string {
 			return strings.TrimSpace(strconv.FormatFloat(value, 'f', precision, 64) + " " + guard.Unit)
 		}

@@ -13,7 +13,8 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand())
+	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand(),
+		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand())
 }
 
 // registerRunFlags adds the flags that bench and demo share.

@@ -54,8 +54,13 @@ func (w *Workload) drawSearch(random *rand.Rand, org *orgLayout) history.Search 
 	return search
 }
 
-// sendSearch sends search through search.Router, fills in the answer, and returns the next cursor.
-func (w *Workload) sendSearch(ctx context.Context, search *history.Search, cursor string, keepsSnippets bool) string {
+// DrawSearchRequest returns a query of the live traffic's mix, for a caller that sends it unrecorded.
+func (w *Workload) DrawSearchRequest(random *rand.Rand) (org string, request client.SearchRequest) {
+	layout := w.events.findOrg(history.DocumentIndex(random.IntN(w.source.GetDocumentCount())))
+	return layout.Name, buildSearchRequest(new(w.drawSearch(random, layout)), "")
+}
+
+func buildSearchRequest(search *history.Search, cursor string) client.SearchRequest {
 	request := client.SearchRequest{
 		Query: search.Query, User: search.User, Limit: search.Limit, Filter: encodeFilter(search.Filter), Cursor: cursor,
 	}
@@ -65,6 +70,12 @@ func (w *Workload) sendSearch(ctx context.Context, search *history.Search, curso
 	if search.MatchAny {
 		request.Operator = client.OperatorOr
 	}
+	return request
+}
+
+// sendSearch sends search through search.Router, fills in the answer, and returns the next cursor.
+func (w *Workload) sendSearch(ctx context.Context, search *history.Search, cursor string, keepsSnippets bool) string {
+	request := buildSearchRequest(search, cursor)
 	var response *client.SearchResponse
 	w.runDataCall(ctx, &search.Call, false, func(ctx context.Context, router *client.Client) (err error) {
 		response, err = router.Search(ctx, w.orgs[search.Org].Name, request)

@@ -1,0 +1,19 @@
+#!/usr/bin/env bash
+# Starts one node and one router in the background. Run it on each machine, and again after a crash.
+set -euo pipefail
+if [ $# -lt 6 ]; then
+  echo "usage: $0 BINARY CREDENTIALS DATA_DIRECTORY LOG_DIRECTORY THIS_HOST JOIN_HOST..." >&2
+  exit 2
+fi
+binary=$1 credentials=$2 data_directory=$3 log_directory=$4 host=$5
+shift 5
+source "$(dirname "$0")/addresses.sh"
+listen_host=${LISTEN_HOST:-$host}
+join=$(format_node_addresses "$@")
+
+nohup "$binary" node --data-dir "$data_directory" --listen "$listen_host:$NODE_PORT" --advertise "$host:$NODE_PORT" \
+  --join "$join" --credentials "$credentials" >>"$log_directory/node.log" 2>&1 &
+echo $! >"$log_directory/node.pid"
+nohup "$binary" router --listen "$listen_host:$ROUTER_PORT" \
+  --join "$join" --credentials "$credentials" >>"$log_directory/router.log" 2>&1 &
+echo $! >"$log_directory/router.pid"
