@@ -137,14 +137,14 @@ func (f *streamFactory) newQueryStream() *floodStream {
 	for index := range requests {
 		orgs[index], requests[index] = f.workload.DrawSearchRequest(f.random)
 	}
-	return &floodStream{name: "queries", clientCount: 128, maxInFlight: 6000, send: func(ctx context.Context, number int64) float64 {
+	return &floodStream{name: "queries", clientCount: 512, maxInFlight: 6000, send: func(ctx context.Context, number int64) float64 {
 		return getServedShare(f.api.Search(ctx, orgs[number%queryPoolSize], requests[number%queryPoolSize]))
 	}}
 }
 
 func (f *streamFactory) newEditStream(orgCount int) *floodStream {
 	firstVersion := newVersionBase()
-	return &floodStream{name: "edits", clientCount: 128, maxInFlight: 6000, send: func(ctx context.Context, number int64) float64 {
+	return &floodStream{name: "edits", clientCount: 384, maxInFlight: 6000, send: func(ctx context.Context, number int64) float64 {
 		text := f.texts.documents[number%textPoolSize]
 		return getServedShare(f.api.PutDocument(ctx, getFloodOrg(number, orgCount), fmt.Sprint("mail-", number%floodDocumentCount), client.Document{
 			Version: firstVersion + number, Title: text.Title, Body: text.Body, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}},
