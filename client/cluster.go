@@ -64,6 +64,18 @@ func (c *Client) GetCluster(ctx context.Context) (*Cluster, error) {
 	return callJSON[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
 }
 
+// OrgPartitions lists the partitions that an organization spans.
+type OrgPartitions struct {
+	Partitions int `json:"partitions"`
+	// PartitionIDs is in key order, so the home partition is the first.
+	PartitionIDs []uint32 `json:"partition_ids"`
+}
+
+// SplitOrg splits partitions online until org spans at least partitionCount.
+func (c *Client) SplitOrg(ctx context.Context, org string, partitionCount int) (*OrgPartitions, error) {
+	return callJSON[OrgPartitions](ctx, c, http.MethodPost, formatOrgPath(org)+"/split", map[string]int{"partitions": partitionCount})
+}
+
 // CheckReady returns nil if a router can serve requests.
 func (c *Client) CheckReady(ctx context.Context) error {
 	return c.sendWithRetries(ctx, request{method: http.MethodGet, path: "/readyz"}, nil)

@@ -74,6 +74,12 @@ type Config struct {
 	Seed    uint64
 	// CorpusPath, if set, is an NDJSON file that replaces the profile's synthetic corpus.
 	CorpusPath string
+	// MeanDocumentBytes, if set, replaces the synthetic corpus's mean body size.
+	MeanDocumentBytes int
+	// LoadQueriesPerSecond is the rate of checked queries during the load.
+	LoadQueriesPerSecond float64
+	// InitArguments are extra flags for the cluster's `init`.
+	InitArguments []string
 	// Binary is the genswitch executable to measure. The default is the running one.
 	Binary string
 	// RouterURLs and Token, if set, select an existing cluster, which must be new and have

@@ -97,7 +97,9 @@ func (e *environment) describeCorpus() (history.Corpus, error) {
 		return history.Corpus{File: path}, err
 	}
 	profile := e.config.Profile
-	return history.Corpus{Synthetic: &corpus.Config{Seed: e.config.Seed, DocumentCount: profile.DocumentCount, OrgCount: profile.OrgCount}}, nil
+	return history.Corpus{Synthetic: &corpus.Config{
+		Seed: e.config.Seed, DocumentCount: profile.DocumentCount, OrgCount: profile.OrgCount, MeanBytes: e.config.MeanDocumentBytes,
+	}}, nil
 }
 
 func (e *environment) startCluster(ctx context.Context, largestOrg string, cores coreAssignment, fail context.CancelCauseFunc) (err error) {
@@ -111,6 +113,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		PartitionCount:  profile.PartitionCount,
 		SplitOrgs:       map[string]int{largestOrg: profile.LargestOrgPartitionCount},
 		NodeArguments:   e.config.NodeArguments,
+		InitArguments:   e.config.InitArguments,
 		CPUs:            cores.clusterCPUs,
 		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
 		EnableProfiling: e.config.EnableProfiling,

@@ -32,10 +32,12 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 	source := e.workload.GetSource()
 	e.progress.printStep("Loading %d documents of %d organizations", source.GetDocumentCount(), len(source.GetOrgs()))
 	defer callPeriodically(progressInterval, func() { e.progress.printStatus("") })()
-	loaded, err := e.workload.Load(ctx, workload.LoadOptions{Parallelism: max(minLoadParallelism, e.config.Profile.CoreCount), OnProgress: func(p workload.LoadProgress) {
+	options := workload.LoadOptions{Parallelism: max(minLoadParallelism, e.config.Profile.CoreCount), QueriesPerSecond: e.config.LoadQueriesPerSecond}
+	options.OnProgress = func(p workload.LoadProgress) {
 		e.progress.setStatus(uint64(p.DocumentsDone), uint64(p.DocumentsTotal),
 			fmt.Sprintf("%d documents, %.0f MB/s", p.DocumentsDone, getMegabyteRate(p.TextBytes, p.Elapsed)))
-	}})
+	}
+	loaded, err := e.workload.Load(ctx, options)
 	if err != nil {
 		return loaded, fmt.Errorf("load the corpus: %w", err)
 	}

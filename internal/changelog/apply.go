@@ -77,6 +77,9 @@ func (g *Group) applyEntries(task applyTask) error {
 	if len(results) != len(entries) {
 		return fmt.Errorf("the state machine returned %d results for %d entries", len(results), len(entries))
 	}
+	if err := g.createForks(); err != nil {
+		return err
+	}
 	g.update(func() {
 		g.setAppliedIndex(entries[len(entries)-1].Index)
 		for i, entry := range task.entries {

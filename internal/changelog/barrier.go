@@ -74,7 +74,7 @@ func (g *Group) findUnreadableReason() string {
 	switch {
 	case g.proof != nil:
 		return "has not proven that its disk is current"
-	case !g.isInitialized() || g.isRestoring():
+	case g.isEmpty() || g.isRestoring():
 		return "is loading a snapshot"
 	case !g.isLeader() && g.tick-g.leaderContactTick > leaderlessTicks:
 		return "has no leader"

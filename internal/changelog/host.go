@@ -27,7 +27,7 @@ var errHostStopped = apierror.New(apierror.Unavailable, "the change log is stopp
 
 // Host runs the replicas of one node.
 //
-// Lock order: lifecycleMutex, Group.syncMutex, Group.applyMutex, Group.mutex, Host.mutex.
+// Lock order: Group.syncMutex, Group.applyMutex, lifecycleMutex, Group.mutex, Host.mutex.
 type Host struct {
 	config    Config
 	mark      highWaterMark
@@ -119,17 +119,21 @@ func (h *Host) recoverReplicas() (err error) {
 	}
 	// No group runs until all are open, so a state machine is never applied to if Open fails.
 	var groups []*Group
-	for _, groupID := range slices.Sorted(maps.Keys(replicas)) {
+	// A fork has a greater ID than its parent. It goes first, so that a removed parent finds it.
+	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
 		group, err := h.reopenReplica(groupID, replicas[groupID])
 		if err != nil {
 			return fmt.Errorf("open group %d: %w", groupID, err)
 		}
 		if group != nil {
 			groups = append(groups, group)
+			h.registerGroup(group)
 		}
 	}
 	for _, group := range groups {
-		h.registerGroup(group)
+		if err := group.createForks(); err != nil {
+			return err
+		}
 		group.update(func() { group.adoptMembership(group.findCommittedMembership()) })
 	}
 	return nil
@@ -150,10 +154,13 @@ func (h *Host) GetGroupAddedSignal() <-chan struct{} { return h.groupAdded }
 // Close stops all groups and waits for calls into their state machines, which it does not close.
 func (h *Host) Close() (err error) {
 	h.stopOnce.Do(h.cancelContext)
+	// An apply goroutine takes lifecycleMutex to create a fork, so it is not held while waiting for one.
+	h.lifecycleMutex.Lock()
+	h.stopGroups()
+	h.lifecycleMutex.Unlock()
+	h.goroutines.Wait()
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
-	h.stopGroups()
-	h.goroutines.Wait()
 	if h.wal != nil {
 		err = h.wal.Close()
 	}

@@ -3,6 +3,7 @@ package changelog
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/apierror"
@@ -57,6 +58,9 @@ func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (me
 	if tombstone.GetLifecycle() == pb.RaftReplicaState_LIFECYCLE_REMOVED {
 		return 0, apierror.New(apierror.ReplicaNotReady, "the previous replica of group %d is being destroyed", groupID)
 	}
+	if tombstone == nil && h.isForkPending(membership) {
+		return 0, apierror.New(apierror.ReplicaNotReady, "the parent of group %d has yet to create its replica", groupID)
+	}
 	member := newMemberID(h.config.NodeID, drawNonzeroBits(incarnationBits))
 	if err := h.createGroup(groupID, &pb.RaftReplicaState{MemberId: uint64(member)}); err != nil {
 		return 0, err
@@ -101,6 +105,10 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 		return nil, err
 	}
 	if state.Lifecycle == pb.RaftReplicaState_LIFECYCLE_REMOVED {
+		// A tombstone does not say whether its disk was current.
+		if err := h.createForks(stateMachine, func() forkParent { return newForkParent(groupID, state, math.MaxUint64) }); err != nil {
+			return nil, err
+		}
 		return nil, h.destroyStateMachine(groupID, state, stateMachine)
 	}
 	// No entry is truncated before the restore of its snapshot has finished.
@@ -108,7 +116,7 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 	isRestoreUnfinished, err := h.hasSnapshotFile(state.SnapshotId)
 	if err == nil && isRestoreUnfinished {
 		err = h.restoreSnapshotFile(state.SnapshotId, appliedIndex, stateMachine)
-	} else if state.Membership != nil {
+	} else if state.TruncatedIndex > 0 {
 		appliedIndex = max(stateMachine.GetAppliedIndex(), bootstrapIndex)
 	}
 	if err != nil {

@@ -26,6 +26,7 @@ type testMachine struct {
 	appliedIndex uint64
 	values       []uint64
 	restoreCount int
+	isForkTaken  bool
 }
 
 func openTestMachine(filesystem vfs.FS, groupID GroupID) (*testMachine, error) {
@@ -37,7 +38,9 @@ func openTestMachine(filesystem vfs.FS, groupID GroupID) (*testMachine, error) {
 		return nil, err
 	}
 	values, err := readValues(file)
-	m.appliedIndex, m.values = values[0], values[1:]
+	if err == nil {
+		m.appliedIndex, m.values = values[0], values[1:]
+	}
 	return m, errors.Join(err, file.Close())
 }
 
@@ -67,6 +70,14 @@ func (m *testMachine) GetAppliedIndex() uint64 { return m.appliedIndex }
 func (m *testMachine) Apply(entries []Entry) ([]any, error) {
 	m.applyGate.Lock()
 	defer m.applyGate.Unlock()
+	results, err := m.appendValues(entries)
+	if err == nil && slices.ContainsFunc(entries, isForkEntry) {
+		err = m.Sync()
+	}
+	return results, err
+}
+
+func (m *testMachine) appendValues(entries []Entry) ([]any, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	results := make([]any, len(entries))
@@ -74,7 +85,11 @@ func (m *testMachine) Apply(entries []Entry) ([]any, error) {
 		if entry.Index != max(m.appliedIndex, bootstrapIndex)+1 {
 			return nil, fmt.Errorf("entry %d follows entry %d", entry.Index, m.appliedIndex)
 		}
-		if m.appliedIndex = entry.Index; len(entry.Data) > 0 {
+		if m.appliedIndex = entry.Index; isForkEntry(entry) {
+			if err := m.applyFork(entry); err != nil {
+				return nil, err
+			}
+		} else if len(entry.Data) > 0 {
 			m.values = append(m.values, binary.LittleEndian.Uint64(entry.Data))
 		}
 		results[i] = len(m.values)
@@ -105,7 +120,7 @@ func (m *testMachine) replaceState(index uint64, values []uint64) error {
 
 func (m *testMachine) Restore(index uint64, r io.Reader) error {
 	m.mutex.Lock()
-	m.restoreCount++
+	m.restoreCount, m.isForkTaken = m.restoreCount+1, false
 	m.mutex.Unlock()
 	values, err := readValues(r)
 	return errors.Join(err, m.replaceState(index, values[:len(values)/2]), m.replaceState(index, values))

@@ -50,8 +50,8 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	case messageType == raftpb.MsgSnap:
 		g.startSnapshotTransfer(recipient)
 		return
-	case g.proof != nil && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
-		return // This replica's log may lack entries that it acknowledged.
+	case (g.proof != nil || g.isEmpty()) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
+		return // This replica may lack entries that it acknowledged, or the group's initial state.
 	}
 	body := convertFromRaftMessage(message)
 	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()

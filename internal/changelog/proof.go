@@ -176,7 +176,7 @@ func (g *Group) adoptTermAsVoted(term uint64) {
 func (g *Group) finishProof() {
 	if g.proof != nil && g.proof.hasAllReplies && !g.log.getLastID().isBefore(g.proof.requiredLog) {
 		g.logger.Info("replica is proven", "term", g.state.Term, "last_index", g.state.LastIndex)
-		g.proof, g.state.Unproven = nil, false
+		g.proof, g.state.Unproven, g.state.ProvenIndex = nil, false, g.state.LastIndex
 		g.writeState(nil)
 	}
 }

@@ -146,7 +146,7 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	if !isStarted {
 		return g.newNotReadyError("accepts no snapshot now")
 	}
-	err := g.host.writeSnapshotFile(snapshot.id, readChunk)
+	err := g.host.writeSnapshotFile(snapshot.id, readChunk, g.reserveSnapshot)
 	g.update(func() {
 		if err == nil && g.acceptsMessagesFrom(sender) {
 			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
@@ -187,6 +187,9 @@ func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
 	}
 	index := snapshot.header.LastIndex
 	if err := g.host.restoreSnapshotFile(snapshot.id, index, g.stateMachine); err != nil {
+		return err
+	}
+	if err := g.createForks(); err != nil {
 		return err
 	}
 	g.logger.Info("restored snapshot", "index", index)

@@ -60,8 +60,9 @@ func (h *Host) getSnapshotPath(snapshotID uint64) string {
 	return h.config.FS.PathJoin(h.config.Directory, fmt.Sprintf("%016x%s", snapshotID, snapshotSuffix))
 }
 
-// writeSnapshotFile durably stores the chunks that readChunk returns before io.EOF, and verifies them.
-func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error)) error {
+// writeSnapshotFile durably stores the chunks that readChunk returns before io.EOF, verifies them, and
+// passes the stream to check.
+func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), check func(io.Reader) error) error {
 	file, err := h.config.FS.Create(h.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -85,7 +86,7 @@ func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, er
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	return h.readSnapshotFile(snapshotID, func(io.Reader) error { return nil })
+	return h.readSnapshotFile(snapshotID, check)
 }
 
 // readSnapshotFile verifies a whole snapshot file, and only then passes its stream to consume.

@@ -66,6 +66,8 @@ var allKinds = []*Kind{
 	{"corrupt_store", 2, RiskLostIdentity, corruptStore},
 
 	{"extra_generation", 4, RiskNone, runExtraGeneration},
+	{"split", 8, RiskNone, splitOrg},
+	{"split_and_kill", 5, RiskAvailability, killNodesDuringSplit},
 }
 
 // GetKindNames returns the names of all kinds of fault.

@@ -132,6 +132,7 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 		PartitionCount: s.PartitionCount,
 		SplitOrgs:      map[string]int{corpus.NewSynthetic(documents).GetOrgs()[0].Name: s.LargestOrgPartitionCount},
 		NodeArguments:  []string{"--log-retention-mib", "1"},
+		InitArguments:  s.getSplitArguments(),
 		EnableFaults:   true,
 		OnExit: func(exited process, err error) {
 			r.abort(fmt.Errorf("%s exited by itself (%w); its log ends with:\n%s", exited.Name, err, exited.ReadLogTail(exitLogTailBytes)))

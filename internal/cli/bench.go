@@ -13,7 +13,7 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand(),
+	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
 		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand())
 }
 

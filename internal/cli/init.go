@@ -45,6 +45,7 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 				Placement:      policy,
 				ReplicaCount:   replicaCount,
 				SplitOrgs:      partitioning.splitOrgs,
+				SplitLimits:    partitioning.getSplitLimits(),
 			})
 			if err != nil {
 				return err

@@ -8,18 +8,47 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/internal/pb"
 )
 
 // partitioningFlags are the flags that init and up share.
 type partitioningFlags struct {
 	partitionCount int
 	splitOrgs      splitOrgFlag
+	splitLimitFlags
+}
+
+// splitLimitFlags are the limits of automatic splits. A limit of 0 has its default.
+type splitLimitFlags struct {
+	splitMiB, splitDocumentCount, splitRequestRate uint32
 }
 
 func (f *partitioningFlags) registerFlags(command *cobra.Command) {
 	f.splitOrgs = splitOrgFlag{}
 	command.Flags().IntVar(&f.partitionCount, "partitions", 0, "number of partitions, raised if --split-org needs more (default by node count)")
 	command.Flags().Var(f.splitOrgs, "split-org", "spread an organization over N partitions from the start (repeatable)")
+	f.splitLimitFlags.registerFlags(command)
+}
+
+func (f *splitLimitFlags) registerFlags(command *cobra.Command) {
+	command.Flags().Uint32Var(&f.splitMiB, "split-mib", 0, "split a partition that has more than `N` MiB of text (default 1024)")
+	command.Flags().Uint32Var(&f.splitDocumentCount, "split-documents", 0, "split a partition that has more than `N` documents (default 500000)")
+	command.Flags().Uint32Var(&f.splitRequestRate, "split-requests", 0, "split a partition if a replica serves `N` writes and searches a second for 30 s (default 10000)")
+}
+
+func (f *splitLimitFlags) getSplitLimits() *pb.SplitLimits {
+	return &pb.SplitLimits{TextBytes: uint64(f.splitMiB) << 20, DocumentCount: uint64(f.splitDocumentCount), RequestsPerSecond: uint64(f.splitRequestRate)}
+}
+
+// formatSplitLimits returns the limits that were given, as arguments of init.
+func formatSplitLimits(command *cobra.Command) (arguments []string) {
+	for _, name := range []string{"split-mib", "split-documents", "split-requests"} {
+		if flag := command.Flags().Lookup(name); flag.Changed {
+			arguments = append(arguments, "--"+name, flag.Value.String())
+		}
+	}
+	return arguments
 }
 
 // checkPositiveFlags returns a usage error if one of the named integer flags was set below 1.

@@ -50,6 +50,7 @@ func newRootCommand() *cobra.Command {
 		newCredentialsCommand(),
 		newGenerationCommand(),
 		newRollbackCommand(),
+		newOrgCommand(),
 		newClusterCommand(),
 		newRecoverCommand(),
 		newCheckCommand(),

@@ -26,6 +26,7 @@ cluster.json. SIGINT or SIGTERM stops the processes. One that dies is reported, 
 				return err
 			}
 			config.PartitionCount, config.SplitOrgs = partitioning.partitionCount, partitioning.splitOrgs
+			config.InitArguments = formatSplitLimits(command)
 			return runCluster(command, config)
 		},
 	}

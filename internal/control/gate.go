@@ -44,7 +44,7 @@ const (
 var allChecks = []checkName{checkBuilt, checkLag, checkDocuments, checkPermissions}
 
 var (
-	errGateVoid   = errors.New("the route or the generation changed while the gate ran")
+	errGateVoid   = errors.New("the route, the generation or the partitions changed while the gate ran")
 	errGateFailed = errors.New("the gate failed")
 )
 
@@ -103,9 +103,10 @@ func (c *controller) runInGateSlot(ctx context.Context, name string, use func(*g
 	}
 }
 
-// isVoid reports whether m has another route or another state of the candidate than startMap.
+// isVoid reports whether m has another route, state of the candidate or set of partitions than startMap.
 func (g *gate) isVoid(m *pb.ClusterMap) bool {
-	return m.Configuration.Route.Epoch != g.route.Epoch || !findGenerationByID(m.Configuration, g.candidate.Id).EqualVT(g.candidate)
+	return len(m.Partitions) != len(g.startMap.Partitions) || m.Configuration.Route.Epoch != g.route.Epoch ||
+		!findGenerationByID(m.Configuration, g.candidate.Id).EqualVT(g.candidate)
 }
 
 // runChecks collects the failures. It returns an error only if it was interrupted.
@@ -143,6 +144,10 @@ func (g *gate) runChecks(ctx context.Context) error {
 	g.runRound(ctx, clusterMap, rand.Uint64()|1, watermarkTimeout)
 	for i := 0; i < maxLagRounds && len(g.failures) == 0 && time.Since(g.roundStart) > maxRoundAge; i++ {
 		g.runRound(ctx, clusterMap, 0, watermarkTimeout)
+	}
+	// An earlier controller may have split a partition, and ended before it changed the map.
+	if len(g.failures) > 0 && g.recordMissingSplits(ctx, g.surveyNodes(ctx)) {
+		return errGateVoid
 	}
 	return context.Cause(ctx)
 }

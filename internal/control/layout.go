@@ -35,6 +35,8 @@ type Layout struct {
 	SplitOrgs map[string]int
 	// Placement may be nil.
 	Placement *pb.PlacementPolicy
+	// SplitLimits may be nil. A limit of 0 has its default.
+	SplitLimits *pb.SplitLimits
 }
 
 // Validate reports a value that is out of range.
@@ -69,7 +71,7 @@ func BuildFirstMap(nodes []*pb.NodeInfo, layout Layout) (*pb.ClusterMap, error) 
 	first := &pb.ClusterMap{
 		ClusterId: rand.Uint64(), Version: FirstMapVersion, Nodes: nodes, ReplicaCount: uint32(replicaCount),
 		Control:     buildPlacement(nodes, 0, getControlSize(len(nodes))),
-		RouteChange: &pb.RouteChange{Revision: 1}, PlacementPolicy: layout.Placement,
+		RouteChange: &pb.RouteChange{Revision: 1}, PlacementPolicy: layout.Placement, SplitLimits: layout.SplitLimits,
 		Configuration: &pb.Configuration{
 			Revision: 1, LastGenerationId: firstGenerationID,
 			Generations: []*pb.Generation{{Id: firstGenerationID, Name: firstGenerationName, Scheme: scheme.EncodeJSON(), Ready: true}},

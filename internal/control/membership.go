@@ -46,6 +46,7 @@ func (s *Service) RemoveNodes(ctx context.Context, request *pb.RemoveNodesReques
 			next.Version += recoveryGap
 			next.Configuration.Revision += recoveryGap
 			next.Configuration.LastGenerationId += recoveryGap
+			next.LastPartitionId = getLastPartitionID(next) + recoveryGap
 			return removeNodes(next, request.NodeIds)
 		})
 	})

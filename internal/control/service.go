@@ -93,6 +93,7 @@ func (s *Service) leadTerm(ctx context.Context, log Log, term uint64) {
 	s.config.Logger.Info("leading the control group", "term", term, "map_version", first.Version)
 	tasks.Go(func() { c.runDelivery(ctx) })
 	tasks.Go(func() { c.runPlacement(ctx) })
+	tasks.Go(func() { c.runSplits(ctx) })
 	tasks.Go(func() { c.runDeliveryRecorder(ctx) })
 	tasks.Go(func() { c.runReadiness(ctx) })
 	s.current.Store(c)

@@ -29,3 +29,6 @@ const (
 	OmitDocuments     Bug = "omit-documents"
 	IgnoreCatalogACLs Bug = "ignore-catalog-acls"
 )
+
+// StallSplits ends every split before the map has it, as the death of the controller would.
+const StallSplits Bug = "stall-splits"

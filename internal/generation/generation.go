@@ -73,6 +73,15 @@ type scanProgress struct {
 // Open loads what a generation has on disk and starts indexing the rest. clock is the partition
 // clock. The catalog must not change during the call.
 func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
+	g, err := x.newGeneration(partition, peers, documents, clock, settings)
+	if err == nil {
+		g.loadFiles()
+		g.startIndexing()
+	}
+	return g, err
+}
+
+func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
 	scheme, err := analysis.ParseScheme(settings.Scheme)
 	if err != nil {
 		return nil, fmt.Errorf("generation %q: %w", settings.Name, err)
@@ -90,12 +99,14 @@ func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *c
 	for _, org := range documents.GetOrgs() {
 		g.getTracker(org)
 	}
-	g.loadFiles()
-	g.SetSettings(settings)
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
-	x.generations[g] = struct{}{}
 	return g, nil
+}
+
+func (g *Generation) startIndexing() {
+	g.SetSettings(g.GetSettings())
+	g.indexer.mutex.Lock()
+	defer g.indexer.mutex.Unlock()
+	g.indexer.generations[g] = struct{}{}
 }
 
 // GetSettings returns the current settings.

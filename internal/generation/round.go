@@ -71,7 +71,10 @@ func (t *tracker) planRound() (*round, []task) {
 		}
 		last := &tasks[len(tasks)-1]
 		last.ordinals = append(last.ordinals, catalog.Ordinal(value))
-		last.bytes += int(getCost(entry))
+		// Removals are cheap, and a split makes many: they must not wait in the background pool.
+		if entry.TextTimestamp != 0 {
+			last.bytes += int(getCost(entry))
+		}
 		return true
 	})
 	return &round{tracker: t, view: view, repairCount: t.repairCount, pendingTaskCount: len(tasks)}, tasks

@@ -67,6 +67,20 @@ func (k Key) GetNext() Key {
 	return Key{k.OrgHash, k.DocumentHash + 1}
 }
 
+// GetPrevious returns the key before k. The first key wraps to the last.
+func (k Key) GetPrevious() Key {
+	if k.DocumentHash == 0 {
+		return Key{k.OrgHash - 1, math.MaxUint64}
+	}
+	return Key{k.OrgHash, k.DocumentHash - 1}
+}
+
+// Encode returns the wire form of k.
+func (k Key) Encode() *pb.Key { return &pb.Key{OrgHash: k.OrgHash, DocumentHash: k.DocumentHash} }
+
+// DecodeKey is the inverse of Key.Encode.
+func DecodeKey(encoded *pb.Key) Key { return Key{encoded.GetOrgHash(), encoded.GetDocumentHash()} }
+
 func (k Key) String() string { return fmt.Sprintf("%016x%016x", k.OrgHash, k.DocumentHash) }
 
 // Contains reports whether key is in r.
@@ -94,16 +108,27 @@ func (r Range) String() string { return r.First.String() + "-" + r.Last.String()
 
 // Encode returns the wire form of r.
 func (r Range) Encode() *pb.KeyRange {
-	return &pb.KeyRange{
-		First: &pb.Key{OrgHash: r.First.OrgHash, DocumentHash: r.First.DocumentHash},
-		Last:  &pb.Key{OrgHash: r.Last.OrgHash, DocumentHash: r.Last.DocumentHash},
-	}
+	return &pb.KeyRange{First: r.First.Encode(), Last: r.Last.Encode()}
 }
 
 // DecodeRange is the inverse of Range.Encode.
 func DecodeRange(encoded *pb.KeyRange) Range {
-	return Range{
-		Key{encoded.GetFirst().GetOrgHash(), encoded.GetFirst().GetDocumentHash()},
-		Key{encoded.GetLast().GetOrgHash(), encoded.GetLast().GetDocumentHash()},
+	return Range{DecodeKey(encoded.GetFirst()), DecodeKey(encoded.GetLast())}
+}
+
+// CutSuffix returns what remains of r without suffix, which must end where r does and start after it.
+func (r Range) CutSuffix(suffix Range) (remainder Range, isSuffix bool) {
+	return Range{r.First, suffix.First.GetPrevious()}, suffix.Last == r.Last && suffix.First != r.First && r.Contains(suffix.First)
+}
+
+// GetDocumentHashes returns the first and the last document hash that r holds of an organization
+// that it overlaps.
+func (r Range) GetDocumentHashes(orgHash uint64) (first, last uint64) {
+	if last = math.MaxUint64; r.Last.OrgHash == orgHash {
+		last = r.Last.DocumentHash
 	}
+	if r.First.OrgHash == orgHash {
+		first = r.First.DocumentHash
+	}
+	return first, last
 }

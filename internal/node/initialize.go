@@ -30,6 +30,7 @@ type InitializeConfig struct {
 	ReplicaCount   int
 	SplitOrgs      map[string]int
 	Placement      *pb.PlacementPolicy
+	SplitLimits    *pb.SplitLimits
 }
 
 // InitializeResult describes the cluster that the nodes belong to.
@@ -44,7 +45,7 @@ type InitializeResult struct {
 // nodes knows a cluster, it only waits for that one, so a retry is safe.
 func InitializeCluster(ctx context.Context, config InitializeConfig) (*InitializeResult, error) {
 	layout := control.Layout{PartitionCount: config.PartitionCount, ReplicaCount: config.ReplicaCount, SplitOrgs: config.SplitOrgs}
-	layout.Placement = config.Placement
+	layout.Placement, layout.SplitLimits = config.Placement, config.SplitLimits
 	if err := layout.Validate(); err != nil {
 		return nil, err
 	}

@@ -712,7 +712,9 @@ type RaftMembership struct {
 	Voters           []uint64 `protobuf:"fixed64,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	Learners         []uint64 `protobuf:"fixed64,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// Members that a forced recovery removed. No later membership may contain them.
-	Excluded      []uint64 `protobuf:"fixed64,5,rep,packed,name=excluded,proto3" json:"excluded,omitempty"`
+	Excluded []uint64 `protobuf:"fixed64,5,rep,packed,name=excluded,proto3" json:"excluded,omitempty"`
+	// The groups that this one is a fork of, nearest first.
+	Ancestors     []uint32 `protobuf:"varint,20,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -778,6 +780,13 @@ func (x *RaftMembership) GetLearners() []uint64 {
 func (x *RaftMembership) GetExcluded() []uint64 {
 	if x != nil {
 		return x.Excluded
+	}
+	return nil
+}
+
+func (x *RaftMembership) GetAncestors() []uint32 {
+	if x != nil {
+		return x.Ancestors
 	}
 	return nil
 }
@@ -1056,7 +1065,9 @@ type RaftReplicaState struct {
 	Membership *RaftMembership `protobuf:"bytes,9,opt,name=membership,proto3" json:"membership,omitempty"`
 	Unproven   bool            `protobuf:"varint,10,opt,name=unproven,proto3" json:"unproven,omitempty"`
 	// Names the last accepted snapshot file. While the file exists, its restore is unfinished.
-	SnapshotId    uint64 `protobuf:"fixed64,11,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	SnapshotId uint64 `protobuf:"fixed64,11,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// The last index when the replica was last proven. A lost disk may have applied entries up to it.
+	ProvenIndex   uint64 `protobuf:"varint,20,opt,name=proven_index,json=provenIndex,proto3" json:"proven_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1168,6 +1179,13 @@ func (x *RaftReplicaState) GetSnapshotId() uint64 {
 	return 0
 }
 
+func (x *RaftReplicaState) GetProvenIndex() uint64 {
+	if x != nil {
+		return x.ProvenIndex
+	}
+	return 0
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -1222,13 +1240,14 @@ const file_changelog_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12<\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
-	"membership\"\xa3\x01\n" +
+	"membership\"\xc1\x01\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\x06R\blearners\x12\x1a\n" +
-	"\bexcluded\x18\x05 \x03(\x06R\bexcluded\"a\n" +
+	"\bexcluded\x18\x05 \x03(\x06R\bexcluded\x12\x1c\n" +
+	"\tancestors\x18\x14 \x03(\rR\tancestors\"a\n" +
 	"\x11RaftSnapshotChunk\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .genswitch.v1.RaftSnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xca\x02\n" +
@@ -1253,7 +1272,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xff\x03\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xa2\x04\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -1270,7 +1289,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\bunproven\x18\n" +
 	" \x01(\bR\bunproven\x12\x1f\n" +
 	"\vsnapshot_id\x18\v \x01(\x06R\n" +
-	"snapshotId\"Q\n" +
+	"snapshotId\x12!\n" +
+	"\fproven_index\x18\x14 \x01(\x04R\vprovenIndex\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +

@@ -268,6 +268,11 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 		copy(tmpContainer, rhs)
 		r.Excluded = tmpContainer
 	}
+	if rhs := m.Ancestors; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Ancestors = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -377,6 +382,7 @@ func (m *RaftReplicaState) CloneVT() *RaftReplicaState {
 	r.Membership = m.Membership.CloneVT()
 	r.Unproven = m.Unproven
 	r.SnapshotId = m.SnapshotId
+	r.ProvenIndex = m.ProvenIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -808,6 +814,15 @@ func (this *RaftMembership) EqualVT(that *RaftMembership) bool {
 			return false
 		}
 	}
+	if len(this.Ancestors) != len(that.Ancestors) {
+		return false
+	}
+	for i, vx := range this.Ancestors {
+		vy := that.Ancestors[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -961,6 +976,9 @@ func (this *RaftReplicaState) EqualVT(that *RaftReplicaState) bool {
 		return false
 	}
 	if this.SnapshotId != that.SnapshotId {
+		return false
+	}
+	if this.ProvenIndex != that.ProvenIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1598,6 +1616,28 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Ancestors) > 0 {
+		var pksize2 int
+		for _, num := range m.Ancestors {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.Ancestors {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if len(m.Excluded) > 0 {
 		for iNdEx := len(m.Excluded) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -1899,6 +1939,13 @@ func (m *RaftReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ProvenIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.SnapshotId != 0 {
 		i -= 8
@@ -2246,6 +2293,13 @@ func (m *RaftMembership) SizeVT() (n int) {
 	if len(m.Excluded) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Excluded)*8)) + len(m.Excluded)*8
 	}
+	if len(m.Ancestors) > 0 {
+		l = 0
+		for _, e := range m.Ancestors {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 2 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2377,6 +2431,9 @@ func (m *RaftReplicaState) SizeVT() (n int) {
 	}
 	if m.SnapshotId != 0 {
 		n += 9
+	}
+	if m.ProvenIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3844,6 +3901,82 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Excluded", wireType)
 			}
+		case 20:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.Ancestors = append(m.Ancestors, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.Ancestors) == 0 {
+					m.Ancestors = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.Ancestors = append(m.Ancestors, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field Ancestors", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4638,6 +4771,25 @@ func (m *RaftReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SnapshotId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProvenIndex", wireType)
+			}
+			m.ProvenIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProvenIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -434,6 +434,9 @@ type ClusterMap struct {
 	// The retired identities that were drained. Their processes exit instead of rejoining.
 	DrainedNodes    []*NodeInfo      `protobuf:"bytes,21,rep,name=drained_nodes,json=drainedNodes,proto3" json:"drained_nodes,omitempty"`
 	PlacementPolicy *PlacementPolicy `protobuf:"bytes,22,opt,name=placement_policy,json=placementPolicy,proto3" json:"placement_policy,omitempty"`
+	// The greatest ID that was reserved for a split, or 0.
+	LastPartitionId uint32       `protobuf:"varint,30,opt,name=last_partition_id,json=lastPartitionId,proto3" json:"last_partition_id,omitempty"`
+	SplitLimits     *SplitLimits `protobuf:"bytes,31,opt,name=split_limits,json=splitLimits,proto3" json:"split_limits,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -555,6 +558,20 @@ func (x *ClusterMap) GetDrainedNodes() []*NodeInfo {
 func (x *ClusterMap) GetPlacementPolicy() *PlacementPolicy {
 	if x != nil {
 		return x.PlacementPolicy
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetLastPartitionId() uint32 {
+	if x != nil {
+		return x.LastPartitionId
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetSplitLimits() *SplitLimits {
+	if x != nil {
+		return x.SplitLimits
 	}
 	return nil
 }
@@ -2293,6 +2310,103 @@ func (*GetRouteRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
+type SplitOrgRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Org            string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	PartitionCount uint32                 `protobuf:"varint,2,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *SplitOrgRequest) Reset() {
+	*x = SplitOrgRequest{}
+	mi := &file_control_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitOrgRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitOrgRequest) ProtoMessage() {}
+
+func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitOrgRequest.ProtoReflect.Descriptor instead.
+func (*SplitOrgRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *SplitOrgRequest) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *SplitOrgRequest) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+type SplitOrgResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partitions that the organization spans, in key order.
+	PartitionIds  []uint32 `protobuf:"varint,1,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitOrgResponse) Reset() {
+	*x = SplitOrgResponse{}
+	mi := &file_control_proto_msgTypes[39]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitOrgResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitOrgResponse) ProtoMessage() {}
+
+func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[39]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitOrgResponse.ProtoReflect.Descriptor instead.
+func (*SplitOrgResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{39}
+}
+
+func (x *SplitOrgResponse) GetPartitionIds() []uint32 {
+	if x != nil {
+		return x.PartitionIds
+	}
+	return nil
+}
+
 type RouteInfo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Active string                 `protobuf:"bytes,1,opt,name=active,proto3" json:"active,omitempty"`
@@ -2307,7 +2421,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2433,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2446,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RouteInfo) GetActive() string {
@@ -2375,7 +2489,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2501,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2514,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *AppendBatchRequest) GetRecord() *AppendRequest {
@@ -2427,7 +2541,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2439,7 +2553,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2452,7 +2566,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AppendBatchResponse) GetResponses() map[uint32]*AppendResponse {
@@ -2471,7 +2585,7 @@ type VerifyBatchRequest struct {
 
 func (x *VerifyBatchRequest) Reset() {
 	*x = VerifyBatchRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2483,7 +2597,7 @@ func (x *VerifyBatchRequest) String() string {
 func (*VerifyBatchRequest) ProtoMessage() {}
 
 func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2496,7 +2610,7 @@ func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
@@ -2517,7 +2631,7 @@ type VerifyResult struct {
 
 func (x *VerifyResult) Reset() {
 	*x = VerifyResult{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2529,7 +2643,7 @@ func (x *VerifyResult) String() string {
 func (*VerifyResult) ProtoMessage() {}
 
 func (x *VerifyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2542,7 +2656,7 @@ func (x *VerifyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
 func (*VerifyResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VerifyResult) GetResponse() *VerifyResponse {
@@ -2569,7 +2683,7 @@ type VerifyBatchResponse struct {
 
 func (x *VerifyBatchResponse) Reset() {
 	*x = VerifyBatchResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2581,7 +2695,7 @@ func (x *VerifyBatchResponse) String() string {
 func (*VerifyBatchResponse) ProtoMessage() {}
 
 func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2594,7 +2708,7 @@ func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
@@ -2615,7 +2729,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2627,7 +2741,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2640,7 +2754,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2669,7 +2783,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2681,7 +2795,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2694,7 +2808,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainStatus) GetNode() *NodeInfo {
@@ -2727,7 +2841,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2739,7 +2853,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2752,7 +2866,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RegisterNodeRequest) GetNode() *NodeInfo {
@@ -2773,7 +2887,7 @@ type RemoveNodesRequest struct {
 
 func (x *RemoveNodesRequest) Reset() {
 	*x = RemoveNodesRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2785,7 +2899,7 @@ func (x *RemoveNodesRequest) String() string {
 func (*RemoveNodesRequest) ProtoMessage() {}
 
 func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2798,7 +2912,7 @@ func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RemoveNodesRequest) GetNodeIds() []uint64 {
@@ -2849,7 +2963,7 @@ const file_control_proto_rawDesc = "" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\xa6\x05\n" +
+	"\t_if_epoch\"\x90\x06\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -2868,7 +2982,9 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\v2\x19.genswitch.v1.RouteChangeR\vrouteChange\x12\x14\n" +
 	"\x05nonce\x18\x14 \x01(\x06R\x05nonce\x12;\n" +
 	"\rdrained_nodes\x18\x15 \x03(\v2\x16.genswitch.v1.NodeInfoR\fdrainedNodes\x12H\n" +
-	"\x10placement_policy\x18\x16 \x01(\v2\x1d.genswitch.v1.PlacementPolicyR\x0fplacementPolicy\"\x97\x02\n" +
+	"\x10placement_policy\x18\x16 \x01(\v2\x1d.genswitch.v1.PlacementPolicyR\x0fplacementPolicy\x12*\n" +
+	"\x11last_partition_id\x18\x1e \x01(\rR\x0flastPartitionId\x12<\n" +
+	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +
@@ -2991,7 +3107,12 @@ const file_control_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
 	"\t_if_epoch\"\x11\n" +
-	"\x0fGetRouteRequest\"\x84\x01\n" +
+	"\x0fGetRouteRequest\"L\n" +
+	"\x0fSplitOrgRequest\x12\x10\n" +
+	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
+	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
+	"\x10SplitOrgResponse\x12#\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\x84\x01\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
@@ -3035,7 +3156,7 @@ const file_control_proto_rawDesc = "" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xe0\a\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xab\b\n" +
 	"\aControl\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
 	"\x0fListGenerations\x12$.genswitch.v1.ListGenerationsRequest\x1a%.genswitch.v1.ListGenerationsResponse\x12Q\n" +
@@ -3045,7 +3166,8 @@ const file_control_proto_rawDesc = "" +
 	"\x10VerifyGeneration\x12%.genswitch.v1.VerifyGenerationRequest\x1a\x18.genswitch.v1.GateResult\x12F\n" +
 	"\aCutover\x12\x1c.genswitch.v1.CutoverRequest\x1a\x1d.genswitch.v1.CutoverResponse\x12B\n" +
 	"\bRollback\x12\x1d.genswitch.v1.RollbackRequest\x1a\x17.genswitch.v1.RouteInfo\x12B\n" +
-	"\bGetRoute\x12\x1d.genswitch.v1.GetRouteRequest\x1a\x17.genswitch.v1.RouteInfo\x12K\n" +
+	"\bGetRoute\x12\x1d.genswitch.v1.GetRouteRequest\x1a\x17.genswitch.v1.RouteInfo\x12I\n" +
+	"\bSplitOrg\x12\x1d.genswitch.v1.SplitOrgRequest\x1a\x1e.genswitch.v1.SplitOrgResponse\x12K\n" +
 	"\fRegisterNode\x12!.genswitch.v1.RegisterNodeRequest\x1a\x18.genswitch.v1.ClusterMap\x12F\n" +
 	"\tDrainNode\x12\x1e.genswitch.v1.DrainNodeRequest\x1a\x19.genswitch.v1.DrainStatus\x12I\n" +
 	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMapB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
@@ -3062,7 +3184,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
 var file_control_proto_goTypes = []any{
 	(*NodeInfo)(nil),                   // 0: genswitch.v1.NodeInfo
 	(*Placement)(nil),                  // 1: genswitch.v1.Placement
@@ -3102,104 +3224,110 @@ var file_control_proto_goTypes = []any{
 	(*CutoverResponse)(nil),            // 35: genswitch.v1.CutoverResponse
 	(*RollbackRequest)(nil),            // 36: genswitch.v1.RollbackRequest
 	(*GetRouteRequest)(nil),            // 37: genswitch.v1.GetRouteRequest
-	(*RouteInfo)(nil),                  // 38: genswitch.v1.RouteInfo
-	(*AppendBatchRequest)(nil),         // 39: genswitch.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),        // 40: genswitch.v1.AppendBatchResponse
-	(*VerifyBatchRequest)(nil),         // 41: genswitch.v1.VerifyBatchRequest
-	(*VerifyResult)(nil),               // 42: genswitch.v1.VerifyResult
-	(*VerifyBatchResponse)(nil),        // 43: genswitch.v1.VerifyBatchResponse
-	(*DrainNodeRequest)(nil),           // 44: genswitch.v1.DrainNodeRequest
-	(*DrainStatus)(nil),                // 45: genswitch.v1.DrainStatus
-	(*RegisterNodeRequest)(nil),        // 46: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),         // 47: genswitch.v1.RemoveNodesRequest
-	nil,                                // 48: genswitch.v1.AppendBatchResponse.ResponsesEntry
-	(*KeyRange)(nil),                   // 49: genswitch.v1.KeyRange
-	(*Configuration)(nil),              // 50: genswitch.v1.Configuration
-	(*AppendRequest)(nil),              // 51: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 52: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 53: genswitch.v1.VerifyResponse
-	(*AppendResponse)(nil),             // 54: genswitch.v1.AppendResponse
+	(*SplitOrgRequest)(nil),            // 38: genswitch.v1.SplitOrgRequest
+	(*SplitOrgResponse)(nil),           // 39: genswitch.v1.SplitOrgResponse
+	(*RouteInfo)(nil),                  // 40: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),         // 41: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),        // 42: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),         // 43: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),               // 44: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),        // 45: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),           // 46: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                // 47: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),        // 48: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),         // 49: genswitch.v1.RemoveNodesRequest
+	nil,                                // 50: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                   // 51: genswitch.v1.KeyRange
+	(*Configuration)(nil),              // 52: genswitch.v1.Configuration
+	(*SplitLimits)(nil),                // 53: genswitch.v1.SplitLimits
+	(*AppendRequest)(nil),              // 54: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 55: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 56: genswitch.v1.VerifyResponse
+	(*AppendResponse)(nil),             // 57: genswitch.v1.AppendResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
-	49, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	51, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
 	1,  // 2: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
 	0,  // 3: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
 	4,  // 4: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
 	1,  // 5: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	50, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	50, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	52, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	52, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
 	5,  // 8: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
 	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	6,  // 11: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 12: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 13: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 14: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 15: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 16: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 17: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 18: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 19: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 20: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	6,  // 21: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	21, // 22: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	22, // 23: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	22, // 24: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	32, // 25: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	38, // 26: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	33, // 27: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	51, // 28: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 29: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	48, // 30: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	52, // 31: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	53, // 32: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	42, // 33: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	0,  // 34: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 35: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 36: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	54, // 37: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 38: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 39: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 40: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	19, // 41: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	39, // 42: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	41, // 43: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	23, // 44: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	25, // 45: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	27, // 46: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	28, // 47: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	29, // 48: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	31, // 49: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	34, // 50: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	36, // 51: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	37, // 52: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	46, // 53: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	44, // 54: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	47, // 55: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	13, // 56: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 57: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 58: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	20, // 59: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	40, // 60: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	43, // 61: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	24, // 62: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	26, // 63: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	22, // 64: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	22, // 65: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	30, // 66: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	33, // 67: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	35, // 68: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	38, // 69: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	38, // 70: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	6,  // 71: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	45, // 72: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 73: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	56, // [56:74] is the sub-list for method output_type
-	38, // [38:56] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	53, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	6,  // 12: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 13: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 14: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 15: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 16: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 17: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 18: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 19: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 20: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 21: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	6,  // 22: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	21, // 23: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	22, // 24: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	22, // 25: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	32, // 26: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
+	40, // 27: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	33, // 28: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	54, // 29: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 30: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	50, // 31: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	55, // 32: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	56, // 33: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	44, // 34: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	0,  // 35: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 36: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 37: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	57, // 38: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 39: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 40: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 41: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	19, // 42: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	41, // 43: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	43, // 44: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	23, // 45: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	25, // 46: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	27, // 47: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	28, // 48: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	29, // 49: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	31, // 50: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	34, // 51: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	36, // 52: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	37, // 53: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	38, // 54: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	48, // 55: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	46, // 56: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	49, // 57: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	13, // 58: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 59: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 60: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	20, // 61: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	42, // 62: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	45, // 63: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	24, // 64: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	26, // 65: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	22, // 66: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	22, // 67: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	30, // 68: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	33, // 69: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	35, // 70: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	40, // 71: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	40, // 72: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	39, // 73: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 74: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	47, // 75: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 76: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	58, // [58:77] is the sub-list for method output_type
+	39, // [39:58] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3219,7 +3347,7 @@ func file_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   51,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

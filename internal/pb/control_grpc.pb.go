@@ -400,6 +400,7 @@ const (
 	Control_Cutover_FullMethodName             = "/genswitch.v1.Control/Cutover"
 	Control_Rollback_FullMethodName            = "/genswitch.v1.Control/Rollback"
 	Control_GetRoute_FullMethodName            = "/genswitch.v1.Control/GetRoute"
+	Control_SplitOrg_FullMethodName            = "/genswitch.v1.Control/SplitOrg"
 	Control_RegisterNode_FullMethodName        = "/genswitch.v1.Control/RegisterNode"
 	Control_DrainNode_FullMethodName           = "/genswitch.v1.Control/DrainNode"
 	Control_RemoveNodes_FullMethodName         = "/genswitch.v1.Control/RemoveNodes"
@@ -423,6 +424,8 @@ type ControlClient interface {
 	Cutover(ctx context.Context, in *CutoverRequest, opts ...grpc.CallOption) (*CutoverResponse, error)
 	Rollback(ctx context.Context, in *RollbackRequest, opts ...grpc.CallOption) (*RouteInfo, error)
 	GetRoute(ctx context.Context, in *GetRouteRequest, opts ...grpc.CallOption) (*RouteInfo, error)
+	// Returns once the organization spans at least the requested number of partitions.
+	SplitOrg(ctx context.Context, in *SplitOrgRequest, opts ...grpc.CallOption) (*SplitOrgResponse, error)
 	// Adds a node, records its new address, or lets it replace the identity at its address.
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*ClusterMap, error)
 	// Starts or cancels the emptying of a node, and reports its progress.
@@ -529,6 +532,16 @@ func (c *controlClient) GetRoute(ctx context.Context, in *GetRouteRequest, opts 
 	return out, nil
 }
 
+func (c *controlClient) SplitOrg(ctx context.Context, in *SplitOrgRequest, opts ...grpc.CallOption) (*SplitOrgResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitOrgResponse)
+	err := c.cc.Invoke(ctx, Control_SplitOrg_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*ClusterMap, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ClusterMap)
@@ -577,6 +590,8 @@ type ControlServer interface {
 	Cutover(context.Context, *CutoverRequest) (*CutoverResponse, error)
 	Rollback(context.Context, *RollbackRequest) (*RouteInfo, error)
 	GetRoute(context.Context, *GetRouteRequest) (*RouteInfo, error)
+	// Returns once the organization spans at least the requested number of partitions.
+	SplitOrg(context.Context, *SplitOrgRequest) (*SplitOrgResponse, error)
 	// Adds a node, records its new address, or lets it replace the identity at its address.
 	RegisterNode(context.Context, *RegisterNodeRequest) (*ClusterMap, error)
 	// Starts or cancels the emptying of a node, and reports its progress.
@@ -619,6 +634,9 @@ func (UnimplementedControlServer) Rollback(context.Context, *RollbackRequest) (*
 }
 func (UnimplementedControlServer) GetRoute(context.Context, *GetRouteRequest) (*RouteInfo, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRoute not implemented")
+}
+func (UnimplementedControlServer) SplitOrg(context.Context, *SplitOrgRequest) (*SplitOrgResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitOrg not implemented")
 }
 func (UnimplementedControlServer) RegisterNode(context.Context, *RegisterNodeRequest) (*ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterNode not implemented")
@@ -812,6 +830,24 @@ func _Control_GetRoute_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_SplitOrg_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitOrgRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).SplitOrg(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_SplitOrg_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).SplitOrg(ctx, req.(*SplitOrgRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_RegisterNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RegisterNodeRequest)
 	if err := dec(in); err != nil {
@@ -908,6 +944,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRoute",
 			Handler:    _Control_GetRoute_Handler,
+		},
+		{
+			MethodName: "SplitOrg",
+			Handler:    _Control_SplitOrg_Handler,
 		},
 		{
 			MethodName: "RegisterNode",

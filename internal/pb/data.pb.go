@@ -196,7 +196,9 @@ type WriteResult struct {
 	Timestamp uint64 `protobuf:"fixed64,3,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	// For a put with an ACL. If only the ACL conflicts, both outcomes are VERSION_CONFLICT; if only
 	// the content does, this one is UNSPECIFIED.
-	AclOutcome    Outcome `protobuf:"varint,4,opt,name=acl_outcome,json=aclOutcome,proto3,enum=genswitch.v1.Outcome" json:"acl_outcome,omitempty"`
+	AclOutcome Outcome `protobuf:"varint,4,opt,name=acl_outcome,json=aclOutcome,proto3,enum=genswitch.v1.Outcome" json:"acl_outcome,omitempty"`
+	// The partition of the position, if it is an ancestor of this one. Otherwise 0.
+	AncestorId    uint32 `protobuf:"varint,10,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -257,6 +259,13 @@ func (x *WriteResult) GetAclOutcome() Outcome {
 		return x.AclOutcome
 	}
 	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *WriteResult) GetAncestorId() uint32 {
+	if x != nil {
+		return x.AncestorId
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -1305,9 +1314,11 @@ func (x *ReadChangesRequest) GetMaxBytes() uint32 {
 }
 
 type Change struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Timestamp     uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	Operation     *Operation             `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Operation *Operation             `protobuf:"bytes,2,opt,name=operation,proto3" json:"operation,omitempty"`
+	// The partition of the position, if it is an ancestor of this one. Otherwise 0.
+	AncestorId    uint32 `protobuf:"varint,3,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1354,6 +1365,13 @@ func (x *Change) GetOperation() *Operation {
 		return x.Operation
 	}
 	return nil
+}
+
+func (x *Change) GetAncestorId() uint32 {
+	if x != nil {
+		return x.AncestorId
+	}
+	return 0
 }
 
 type ReadChangesResponse struct {
@@ -1426,6 +1444,172 @@ func (x *ReadChangesResponse) GetScannedTimestamp() uint64 {
 	return 0
 }
 
+type SplitPartitionRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	ExpectedRange *KeyRange              `protobuf:"bytes,2,opt,name=expected_range,json=expectedRange,proto3" json:"expected_range,omitempty"`
+	ChildId       uint32                 `protobuf:"varint,3,opt,name=child_id,json=childId,proto3" json:"child_id,omitempty"`
+	// The child's first key. If unset, the leader halves the size, or the load if by_load is set.
+	FirstKey      *Key `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	ByLoad        bool `protobuf:"varint,5,opt,name=by_load,json=byLoad,proto3" json:"by_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitPartitionRequest) Reset() {
+	*x = SplitPartitionRequest{}
+	mi := &file_data_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPartitionRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPartitionRequest) ProtoMessage() {}
+
+func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
+func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SplitPartitionRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *SplitPartitionRequest) GetExpectedRange() *KeyRange {
+	if x != nil {
+		return x.ExpectedRange
+	}
+	return nil
+}
+
+func (x *SplitPartitionRequest) GetChildId() uint32 {
+	if x != nil {
+		return x.ChildId
+	}
+	return 0
+}
+
+func (x *SplitPartitionRequest) GetFirstKey() *Key {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *SplitPartitionRequest) GetByLoad() bool {
+	if x != nil {
+		return x.ByLoad
+	}
+	return false
+}
+
+type ListSplitsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSplitsRequest) Reset() {
+	*x = ListSplitsRequest{}
+	mi := &file_data_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSplitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSplitsRequest) ProtoMessage() {}
+
+func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
+func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListSplitsRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+// All splits of one partition, oldest first.
+type SplitList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Splits        []*Split               `protobuf:"bytes,1,rep,name=splits,proto3" json:"splits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitList) Reset() {
+	*x = SplitList{}
+	mi := &file_data_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitList) ProtoMessage() {}
+
+func (x *SplitList) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
+func (*SplitList) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SplitList) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
 type VerifyRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1443,7 +1627,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1455,7 +1639,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1468,7 +1652,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -1531,7 +1715,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1543,7 +1727,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1556,7 +1740,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -1616,7 +1800,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1628,7 +1812,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1641,7 +1825,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 type GenerationStatus struct {
@@ -1662,7 +1846,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1858,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1871,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -1756,13 +1940,15 @@ type ReplicaStatus struct {
 	DocumentCount         uint64              `protobuf:"varint,5,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
 	TextBytes             uint64              `protobuf:"varint,6,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
 	Generations           []*GenerationStatus `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Operations applied plus searches served, since the replica was opened.
+	RequestCount  uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1960,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1973,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -1839,6 +2025,13 @@ func (x *ReplicaStatus) GetGenerations() []*GenerationStatus {
 	return nil
 }
 
+func (x *ReplicaStatus) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
 type GetStatusResponse struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	Replicas           []*ReplicaStatus       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
@@ -1851,7 +2044,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +2056,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +2069,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -1911,13 +2104,16 @@ const file_data_proto_rawDesc = "" +
 	"\x05class\x18\x02 \x01(\x0e2\x18.genswitch.v1.WriteClassR\x05class\x127\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x17.genswitch.v1.OperationR\n" +
-	"operations\"\xae\x01\n" +
+	"operations\"\xcf\x01\n" +
 	"\vWriteResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.genswitch.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x126\n" +
 	"\vacl_outcome\x18\x04 \x01(\x0e2\x15.genswitch.v1.OutcomeR\n" +
-	"aclOutcome\"D\n" +
+	"aclOutcome\x12\x1f\n" +
+	"\vancestor_id\x18\n" +
+	" \x01(\rR\n" +
+	"ancestorId\"D\n" +
 	"\rWriteResponse\x123\n" +
 	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\x84\x02\n" +
 	"\rAppendRequest\x12!\n" +
@@ -2014,15 +2210,27 @@ const file_data_proto_rawDesc = "" +
 	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\x12\x10\n" +
 	"\x03org\x18\x04 \x01(\tR\x03org\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"]\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
-	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\"\xb6\x01\n" +
+	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
+	"\vancestor_id\x18\x03 \x01(\rR\n" +
+	"ancestorId\"\xb6\x01\n" +
 	"\x13ReadChangesResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
 	"\achanges\x18\x03 \x03(\v2\x14.genswitch.v1.ChangeR\achanges\x12+\n" +
-	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\"\x90\x02\n" +
+	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\"\xdd\x01\n" +
+	"\x15SplitPartitionRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12=\n" +
+	"\x0eexpected_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\rexpectedRange\x12\x19\n" +
+	"\bchild_id\x18\x03 \x01(\rR\achildId\x12.\n" +
+	"\tfirst_key\x18\x04 \x01(\v2\x11.genswitch.v1.KeyR\bfirstKey\x12\x17\n" +
+	"\aby_load\x18\x05 \x01(\bR\x06byLoad\"6\n" +
+	"\x11ListSplitsRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"8\n" +
+	"\tSplitList\x12+\n" +
+	"\x06splits\x18\x01 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\"\x90\x02\n" +
 	"\rVerifyRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fverification_id\x18\x02 \x01(\x06R\x0everificationId\x12\x1c\n" +
@@ -2052,7 +2260,7 @@ const file_data_proto_rawDesc = "" +
 	"\vbytes_total\x18\a \x01(\x04R\n" +
 	"bytesTotal\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xb5\x02\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xda\x02\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -2061,7 +2269,8 @@ const file_data_proto_rawDesc = "" +
 	"\x0edocument_count\x18\x05 \x01(\x04R\rdocumentCount\x12\x1d\n" +
 	"\n" +
 	"text_bytes\x18\x06 \x01(\x04R\ttextBytes\x12@\n" +
-	"\vgenerations\x18\a \x03(\v2\x1e.genswitch.v1.GenerationStatusR\vgenerations\"\xa8\x01\n" +
+	"\vgenerations\x18\a \x03(\v2\x1e.genswitch.v1.GenerationStatusR\vgenerations\x12#\n" +
+	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\"\xa8\x01\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
@@ -2076,14 +2285,17 @@ const file_data_proto_rawDesc = "" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_DUPLICATE\x10\x02\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
-	"\x18OUTCOME_VERSION_CONFLICT\x10\x042\xe1\x04\n" +
+	"\x18OUTCOME_VERSION_CONFLICT\x10\x042\xf9\x05\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
 	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12C\n" +
 	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12R\n" +
 	"\vResolveUser\x12 .genswitch.v1.ResolveUserRequest\x1a!.genswitch.v1.ResolveUserResponse\x12R\n" +
-	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12C\n" +
+	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12N\n" +
+	"\x0eSplitPartition\x12#.genswitch.v1.SplitPartitionRequest\x1a\x17.genswitch.v1.SplitList\x12F\n" +
+	"\n" +
+	"ListSplits\x12\x1f.genswitch.v1.ListSplitsRequest\x1a\x17.genswitch.v1.SplitList\x12C\n" +
 	"\x06Verify\x12\x1b.genswitch.v1.VerifyRequest\x1a\x1c.genswitch.v1.VerifyResponse\x12L\n" +
 	"\tGetStatus\x12\x1e.genswitch.v1.GetStatusRequest\x1a\x1f.genswitch.v1.GetStatusResponseB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
@@ -2100,85 +2312,97 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_data_proto_goTypes = []any{
-	(WriteClass)(0),             // 0: genswitch.v1.WriteClass
-	(Outcome)(0),                // 1: genswitch.v1.Outcome
-	(*WriteRequest)(nil),        // 2: genswitch.v1.WriteRequest
-	(*WriteResult)(nil),         // 3: genswitch.v1.WriteResult
-	(*WriteResponse)(nil),       // 4: genswitch.v1.WriteResponse
-	(*AppendRequest)(nil),       // 5: genswitch.v1.AppendRequest
-	(*AppendResponse)(nil),      // 6: genswitch.v1.AppendResponse
-	(*Principals)(nil),          // 7: genswitch.v1.Principals
-	(*GetDocumentRequest)(nil),  // 8: genswitch.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil), // 9: genswitch.v1.GetDocumentResponse
-	(*ResolveUserRequest)(nil),  // 10: genswitch.v1.ResolveUserRequest
-	(*ResolveUserResponse)(nil), // 11: genswitch.v1.ResolveUserResponse
-	(*Statistics)(nil),          // 12: genswitch.v1.Statistics
-	(*SearchAfter)(nil),         // 13: genswitch.v1.SearchAfter
-	(*SearchRequest)(nil),       // 14: genswitch.v1.SearchRequest
-	(*Hit)(nil),                 // 15: genswitch.v1.Hit
-	(*SearchResponse)(nil),      // 16: genswitch.v1.SearchResponse
-	(*ReadChangesRequest)(nil),  // 17: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),              // 18: genswitch.v1.Change
-	(*ReadChangesResponse)(nil), // 19: genswitch.v1.ReadChangesResponse
-	(*VerifyRequest)(nil),       // 20: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),      // 21: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),    // 22: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),    // 23: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),       // 24: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),   // 25: genswitch.v1.GetStatusResponse
-	(*Operation)(nil),           // 26: genswitch.v1.Operation
-	(*Configuration)(nil),       // 27: genswitch.v1.Configuration
-	(*KeyRange)(nil),            // 28: genswitch.v1.KeyRange
+	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
+	(Outcome)(0),                  // 1: genswitch.v1.Outcome
+	(*WriteRequest)(nil),          // 2: genswitch.v1.WriteRequest
+	(*WriteResult)(nil),           // 3: genswitch.v1.WriteResult
+	(*WriteResponse)(nil),         // 4: genswitch.v1.WriteResponse
+	(*AppendRequest)(nil),         // 5: genswitch.v1.AppendRequest
+	(*AppendResponse)(nil),        // 6: genswitch.v1.AppendResponse
+	(*Principals)(nil),            // 7: genswitch.v1.Principals
+	(*GetDocumentRequest)(nil),    // 8: genswitch.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),   // 9: genswitch.v1.GetDocumentResponse
+	(*ResolveUserRequest)(nil),    // 10: genswitch.v1.ResolveUserRequest
+	(*ResolveUserResponse)(nil),   // 11: genswitch.v1.ResolveUserResponse
+	(*Statistics)(nil),            // 12: genswitch.v1.Statistics
+	(*SearchAfter)(nil),           // 13: genswitch.v1.SearchAfter
+	(*SearchRequest)(nil),         // 14: genswitch.v1.SearchRequest
+	(*Hit)(nil),                   // 15: genswitch.v1.Hit
+	(*SearchResponse)(nil),        // 16: genswitch.v1.SearchResponse
+	(*ReadChangesRequest)(nil),    // 17: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                // 18: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),   // 19: genswitch.v1.ReadChangesResponse
+	(*SplitPartitionRequest)(nil), // 20: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),     // 21: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),             // 22: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),         // 23: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),        // 24: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),      // 25: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),      // 26: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),         // 27: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),     // 28: genswitch.v1.GetStatusResponse
+	(*Operation)(nil),             // 29: genswitch.v1.Operation
+	(*Configuration)(nil),         // 30: genswitch.v1.Configuration
+	(*KeyRange)(nil),              // 31: genswitch.v1.KeyRange
+	(*Key)(nil),                   // 32: genswitch.v1.Key
+	(*Split)(nil),                 // 33: genswitch.v1.Split
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	26, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	29, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	27, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	28, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	28, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	30, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	31, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	31, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	7,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	26, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	29, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
 	7,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
 	7,  // 11: genswitch.v1.SearchRequest.principals:type_name -> genswitch.v1.Principals
 	12, // 12: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	13, // 13: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
-	28, // 14: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	31, // 14: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
 	15, // 15: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
 	12, // 16: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
 	7,  // 17: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	26, // 18: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	28, // 19: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	29, // 18: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	31, // 19: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
 	18, // 20: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	28, // 21: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	28, // 22: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	23, // 23: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	24, // 24: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 25: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 26: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 27: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	14, // 28: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
-	10, // 29: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	17, // 30: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	20, // 31: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	22, // 32: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 33: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 34: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 35: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	16, // 36: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	11, // 37: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	19, // 38: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	21, // 39: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	25, // 40: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	33, // [33:41] is the sub-list for method output_type
-	25, // [25:33] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	31, // 21: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	32, // 22: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	33, // 23: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	31, // 24: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	31, // 25: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	26, // 26: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	27, // 27: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 28: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 29: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 30: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	14, // 31: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
+	10, // 32: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	17, // 33: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	20, // 34: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	21, // 35: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	23, // 36: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	25, // 37: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 38: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 39: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 40: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	16, // 41: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
+	11, // 42: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	19, // 43: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	22, // 44: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	22, // 45: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	24, // 46: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	28, // 47: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	38, // [38:48] is the sub-list for method output_type
+	28, // [28:38] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2193,7 +2417,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,14 +19,16 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Data_Write_FullMethodName       = "/genswitch.v1.Data/Write"
-	Data_Append_FullMethodName      = "/genswitch.v1.Data/Append"
-	Data_GetDocument_FullMethodName = "/genswitch.v1.Data/GetDocument"
-	Data_Search_FullMethodName      = "/genswitch.v1.Data/Search"
-	Data_ResolveUser_FullMethodName = "/genswitch.v1.Data/ResolveUser"
-	Data_ReadChanges_FullMethodName = "/genswitch.v1.Data/ReadChanges"
-	Data_Verify_FullMethodName      = "/genswitch.v1.Data/Verify"
-	Data_GetStatus_FullMethodName   = "/genswitch.v1.Data/GetStatus"
+	Data_Write_FullMethodName          = "/genswitch.v1.Data/Write"
+	Data_Append_FullMethodName         = "/genswitch.v1.Data/Append"
+	Data_GetDocument_FullMethodName    = "/genswitch.v1.Data/GetDocument"
+	Data_Search_FullMethodName         = "/genswitch.v1.Data/Search"
+	Data_ResolveUser_FullMethodName    = "/genswitch.v1.Data/ResolveUser"
+	Data_ReadChanges_FullMethodName    = "/genswitch.v1.Data/ReadChanges"
+	Data_SplitPartition_FullMethodName = "/genswitch.v1.Data/SplitPartition"
+	Data_ListSplits_FullMethodName     = "/genswitch.v1.Data/ListSplits"
+	Data_Verify_FullMethodName         = "/genswitch.v1.Data/Verify"
+	Data_GetStatus_FullMethodName      = "/genswitch.v1.Data/GetStatus"
 )
 
 // DataClient is the client API for Data service.
@@ -48,6 +50,10 @@ type DataClient interface {
 	ResolveUser(ctx context.Context, in *ResolveUserRequest, opts ...grpc.CallOption) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
+	// Leader only. Appends a split record, unless the partition has left the expected range.
+	SplitPartition(ctx context.Context, in *SplitPartitionRequest, opts ...grpc.CallOption) (*SplitList, error)
+	// Any replica, behind the read barrier.
+	ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*SplitList, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -122,6 +128,26 @@ func (c *dataClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, op
 	return out, nil
 }
 
+func (c *dataClient) SplitPartition(ctx context.Context, in *SplitPartitionRequest, opts ...grpc.CallOption) (*SplitList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitList)
+	err := c.cc.Invoke(ctx, Data_SplitPartition_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*SplitList, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitList)
+	err := c.cc.Invoke(ctx, Data_ListSplits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VerifyResponse)
@@ -161,6 +187,10 @@ type DataServer interface {
 	ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
+	// Leader only. Appends a split record, unless the partition has left the expected range.
+	SplitPartition(context.Context, *SplitPartitionRequest) (*SplitList, error)
+	// Any replica, behind the read barrier.
+	ListSplits(context.Context, *ListSplitsRequest) (*SplitList, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -192,6 +222,12 @@ func (UnimplementedDataServer) ResolveUser(context.Context, *ResolveUserRequest)
 }
 func (UnimplementedDataServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
+}
+func (UnimplementedDataServer) SplitPartition(context.Context, *SplitPartitionRequest) (*SplitList, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitPartition not implemented")
+}
+func (UnimplementedDataServer) ListSplits(context.Context, *ListSplitsRequest) (*SplitList, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListSplits not implemented")
 }
 func (UnimplementedDataServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -328,6 +364,42 @@ func _Data_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_SplitPartition_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitPartitionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).SplitPartition(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_SplitPartition_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).SplitPartition(ctx, req.(*SplitPartitionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_ListSplits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListSplitsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).ListSplits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_ListSplits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).ListSplits(ctx, req.(*ListSplitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VerifyRequest)
 	if err := dec(in); err != nil {
@@ -394,6 +466,14 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadChanges",
 			Handler:    _Data_ReadChanges_Handler,
+		},
+		{
+			MethodName: "SplitPartition",
+			Handler:    _Data_SplitPartition_Handler,
+		},
+		{
+			MethodName: "ListSplits",
+			Handler:    _Data_ListSplits_Handler,
 		},
 		{
 			MethodName: "Verify",

@@ -657,7 +657,9 @@ type Record struct {
 	// If nonzero, every replica retains its state at this record for the gate.
 	VerificationId uint64 `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// The first record of a partition carries its range.
-	InitialRange  *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
+	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
+	// A record with a split has no other effect.
+	Split         *Split `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,208 @@ func (x *Record) GetInitialRange() *KeyRange {
 	return nil
 }
 
+func (x *Record) GetSplit() *Split {
+	if x != nil {
+		return x.Split
+	}
+	return nil
+}
+
+// The move of the end of a partition's range to a new partition.
+type Split struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ChildId uint32                 `protobuf:"varint,1,opt,name=child_id,json=childId,proto3" json:"child_id,omitempty"`
+	// The record is refused unless it ends where the parent's range does, and starts inside it.
+	ChildRange *KeyRange `protobuf:"bytes,2,opt,name=child_range,json=childRange,proto3" json:"child_range,omitempty"`
+	// The Raft members of the parent that found the child's group.
+	Voters []uint64 `protobuf:"fixed64,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	// Set by apply: the index of the record, and the clock of both partitions after it.
+	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Clock         uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split) Reset() {
+	*x = Split{}
+	mi := &file_record_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split) ProtoMessage() {}
+
+func (x *Split) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split.ProtoReflect.Descriptor instead.
+func (*Split) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Split) GetChildId() uint32 {
+	if x != nil {
+		return x.ChildId
+	}
+	return 0
+}
+
+func (x *Split) GetChildRange() *KeyRange {
+	if x != nil {
+		return x.ChildRange
+	}
+	return nil
+}
+
+func (x *Split) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
+func (x *Split) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Split) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+// A partition from which another one inherited its changes up to clock.
+type Ancestor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Clock         uint64                 `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Ancestor) Reset() {
+	*x = Ancestor{}
+	mi := &file_record_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Ancestor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Ancestor) ProtoMessage() {}
+
+func (x *Ancestor) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
+func (*Ancestor) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Ancestor) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *Ancestor) GetClock() uint64 {
+	if x != nil {
+		return x.Clock
+	}
+	return 0
+}
+
+// The size or load above which a partition splits by itself.
+type SplitLimits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TextBytes     uint64                 `protobuf:"varint,1,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
+	DocumentCount uint64                 `protobuf:"varint,2,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
+	// Operations applied plus searches served by one replica, sustained.
+	RequestsPerSecond uint64 `protobuf:"varint,3,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *SplitLimits) Reset() {
+	*x = SplitLimits{}
+	mi := &file_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitLimits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitLimits) ProtoMessage() {}
+
+func (x *SplitLimits) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
+func (*SplitLimits) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *SplitLimits) GetTextBytes() uint64 {
+	if x != nil {
+		return x.TextBytes
+	}
+	return 0
+}
+
+func (x *SplitLimits) GetDocumentCount() uint64 {
+	if x != nil {
+		return x.DocumentCount
+	}
+	return 0
+}
+
+func (x *SplitLimits) GetRequestsPerSecond() uint64 {
+	if x != nil {
+		return x.RequestsPerSecond
+	}
+	return 0
+}
+
 var File_record_proto protoreflect.FileDescriptor
 
 const file_record_proto_rawDesc = "" +
@@ -776,7 +980,7 @@ const file_record_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
 	"\x05route\x18\x03 \x01(\v2\x13.genswitch.v1.RouteR\x05route\x12,\n" +
-	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\"\x88\x02\n" +
+	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\"\xb3\x02\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -784,7 +988,23 @@ const file_record_proto_rawDesc = "" +
 	"operations\x12A\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
-	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange*\xbf\x01\n" +
+	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12)\n" +
+	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\"\x9f\x01\n" +
+	"\x05Split\x12\x19\n" +
+	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
+	"\vchild_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\n" +
+	"childRange\x12\x16\n" +
+	"\x06voters\x18\x03 \x03(\x06R\x06voters\x12\x14\n" +
+	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05clock\x18\x05 \x01(\x06R\x05clock\"C\n" +
+	"\bAncestor\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x14\n" +
+	"\x05clock\x18\x02 \x01(\x06R\x05clock\"\x83\x01\n" +
+	"\vSplitLimits\x12\x1d\n" +
+	"\n" +
+	"text_bytes\x18\x01 \x01(\x04R\ttextBytes\x12%\n" +
+	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12.\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xbf\x01\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x19\n" +
@@ -806,7 +1026,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),    // 0: genswitch.v1.OperationKind
 	(*Key)(nil),           // 1: genswitch.v1.Key
@@ -818,6 +1038,9 @@ var file_record_proto_goTypes = []any{
 	(*Route)(nil),         // 7: genswitch.v1.Route
 	(*Configuration)(nil), // 8: genswitch.v1.Configuration
 	(*Record)(nil),        // 9: genswitch.v1.Record
+	(*Split)(nil),         // 10: genswitch.v1.Split
+	(*Ancestor)(nil),      // 11: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),   // 12: genswitch.v1.SplitLimits
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -830,11 +1053,13 @@ var file_record_proto_depIdxs = []int32{
 	5,  // 7: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
 	8,  // 8: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
 	2,  // 9: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	10, // 10: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 11: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -848,7 +1073,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

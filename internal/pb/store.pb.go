@@ -186,10 +186,13 @@ func (x *StoredMembership) GetRemoved() bool {
 
 // Written in the same batch as the effects of the entry at applied_index.
 type StoredPartition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AppliedIndex  uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	Clock         uint64                 `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
-	Range         *KeyRange              `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Clock        uint64                 `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
+	Range        *KeyRange              `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	// Both oldest first.
+	Ancestors     []*Ancestor `protobuf:"bytes,10,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Splits        []*Split    `protobuf:"bytes,11,rep,name=splits,proto3" json:"splits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -241,6 +244,20 @@ func (x *StoredPartition) GetClock() uint64 {
 func (x *StoredPartition) GetRange() *KeyRange {
 	if x != nil {
 		return x.Range
+	}
+	return nil
+}
+
+func (x *StoredPartition) GetAncestors() []*Ancestor {
+	if x != nil {
+		return x.Ancestors
+	}
+	return nil
+}
+
+func (x *StoredPartition) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
 	}
 	return nil
 }
@@ -327,11 +344,14 @@ const file_store_proto_rawDesc = "" +
 	"\x10StoredMembership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"z\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"\xdd\x01\n" +
 	"\x0fStoredPartition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12,\n" +
-	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\"\xb7\x01\n" +
+	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x124\n" +
+	"\tancestors\x18\n" +
+	" \x03(\v2\x16.genswitch.v1.AncestorR\tancestors\x12+\n" +
+	"\x06splits\x18\v \x03(\v2\x13.genswitch.v1.SplitR\x06splits\"\xb7\x01\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +
@@ -357,18 +377,22 @@ var file_store_proto_goTypes = []any{
 	(*SnapshotHeader)(nil),   // 3: genswitch.v1.SnapshotHeader
 	(*ACL)(nil),              // 4: genswitch.v1.ACL
 	(*KeyRange)(nil),         // 5: genswitch.v1.KeyRange
-	(*Configuration)(nil),    // 6: genswitch.v1.Configuration
+	(*Ancestor)(nil),         // 6: genswitch.v1.Ancestor
+	(*Split)(nil),            // 7: genswitch.v1.Split
+	(*Configuration)(nil),    // 8: genswitch.v1.Configuration
 }
 var file_store_proto_depIdxs = []int32{
 	4, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
 	5, // 1: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	2, // 2: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	6, // 3: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	6, // 2: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	7, // 3: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	2, // 4: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	8, // 5: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

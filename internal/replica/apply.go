@@ -45,7 +45,7 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	defer r.applyMutex.Unlock()
 	batch := r.service.store.NewBatch(r.id)
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	r.stored.AppliedIndex = entry.Index
+	r.stored.AppliedIndex, batch.Ancestors = entry.Index, r.stored.Ancestors
 
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {
@@ -53,11 +53,15 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 		if err := errors.Join(batch.SetConfiguration(record.Configuration), batch.Commit(r.stored)); err != nil {
 			return nil, err
 		}
+		r.publishRange()
 		err := r.loadState()
 		return &applyResult{state: r.state.Load()}, err
 	}
 	if refusal := r.checkRecord(previous, record); refusal != nil {
 		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
+	}
+	if record.Split != nil {
+		return r.applySplit(batch, previous, record.Split)
 	}
 
 	next := *previous
@@ -103,7 +107,9 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 		if err != nil {
 			return err
 		}
+		written.AncestorId = uint32(store.FindAncestor(batch.Ancestors, written.Timestamp))
 		result.writes = append(result.writes, written)
+		r.load.recordRequest(func() keyspace.Key { return keyspace.GetOperationKey(operation) })
 	}
 	if record.VerificationId != 0 {
 		// Its own timestamp tells a replica that has applied the record from one that has not.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/catalog"
@@ -30,6 +31,7 @@ type replica struct {
 	checkpoints checkpointSet
 	// drops counts the dropped generations that are still being closed and deleted.
 	drops sync.WaitGroup
+	splitState
 }
 
 // state is replaced after each record, once the catalog and the generations have been told of it.
@@ -40,7 +42,10 @@ type state struct {
 	catalog       *catalog.Catalog
 	// catalogNumber is unique to catalog within the process.
 	catalogNumber uint64
-	generations   map[generation.ID]*generation.Generation
+	// splits lists the partition's splits. splitTime is when this process applied the last split from or of it.
+	splits      []*pb.Split
+	splitTime   time.Time
+	generations map[generation.ID]*generation.Generation
 }
 
 var lastCatalogNumber atomic.Uint64
@@ -66,11 +71,12 @@ func (r *replica) loadState() error {
 	if err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
-	r.stored = stored
+	r.stored, r.reportedSplitCount = stored, 0
+	r.startedSplitCount.Store(int64(len(stored.Splits)))
 	if configuration == nil {
 		return nil
 	}
-	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1)}
+	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
 	if loaded.catalog, err = catalog.Load(r.service.store.Reader, loaded.keys); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
@@ -171,14 +177,13 @@ func (r *replica) Restore(index uint64, input io.Reader) error {
 	if err := r.service.store.RestorePartition(r.id, index, input); err != nil {
 		return fmt.Errorf("restore partition %d at index %d: %w", r.id, index, err)
 	}
+	defer r.publishRange()
 	return r.loadState()
 }
 
 // Destroy implements changelog.StateMachine.
 func (r *replica) Destroy() error {
-	r.service.mutex.Lock()
-	delete(r.service.replicas, r.id)
-	r.service.mutex.Unlock()
+	defer r.service.removeReplica(r.id)
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	r.unloadState()

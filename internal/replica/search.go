@@ -30,7 +30,8 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 			return nil, err
 		}
 		settings := g.GetSettings()
-		view, err := g.PinView(ctx, request.Org, maxFreshnessWait)
+		r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(request.Org) })
+		view, err := g.PinView(ctx, request.Org, max(maxFreshnessWait, splitFreshnessWait-time.Since(current.splitTime)))
 		if errors.Is(err, generation.ErrCatchingUp) {
 			return nil, apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", settings.Name, r.id)
 		} else if err != nil {
@@ -59,7 +60,10 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 		}
 		if err := execution.fillResponse(ctx); err != nil {
 			if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
-				g.ReportIndexError(current.catalog.GetOrg(request.Org), err)
+				// A split may have moved the organization away.
+				if org := current.catalog.GetOrg(request.Org); org != nil {
+					g.ReportIndexError(org, err)
+				}
 				return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is rebuilding a corrupt segment", r.id)
 			}
 			return nil, err

@@ -60,6 +60,8 @@ type Service struct {
 	// auditSlots leaves half of the cores to queries during a gate.
 	auditSlots *semaphore.Weighted
 
+	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
+	rangeMutex sync.Mutex
 	// mutex guards replicas and isClosed.
 	mutex    sync.RWMutex
 	replicas map[keyspace.PartitionID]*replica
@@ -113,13 +115,17 @@ func (s *Service) sweepTexts() {
 
 // OpenStateMachine loads the replica of a partition.
 func (s *Service) OpenStateMachine(group changelog.GroupID) (changelog.StateMachine, error) {
-	r := &replica{service: s, id: keyspace.PartitionID(group)}
-	if err := r.loadState(); err != nil {
-		return nil, err
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	r := s.getReplica(keyspace.PartitionID(group))
+	if r == nil {
+		r = &replica{service: s, id: keyspace.PartitionID(group)}
+		if err := r.loadState(); err != nil {
+			return nil, err
+		}
+		s.addReplica(r)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.replicas[r.id] = r
+	r.isOpen = true
 	return r, nil
 }
 
@@ -176,11 +182,7 @@ func serveRead[Response any](ctx context.Context, s *Service, partition uint32, 
 				return nil, err
 			}
 		}
-		current, err := r.getState()
-		if err != nil {
-			return nil, err
-		}
-		return handle(r, current)
+		return readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
 	})
 }
 
@@ -192,7 +194,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 	}
 	response := &pb.GetStatusResponse{DiskAvailableBytes: usage.AvailableBytes, DiskBuildBytes: usage.GetBuildBytes()}
 	for _, r := range s.getReplicas() {
-		status := &pb.ReplicaStatus{PartitionId: uint32(r.id)}
+		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load()}
 		response.Replicas = append(response.Replicas, status)
 		if current := r.state.Load(); current != nil {
 			size := current.catalog.GetSize()

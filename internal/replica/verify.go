@@ -39,6 +39,9 @@ func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 		if err != nil {
 			return nil, err
 		}
+		if r.hasSplitSince(captured.state) {
+			return nil, apierror.New(apierror.WrongRange, "partition %d split after verification %d", r.id, request.VerificationId)
+		}
 		response.DocumentsFailure, response.PermissionsFailure = audit.documents.String(), audit.permissions.String()
 		response.PermissionsDigest, response.DocumentCount = uint64(audit.permissionsDigest), audit.documentCount
 		if audit.isCatalogDamaged {

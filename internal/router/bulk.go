@@ -9,6 +9,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
@@ -35,10 +36,15 @@ type bulkItem struct {
 	text []byte
 	// operation is nil if the line is invalid.
 	operation *pb.Operation
+	// isMisrouted means that the last attempt met a split, and wasMisrouted that an earlier one did.
+	isMisrouted, wasMisrouted bool
 }
 
 func (i *bulkItem) setOutcome(result writeResultJSON, err error) {
 	i.Status, i.writeResultJSON, i.Code, i.Detail = http.StatusOK, result, "", ""
+	if i.isMisrouted = apierror.HasCode(err, apierror.WrongRange); i.wasMisrouted {
+		err = convertRefusalAfterSplit(err)
+	}
 	if err != nil {
 		status, public := classifyError(err)
 		i.Status, i.Code, i.Detail = status, string(public.Code), public.Detail

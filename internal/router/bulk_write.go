@@ -31,15 +31,11 @@ type partitionBatch struct {
 	ordinary []*bulkItem
 }
 
-func groupItems(current *clustermap.Map, items []bulkItem) map[keyspace.PartitionID]*partitionBatch {
+func groupItems(current *clustermap.Map, items []*bulkItem) map[keyspace.PartitionID]*partitionBatch {
 	batches := map[keyspace.PartitionID]*partitionBatch{}
 	// A hash collision only makes a line ordinary, with all later lines of that key.
 	putKeys := map[keyspace.Key]bool{}
-	for i := range items {
-		item := &items[i]
-		if item.operation == nil {
-			continue
-		}
+	for _, item := range items {
 		key := keyspace.GetOperationKey(item.operation)
 		partition := current.FindPartition(key).ID
 		batch := batches[partition]
@@ -59,13 +55,34 @@ func groupItems(current *clustermap.Map, items []bulkItem) map[keyspace.Partitio
 	return batches
 }
 
-// writeItems sets the outcome of every valid line.
+// writeItems sets the outcome of every valid line. Lines that meet a split are grouped again. A
+// failure ends all later lines of its keys, so those keep their order.
 func (s *server) writeItems(ctx context.Context, current *clustermap.Map, items []bulkItem) {
-	var writers sync.WaitGroup
-	for partition, batch := range groupItems(current, items) {
-		writers.Go(func() { s.writeBatch(ctx, partition, batch) })
+	var pending []*bulkItem
+	for i := range items {
+		if items[i].operation != nil {
+			pending = append(pending, &items[i])
+		}
 	}
-	writers.Wait()
+	for {
+		var writers sync.WaitGroup
+		for partition, batch := range groupItems(current, pending) {
+			writers.Go(func() { s.writeBatch(ctx, partition, batch) })
+		}
+		writers.Wait()
+		pending = slices.DeleteFunc(pending, func(item *bulkItem) bool { return !item.isMisrouted })
+		var outdated []*clustermap.Partition
+		for _, item := range pending {
+			item.wasMisrouted = true
+			if partition := current.FindPartition(keyspace.GetOperationKey(item.operation)); !slices.Contains(outdated, partition) {
+				outdated = append(outdated, partition)
+			}
+		}
+		if len(pending) == 0 || !s.learnSplits(ctx, outdated) {
+			return
+		}
+		current = s.getMap()
+	}
 }
 
 func (s *server) writeBatch(ctx context.Context, partition keyspace.PartitionID, batch *partitionBatch) {

@@ -24,10 +24,6 @@ func (s *server) handleGetCluster(ctx context.Context, _ *exchange) (response, e
 	return response{body: current.CollectStatus(ctx, s.pool)}, nil
 }
 
-func (s *server) handleSplit(context.Context, *exchange) (response, error) {
-	return response{}, newInvalidError("partitions: online splits are not supported; spread an organization with genswitch init --split-org")
-}
-
 func (s *server) handleHealth(context.Context, *exchange) (response, error) {
 	return response{body: map[string]string{"status": "ok"}}, nil
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -41,10 +42,12 @@ func (s *server) handleGetDocument(ctx context.Context, x *exchange) (response, 
 // readDocument returns nil if the document is absent or deleted, or if user is set and may not read
 // it. It is linearizable.
 func (s *server) readDocument(ctx context.Context, org, id, user string) (*pb.Operation, error) {
-	current, err := s.waitForMap(ctx)
-	if err != nil {
-		return nil, err
-	}
+	return followSplits(ctx, s, keyspace.GetOrgRange(org), func(current *clustermap.Map) (*pb.Operation, error) {
+		return s.readDocumentByMap(ctx, current, org, id, user)
+	})
+}
+
+func (s *server) readDocumentByMap(ctx context.Context, current *clustermap.Map, org, id, user string) (*pb.Operation, error) {
 	home := current.FindPartition(keyspace.GetHomeKey(org)).ID
 	partition := current.FindPartition(keyspace.GetDocumentKey(org, id)).ID
 	read := func(user string, principals *pb.Principals) (*pb.Operation, error) {

@@ -68,7 +68,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "GET", pattern: "/v1/cluster", class: classAdmin, handle: (*server).handleGetCluster},
 	{method: "POST", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
 	{method: "DELETE", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
-	{method: "POST", pattern: "/v1/orgs/{org}/split", class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes},
+	{method: "POST", pattern: "/v1/orgs/{org}/split", class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/openapi.json", class: classAdmin, handle: (*server).handleGetOpenAPI},
 
 	{method: "GET", pattern: "/healthz", class: classPublic, handle: (*server).handleHealth},

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math"
 	"strconv"
@@ -33,8 +34,8 @@ type changesResponseJSON struct {
 }
 
 func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, err error) {
-	page := &feedPage{server: s, limit: maxPageLimit}
-	if page.org, err = x.getQueryIdentifier("org"); err != nil {
+	request := feedPage{server: s, limit: maxPageLimit}
+	if request.org, err = x.getQueryIdentifier("org"); err != nil {
 		return response{}, err
 	}
 	if x.query.Has("limit") {
@@ -43,23 +44,22 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 		if err := validateLimit(limit); err != nil {
 			return response{}, err
 		}
-		page.limit = int(limit)
+		request.limit = int(limit)
 	}
 	if after := x.query.Get("after"); after != "" {
-		if page.next, err = keyspace.ParsePosition(after); err != nil {
+		if request.next, err = keyspace.ParsePosition(after); err != nil {
 			return response{}, newInvalidError("after: %v", err)
 		}
 	}
-	current, err := s.waitForMap(ctx)
-	if err != nil {
-		return response{}, err
+	keys := keyspace.FullRange
+	if request.org != "" {
+		keys = keyspace.GetOrgRange(request.org)
 	}
-	partitions := current.Partitions
-	if page.org != "" {
-		partitions = current.FindPartitions(keyspace.GetOrgRange(page.org))
-	}
-	caughtUp, err := page.fill(ctx, partitions)
-	return response{body: &changesResponseJSON{page.changes, page.next.String(), caughtUp}, isStreamed: true}, err
+	return followSplits(ctx, s, keys, func(current *clustermap.Map) (response, error) {
+		page := request
+		caughtUp, err := page.fill(ctx, current.FindPartitions(keys))
+		return response{body: &changesResponseJSON{page.changes, page.next.String(), caughtUp}, isStreamed: true}, err
+	})
 }
 
 // feedSource is what a page has read from one partition.
@@ -79,11 +79,16 @@ type feedSource struct {
 
 // getFrontier returns the least position that the source can still contribute.
 func (f *feedSource) getFrontier() keyspace.Position {
-	timestamp := min(f.scanned, math.MaxUint64-1) + 1
 	if len(f.buffer) > 0 {
-		timestamp = f.buffer[0].Timestamp
+		return f.getPosition(f.buffer[0])
 	}
-	return keyspace.Position{Timestamp: keyspace.Timestamp(timestamp), Partition: f.partition.ID}
+	// The next change may have the ID of any ancestor.
+	return keyspace.Position{Timestamp: keyspace.Timestamp(min(f.scanned, math.MaxUint64-1) + 1)}
+}
+
+// getPosition returns the position that a change got when it was written. A split does not alter it.
+func (f *feedSource) getPosition(change *pb.Change) keyspace.Position {
+	return keyspace.Position{Timestamp: keyspace.Timestamp(change.Timestamp), Partition: cmp.Or(keyspace.PartitionID(change.AncestorId), f.partition.ID)}
 }
 
 // feedPage merges the changes of partitions in position order. A change enters the page only once
@@ -109,6 +114,7 @@ func (p *feedPage) fill(ctx context.Context, partitions []*clustermap.Partition)
 	for _, partition := range partitions {
 		source := &feedSource{partition: partition, scanned: uint64(p.next.Timestamp),
 			limit: max(p.limit/len(partitions), minReadLimit), maxBytes: max(maxPageBytes/2/len(partitions), minReadBytes)}
+		// An ancestor's ID is below the partition's own, so readSource may drop one change.
 		if partition.ID > p.next.Partition && source.scanned > 0 {
 			source.scanned--
 		}
@@ -227,6 +233,9 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource) error {
 		return apierror.New(apierror.Unavailable, "partition %d scanned no changes after timestamp %d", id, source.scanned)
 	}
 	source.buffer, source.clock, source.scanned = reply.Changes, reply.Clock, max(source.scanned, reply.ScannedTimestamp)
+	if len(source.buffer) > 0 && source.getFrontier().Compare(p.next) <= 0 {
+		source.buffer = source.buffer[1:]
+	}
 	source.isComplete = source.isComplete || source.scanned >= source.clock
 	source.limit, source.maxBytes = min(2*source.limit, maxPageLimit), min(2*source.maxBytes, maxPageBytes/2)
 	return checkRange(source.partition, reply.Range)

@@ -86,6 +86,7 @@ type server struct {
 	pool        *transport.Pool
 	watcher     *clustermap.Watcher
 	dispatcher  *dispatch.Dispatcher
+	learned     learnedSplits
 	limiters    map[requestClass]*limiter
 	// bulkWorkers limits the goroutines that parse bulk lines, so that queries keep some processors.
 	bulkWorkers *semaphore.Weighted
@@ -104,7 +105,7 @@ func newServer(config Config) *server {
 		bulkWorkers: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
 	}
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
-	s.dispatcher = dispatch.New(s.pool, s.watcher.GetMap)
+	s.dispatcher = dispatch.New(s.pool, s.getMap)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
 	s.background.Go(func() { s.watcher.Run(ctx) })
@@ -197,7 +198,7 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 
 // waitForMap returns the cluster map. It waits a moment if the router has only just started.
 func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
-	if current := s.watcher.GetMap(); current != nil {
+	if current := s.getMap(); current != nil {
 		return current, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, time.Second)

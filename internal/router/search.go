@@ -52,11 +52,9 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	current, err := s.waitForMap(ctx)
-	if err != nil {
-		return response{}, err
-	}
-	reply, err := s.searchOrg(ctx, current, query)
+	reply, err := followSplits(ctx, s, keyspace.GetOrgRange(query.Org), func(current *clustermap.Map) (*pb.SearchResponse, error) {
+		return s.searchOrg(ctx, current, query)
+	})
 	if err != nil {
 		return response{}, err
 	}
@@ -64,7 +62,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
 	}
 	if fault.IsPlanted(fault.MixGenerations) {
-		reply.Hits = s.searchOtherGeneration(ctx, current, query, reply)
+		reply.Hits = s.searchOtherGeneration(ctx, s.getMap(), query, reply)
 	}
 	if err := x.ticket.reserveBytes(2 * int64(reply.SizeVT())); err != nil {
 		return response{}, err

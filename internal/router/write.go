@@ -1,11 +1,13 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -40,7 +42,7 @@ func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, 
 	case result.Outcome == conflict:
 		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the document has different content with version %d", operation.Version)
 	}
-	position := keyspace.Position{Timestamp: keyspace.Timestamp(result.Timestamp), Partition: partition}
+	position := keyspace.Position{Timestamp: keyspace.Timestamp(result.Timestamp), Partition: cmp.Or(keyspace.PartitionID(result.AncestorId), partition)}
 	return writeResultJSON{outcomeNames[result.Outcome], result.Version, position.String(), outcomeNames[result.AclOutcome]}, nil
 }
 
@@ -130,16 +132,19 @@ func (s *server) writeWithQueryVersion(ctx context.Context, x *exchange, operati
 }
 
 func (s *server) writeOperation(ctx context.Context, class pb.WriteClass, operation *pb.Operation) (response, error) {
-	current, err := s.waitForMap(ctx)
-	if err != nil {
-		return response{}, err
+	key, attemptCount := keyspace.GetOperationKey(operation), 0
+	result, err := followSplits(ctx, s, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (writeResultJSON, error) {
+		attemptCount++
+		partition := current.FindPartition(key).ID
+		results, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation})
+		if err != nil {
+			return writeResultJSON{}, err
+		}
+		return formatWriteResult(partition, operation, results[0])
+	})
+	if attemptCount > 1 {
+		err = convertRefusalAfterSplit(err)
 	}
-	partition := current.FindPartition(keyspace.GetOperationKey(operation)).ID
-	results, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation})
-	if err != nil {
-		return response{}, err
-	}
-	result, err := formatWriteResult(partition, operation, results[0])
 	return response{body: &result}, err
 }
 

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,9 @@ type Batch struct {
 	partition keyspace.PartitionID
 	texts     pendingTexts
 	garbage   []garbageItem
+
+	// Ancestors must be set to those of the partition before an operation is applied.
+	Ancestors []*pb.Ancestor
 
 	// Updates lists the registers that the batch changed, in log order.
 	Updates []Update
@@ -182,7 +186,8 @@ func (b *Batch) deletePosition(timestamp uint64) error {
 	if timestamp == 0 {
 		return nil
 	}
-	return b.batch.Delete(encodePositionKey(b.partition, keyspace.Timestamp(timestamp)), nil)
+	writer := cmp.Or(FindAncestor(b.Ancestors, timestamp), b.partition)
+	return b.batch.Delete(encodePositionKey(writer, keyspace.Timestamp(timestamp)), nil)
 }
 
 // SetConfiguration replaces the partition's configuration.

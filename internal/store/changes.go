@@ -23,10 +23,8 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		return response, nil
 	}
 	response.ScannedTimestamp = min(state.Clock, request.LastTimestamp)
-	span := getPositionSpan(s.partition)
-	span.Start = encodePositionKey(s.partition, keyspace.Timestamp(request.FirstTimestamp))
 	var scannedCount, replyBytes int
-	err = s.scanSpan(span, func(key, registerKey []byte) error {
+	err = s.scanPositions(s.partition, state, keyspace.Timestamp(request.FirstTimestamp), func(key, registerKey []byte) error {
 		timestamp := binary.BigEndian.Uint64(key[len(key)-8:])
 		if timestamp > request.LastTimestamp {
 			return errStopScan
@@ -40,7 +38,7 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 			if err != nil {
 				return err
 			}
-			response.Changes = append(response.Changes, &pb.Change{Timestamp: timestamp, Operation: operation})
+			response.Changes = append(response.Changes, &pb.Change{Timestamp: timestamp, Operation: operation, AncestorId: uint32(FindAncestor(state.Ancestors, timestamp))})
 			replyBytes += operation.SizeVT()
 		}
 		if scannedCount++; scannedCount == maxScannedPositions || len(response.Changes) == int(request.Limit) || replyBytes > int(request.MaxBytes) {

@@ -99,14 +99,10 @@ func getRangeSpan(table byte, keys keyspace.Range) pebble.KeyRange {
 	return span
 }
 
-func getPositionSpan(partition keyspace.PartitionID) pebble.KeyRange {
-	return pebble.KeyRange{Start: encodePartitionKey(tablePositions, partition), End: encodePartitionKey(tablePositions, partition+1)}
-}
-
-// getDataSpans returns, in key order, all of a partition except its state and configuration.
-func getDataSpans(partition keyspace.PartitionID, keys keyspace.Range) []pebble.KeyRange {
+// getDataSpans returns, in key order, all of a partition except its state, configuration and positions.
+func getDataSpans(keys keyspace.Range) []pebble.KeyRange {
 	return []pebble.KeyRange{
 		getRangeSpan(tableDocuments, keys), getRangeSpan(tableGarbage, keys), getRangeSpan(tableMemberships, keys),
-		getPositionSpan(partition), getRangeSpan(tableTexts, keys),
+		getRangeSpan(tableTexts, keys),
 	}
 }

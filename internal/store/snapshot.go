@@ -73,10 +73,13 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 		return errors.Join(writeFrame(key), writeFrame(value))
 	}
 	if state.Range != nil {
-		for _, span := range getDataSpans(s.partition, keyspace.DecodeRange(state.Range)) {
+		for _, span := range getDataSpans(keyspace.DecodeRange(state.Range)) {
 			if err := s.scanSpan(span, writePair); err != nil {
 				return written, err
 			}
+		}
+		if err := s.scanPositions(s.partition, state, 0, writePair); err != nil {
+			return written, err
 		}
 	}
 	err = errors.Join(writeFrame(nil), buffered.Flush())
@@ -99,23 +102,33 @@ func readFrame(input io.Reader, buffer []byte) ([]byte, error) {
 	return buffer, nil
 }
 
+// ReadSnapshotHeader reads the first frame of a stream from Snapshot.WriteTo.
+func ReadSnapshotHeader(input io.Reader) (*pb.SnapshotHeader, error) {
+	frame, err := readFrame(input, nil)
+	if err != nil {
+		return nil, err
+	}
+	header := &pb.SnapshotHeader{Partition: &pb.StoredPartition{}}
+	if err := header.UnmarshalVT(frame); err != nil {
+		return nil, fmt.Errorf("decode snapshot header: %w", err)
+	}
+	if header.FormatVersion != formatVersion {
+		return nil, fmt.Errorf("snapshot format version is %d, expected %d", header.FormatVersion, formatVersion)
+	}
+	return header, nil
+}
+
 // RestorePartition durably replaces partition with a stream from Snapshot.WriteTo, taken at
 // appliedIndex. If it is interrupted, the partition is either unchanged or uninitialized.
 func (s *Store) RestorePartition(partition keyspace.PartitionID, appliedIndex uint64, input io.Reader) error {
 	buffered := bufio.NewReaderSize(input, 256<<10)
-	frame, err := readFrame(buffered, nil)
+	header, err := ReadSnapshotHeader(buffered)
 	if err != nil {
 		return err
 	}
-	header := &pb.SnapshotHeader{Partition: &pb.StoredPartition{}}
-	if err := header.UnmarshalVT(frame); err != nil {
-		return fmt.Errorf("decode snapshot header: %w", err)
-	}
-	if header.FormatVersion != formatVersion {
-		return fmt.Errorf("snapshot format version is %d, expected %d", header.FormatVersion, formatVersion)
-	}
 	// The range is recorded first, so that a repeated restore can delete the partial data.
-	if err := s.resetPartition(partition, &pb.StoredPartition{Range: header.Partition.Range}); err != nil {
+	partial := &pb.StoredPartition{Range: header.Partition.Range, Ancestors: header.Partition.Ancestors, Splits: header.Partition.Splits}
+	if err := s.resetPartition(partition, partial); err != nil {
 		return err
 	}
 	if err := s.restorePairs(buffered); err != nil {
@@ -182,15 +195,28 @@ func (s *Store) resetPartition(partition keyspace.PartitionID, state *pb.StoredP
 		return err
 	}
 	batch := s.NewBatch(partition)
-	if previous.Range != nil {
-		keys := keyspace.DecodeRange(previous.Range)
-		s.garbage.sweepMutex.Lock()
-		defer s.garbage.sweepMutex.Unlock()
-		defer s.requestCollection()
-		s.garbage.removeRange(keys)
-		for _, span := range getDataSpans(partition, keys) {
-			err = errors.Join(err, batch.batch.DeleteRange(span.Start, span.End, nil))
-		}
+	if err = batch.batch.Delete(encodePartitionKey(tableConfiguration, partition), nil); err == nil {
+		err = batch.commitDeletion(partition, previous, state)
 	}
-	return errors.Join(err, batch.batch.Delete(encodePartitionKey(tableConfiguration, partition), nil), batch.Commit(state), batch.Close())
+	return errors.Join(err, batch.Close())
+}
+
+// commitDeletion is Commit, and also deletes the registers, texts and positions of a partition, which
+// need not be the batch's, whose state was deleted.
+func (b *Batch) commitDeletion(partition keyspace.PartitionID, deleted, state *pb.StoredPartition) error {
+	if deleted.Range == nil {
+		return b.Commit(state)
+	}
+	keys, err := keyspace.DecodeRange(deleted.Range), b.deletePositions(partition, deleted)
+	for _, span := range getDataSpans(keys) {
+		err = errors.Join(err, b.batch.DeleteRange(span.Start, span.End, nil))
+	}
+	if err != nil {
+		return err
+	}
+	b.store.garbage.sweepMutex.Lock()
+	defer b.store.garbage.sweepMutex.Unlock()
+	defer b.store.requestCollection()
+	b.store.garbage.removeRange(keys)
+	return b.Commit(state)
 }

@@ -28,6 +28,8 @@ const (
 type LoadOptions struct {
 	// Parallelism is the number of bulk requests in flight. The default is 8.
 	Parallelism int
+	// QueriesPerSecond, if positive, is the rate of checked queries during the load.
+	QueriesPerSecond float64
 	// OnProgress, if set, is called after each bulk request, by one goroutine at a time.
 	OnProgress func(LoadProgress)
 }
@@ -46,7 +48,11 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 	start := time.Now()
 	var mutex sync.Mutex
 	progress := LoadProgress{DocumentsTotal: w.source.GetDocumentCount()}
+	var loaded loadedSample
 	reportBatch := func(b *batch) {
+		if b.documentCount > 0 {
+			loaded.addDocument(b.lastDocument)
+		}
 		mutex.Lock()
 		defer mutex.Unlock()
 		progress.DocumentsDone += b.documentCount
@@ -57,6 +63,9 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 		}
 	}
 
+	if options.QueriesPerSecond > 0 {
+		defer w.startLoadQueries(ctx, options.QueriesPerSecond, &loaded)()
+	}
 	workers, ctx := errgroup.WithContext(ctx)
 	blocks := make(chan []event)
 	for range cmp.Or(options.Parallelism, defaultLoadParallelism) {
@@ -109,6 +118,7 @@ type batch struct {
 	writes        []*history.Write
 	documentCount int
 	textBytes     int64
+	lastDocument  history.DocumentIndex
 }
 
 func (w *Workload) loadBlocks(ctx context.Context, blocks <-chan []event, reportBatch func(*batch)) error {
@@ -129,7 +139,7 @@ func (w *Workload) loadBlocks(ctx context.Context, blocks <-chan []event, report
 			operation, write := w.prepareWrite(&block[i])
 			b.operations, b.writes = append(b.operations, operation), append(b.writes, write)
 			if operation.Op == client.OpPut {
-				b.documentCount++
+				b.documentCount, b.lastDocument = b.documentCount+1, write.Document
 				b.textBytes += int64(len(operation.Title) + len(operation.Body))
 			}
 			if b.textBytes >= batchTextBytes || len(b.operations) >= batchOperationCount {

@@ -1,0 +1,101 @@
+package generation
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/genswitch/genswitch/internal/catalog"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+// maxLinkAttempts bounds how often a split starts over because a file was rewritten meanwhile.
+const maxLinkAttempts = 3
+
+// Fork opens the generation for a new partition whose catalog, documents, is a copy of a part of
+// g's. No text is analyzed again: it shares g's heap segments and hard links to g's files, in which
+// the other documents are dead. Neither catalog may change during the call.
+func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp) (*Generation, error) {
+	child, err := g.indexer.newGeneration(partition, peers, documents, clock, g.GetSettings())
+	if err != nil {
+		return nil, err
+	}
+	heapSegments, err := g.linkFiles(child)
+	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
+		heapSegments, err = g.linkFiles(child)
+	}
+	if err != nil {
+		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again", "directory", child.directory, "error", err)
+	}
+	heapBytes := 0
+	for _, owned := range heapSegments {
+		child.scan.done.Add(owned.tracker.attachSegment(owned.segment))
+		heapBytes += owned.segment.GetSize()
+	}
+	child.loadFiles()
+	child.addUnpersistedBytes(heapBytes)
+
+	g.mutex.RLock()
+	isScanned := g.scan.isStarted && g.scan.pendingCount == 0
+	g.mutex.RUnlock()
+	if isScanned && g.GetSettings().Ready {
+		// Only g's backlog is missing, and queries are waiting: the first rounds do not queue.
+		child.mutex.Lock()
+		child.scan.isStarted = true
+		child.mutex.Unlock()
+		for _, t := range child.getTrackers() {
+			t.startRound()
+		}
+	}
+	child.startIndexing()
+	child.startPersistIfDue()
+	return child, nil
+}
+
+// linkFiles links the files that hold segments of the child's organizations into its directory, and
+// returns their heap segments with the child's trackers. It fails with fs.ErrNotExist if g deletes a
+// file first, by when g has published the segments that replace it.
+func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, err error) {
+	files := map[*segment.File]bool{}
+	for _, t := range child.getTrackers() {
+		for live := range g.getTracker(g.catalog.GetOrg(t.org.Name)).published.Load().index.GetSegments() {
+			if file := live.GetFile(); file != nil {
+				files[file] = true
+			} else {
+				heapSegments = append(heapSegments, ownedSegment{t, live})
+			}
+		}
+	}
+	if len(files) == 0 {
+		return heapSegments, nil
+	}
+	filesystem := g.indexer.FS
+	err = errors.Join(filesystem.RemoveAll(child.directory), filesystem.MkdirAll(child.directory, 0o700))
+	for file := range files {
+		err = errors.Join(err, filesystem.Link(file.GetPath(), filesystem.PathJoin(child.directory, filesystem.PathBase(file.GetPath()))))
+	}
+	// A lost link costs only indexing, so the split does not wait for this.
+	child.running.Go(func() {
+		for _, path := range []string{child.directory, g.indexer.getPartitionDirectory(child.partition), g.indexer.Directory} {
+			if directory, err := filesystem.OpenDir(path); err == nil {
+				_, _ = directory.Sync(), directory.Close()
+			}
+		}
+	})
+	return heapSegments, err
+}
+
+// NotifySplit is NotifyChanges for the organizations that catalog.RemoveSuffix changed.
+func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) {
+	g.NotifyChanges(orgs, clock)
+	g.mutex.Lock()
+	for _, org := range orgs {
+		// The last round of an organization that has left needs no entry here, once the scan has seen it.
+		if g.scan.isStarted && g.catalog.GetOrg(org.Name) == nil {
+			delete(g.trackers, org)
+		}
+	}
+	g.mutex.Unlock()
+	// The next pass releases the files that only those organizations used.
+	g.addUnpersistedBytes(1)
+}
