@@ -95,16 +95,24 @@ func (t *tracker) attachSegment(loaded *segment.Segment) (attached catalog.Size)
 	if t.hasStartedRounds {
 		return attached
 	}
+	t.addMissingLocked(loaded, func(_ catalog.Ordinal, entry catalog.Entry) {
+		attached.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
+	})
+	return attached
+}
+
+// addMissingLocked adds and visits the documents of loaded that are current and not yet indexed.
+func (t *tracker) addMissingLocked(loaded *segment.Segment, visit func(catalog.Ordinal, catalog.Entry)) {
 	ordinals := make([]search.Ordinal, loaded.GetDocumentCount())
 	for i := range ordinals {
 		ordinals[i] = search.NoOrdinal
 		ordinal, entry, found := t.org.FindDocument(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
 		if found && t.isMissingLocked(ordinal, entry) && !t.isOmitted(ordinal) {
 			ordinals[i] = search.Ordinal(ordinal)
-			attached.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
+			visit(ordinal, entry)
 		}
 	}
 	t.index.Add(loaded, ordinals)
+	t.exactView = nil
 	t.publishLocked()
-	return attached
 }

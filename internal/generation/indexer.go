@@ -42,10 +42,12 @@ type IndexerConfig struct {
 type Indexer struct {
 	IndexerConfig
 	// live runs the small rounds of serving generations, so that they never queue behind a build.
-	live, background *pool
-	builders         builderCache
-	scheduler        *scanScheduler
-	isDiskFull       atomic.Bool
+	// bulk runs their large ones, on fewer workers than cores, so that requests find a free processor.
+	live, bulk, background *pool
+	offers                 offerQueue
+	builders               builderCache
+	scheduler              *scanScheduler
+	isDiskFull             atomic.Bool
 
 	mutex       sync.Mutex
 	generations map[*Generation]struct{}
@@ -62,6 +64,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	x := &Indexer{
 		IndexerConfig: config,
 		live:          startPool(runtime.GOMAXPROCS(0)),
+		bulk:          startPool(max(1, runtime.GOMAXPROCS(0)*3/4)),
 		background:    startPool(max(1, runtime.GOMAXPROCS(0)/2)),
 		builders:      builderCache{idle: map[builderKey][]*cachedBuilder{}},
 		generations:   map[*Generation]struct{}{},
@@ -94,6 +97,7 @@ func (x *Indexer) runMaintenance(ctx context.Context) {
 		}
 		x.measureDisk()
 		x.builders.dropIdleBuilders()
+		x.offers.dropOldOffers()
 		x.scheduler.wakeSlots()
 		x.mutex.Lock()
 		generations := slices.Collect(maps.Keys(x.generations))
@@ -110,5 +114,6 @@ func (x *Indexer) Close() {
 	x.stop()
 	x.stopped.Wait()
 	x.live.close()
+	x.bulk.close()
 	x.background.close()
 }

@@ -28,6 +28,8 @@ func (g *Generation) submitJob(submitted job) {
 	target := g.indexer.background
 	if isServing && submitted.kind == roundJob {
 		target = g.indexer.live
+	} else if isServing && submitted.kind == backlogJob {
+		target = g.indexer.bulk
 	}
 	target.submitJob(func() {
 		if g.admitJob(submitted) {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// A round with less work than this runs at once, as one task.
+	// A round with less work than this, unless it is bulk, runs at once, as one task.
 	maxInlineRoundBytes = 2 << 20
 	maxTaskBytes        = 16 << 20
 	// documentOverheadBytes is the cost of a document beyond its text.
@@ -38,9 +38,20 @@ type task struct {
 	bytes    int
 }
 
+// isSmall means that the task may run on a worker for edits.
+func (t task) isSmall() bool {
+	return t.bytes <= maxInlineRoundBytes && !t.isBulk()
+}
+
 func (t *tracker) startRound() {
-	r, tasks := t.planRound()
-	if len(tasks) == 1 && tasks[0].bytes <= maxInlineRoundBytes {
+	if r, tasks := t.planRound(); !r.startCopy(tasks) {
+		r.runTasks(tasks)
+	}
+}
+
+func (r *round) runTasks(tasks []task) {
+	t := r.tracker
+	if len(tasks) == 1 && tasks[0].isSmall() {
 		r.runTask(tasks[0], r.view)
 		return
 	}
@@ -96,6 +107,9 @@ func (r *round) runTask(planned task, source *catalog.View) {
 		return
 	}
 	isScan := t.isScanPending
+	if output.segment != nil && !isScan {
+		t.offerSegment(output.segment)
+	}
 	isLastTask := r.commitTask(output)
 	if output.segment != nil {
 		t.generation.addUnpersistedBytes(output.segment.GetSize())
@@ -122,7 +136,7 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 		return output, nil
 	}
 	g := r.tracker.generation
-	b := g.indexer.builders.acquireBuilder(builderKey{g.schemeKey, planned.bytes > maxInlineRoundBytes}, g.Scheme)
+	b := g.indexer.builders.acquireBuilder(builderKey{g.schemeKey, !planned.isSmall()}, g.Scheme)
 	for _, ordinal := range planned.ordinals {
 		entry, err := r.tracker.readText(ordinal, source, func(text builder.Text) error {
 			if err := b.AddText(text); err != nil {

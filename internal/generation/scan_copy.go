@@ -116,11 +116,16 @@ func findMissingOrgs(units []*unit) (orgs []string) {
 
 // copySegments attaches the files that source sends for request.
 func (g *Generation) copySegments(source NodeID, request *pb.CopySegmentsRequest) error {
+	return g.requestFiles(g.context, source, request, g.receiveFile)
+}
+
+// requestFiles calls receiveFile for each file that source sends for request.
+func (g *Generation) requestFiles(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest, receiveFile func(copyFile func(io.Writer) error) error) error {
 	client, err := g.peers.DialNode(source, true)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(g.context)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	request.PartitionId, request.GenerationId = uint32(g.partition), g.GetSettings().Id
 	watchdog := time.AfterFunc(copyTimeout, cancel)
@@ -140,7 +145,14 @@ func (g *Generation) copySegments(source NodeID, request *pb.CopySegmentsRequest
 			return nil
 		}
 		if err == nil && len(chunk.Data) > 0 {
-			err = g.receiveFile(chunk, receiveChunk)
+			err = receiveFile(func(output io.Writer) (err error) {
+				for ; err == nil && !chunk.EndsFile; chunk, err = receiveChunk() {
+					if _, err := output.Write(chunk.Data); err != nil {
+						return err
+					}
+				}
+				return err
+			})
 		}
 		if err != nil {
 			return err
@@ -148,7 +160,7 @@ func (g *Generation) copySegments(source NodeID, request *pb.CopySegmentsRequest
 	}
 }
 
-func (g *Generation) receiveFile(chunk *pb.SegmentChunk, receiveChunk func() (*pb.SegmentChunk, error)) error {
+func (g *Generation) receiveFile(copyFile func(io.Writer) error) error {
 	if g.indexer.isDiskFull.Load() {
 		return errors.New("the disk is too full for a build")
 	}
@@ -156,14 +168,7 @@ func (g *Generation) receiveFile(chunk *pb.SegmentChunk, receiveChunk func() (*p
 	if err != nil {
 		return err
 	}
-	err = file.writeData(func(output vfs.File) (err error) {
-		for ; err == nil && !chunk.EndsFile; chunk, err = receiveChunk() {
-			if _, err := output.Write(chunk.Data); err != nil {
-				return err
-			}
-		}
-		return err
-	})
+	err = file.writeData(func(output vfs.File) error { return copyFile(output) })
 	if err == nil {
 		_, err = g.attachPendingFile(file)
 	}

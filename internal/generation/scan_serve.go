@@ -31,6 +31,9 @@ func (g *Generation) ClaimUnit(request *pb.ClaimUnitRequest) *pb.ClaimUnitRespon
 
 // SendSegments answers a CopySegments request. send must not retain its argument.
 func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, send func(*pb.SegmentChunk) error) error {
+	if request.Round != nil {
+		return g.sendRound(ctx, request.Round, send)
+	}
 	if request.Unit != nil {
 		entries, err := g.bulk.waitForUnit(ctx, decodeUnitID(request.Unit), send)
 		if err != nil {

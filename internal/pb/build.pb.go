@@ -216,8 +216,10 @@ type CopySegmentsRequest struct {
 	PartitionId  uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	GenerationId uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	// If set, the unit's file, as soon as it is built. Otherwise all segments of orgs.
-	Unit          *UnitID  `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
-	Orgs          []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	Unit *UnitID  `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
+	Orgs []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	// If set, one file of the segments that the leader has recently built for these texts.
+	Round         *RoundInterval `protobuf:"bytes,10,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -280,6 +282,74 @@ func (x *CopySegmentsRequest) GetOrgs() []string {
 	return nil
 }
 
+func (x *CopySegmentsRequest) GetRound() *RoundInterval {
+	if x != nil {
+		return x.Round
+	}
+	return nil
+}
+
+// The texts of an organization whose timestamps are in an inclusive interval.
+type RoundInterval struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Org            string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	FirstTimestamp uint64                 `protobuf:"fixed64,2,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
+	LastTimestamp  uint64                 `protobuf:"fixed64,3,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RoundInterval) Reset() {
+	*x = RoundInterval{}
+	mi := &file_build_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoundInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoundInterval) ProtoMessage() {}
+
+func (x *RoundInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoundInterval.ProtoReflect.Descriptor instead.
+func (*RoundInterval) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RoundInterval) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *RoundInterval) GetFirstTimestamp() uint64 {
+	if x != nil {
+		return x.FirstTimestamp
+	}
+	return 0
+}
+
+func (x *RoundInterval) GetLastTimestamp() uint64 {
+	if x != nil {
+		return x.LastTimestamp
+	}
+	return 0
+}
+
 // An empty chunk shows that the sender is alive.
 type SegmentChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -291,7 +361,7 @@ type SegmentChunk struct {
 
 func (x *SegmentChunk) Reset() {
 	*x = SegmentChunk{}
-	mi := &file_build_proto_msgTypes[4]
+	mi := &file_build_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +373,7 @@ func (x *SegmentChunk) String() string {
 func (*SegmentChunk) ProtoMessage() {}
 
 func (x *SegmentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[4]
+	mi := &file_build_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +386,7 @@ func (x *SegmentChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SegmentChunk.ProtoReflect.Descriptor instead.
 func (*SegmentChunk) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{4}
+	return file_build_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SegmentChunk) GetData() []byte {
@@ -354,7 +424,7 @@ type BuilderCommand struct {
 
 func (x *BuilderCommand) Reset() {
 	*x = BuilderCommand{}
-	mi := &file_build_proto_msgTypes[5]
+	mi := &file_build_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +436,7 @@ func (x *BuilderCommand) String() string {
 func (*BuilderCommand) ProtoMessage() {}
 
 func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[5]
+	mi := &file_build_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +449,7 @@ func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderCommand.ProtoReflect.Descriptor instead.
 func (*BuilderCommand) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{5}
+	return file_build_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BuilderCommand) GetScheme() []byte {
@@ -440,7 +510,7 @@ type BuilderReply struct {
 
 func (x *BuilderReply) Reset() {
 	*x = BuilderReply{}
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +522,7 @@ func (x *BuilderReply) String() string {
 func (*BuilderReply) ProtoMessage() {}
 
 func (x *BuilderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +535,7 @@ func (x *BuilderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderReply.ProtoReflect.Descriptor instead.
 func (*BuilderReply) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{6}
+	return file_build_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BuilderReply) GetError() string {
@@ -493,12 +563,18 @@ const file_build_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\x12$\n" +
 	"\x0efailed_node_id\x18\x05 \x01(\x06R\ffailedNodeId\";\n" +
 	"\x11ClaimUnitResponse\x12&\n" +
-	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\x9b\x01\n" +
+	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\xce\x01\n" +
 	"\x13CopySegmentsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12(\n" +
 	"\x04unit\x18\x03 \x01(\v2\x14.genswitch.v1.UnitIDR\x04unit\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"?\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x121\n" +
+	"\x05round\x18\n" +
+	" \x01(\v2\x1b.genswitch.v1.RoundIntervalR\x05round\"q\n" +
+	"\rRoundInterval\x12\x10\n" +
+	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
+	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
+	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"?\n" +
 	"\fSegmentChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
 	"\tends_file\x18\x02 \x01(\bR\bendsFile\"\xc1\x01\n" +
@@ -529,28 +605,30 @@ func file_build_proto_rawDescGZIP() []byte {
 	return file_build_proto_rawDescData
 }
 
-var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_build_proto_goTypes = []any{
 	(*UnitID)(nil),              // 0: genswitch.v1.UnitID
 	(*ClaimUnitRequest)(nil),    // 1: genswitch.v1.ClaimUnitRequest
 	(*ClaimUnitResponse)(nil),   // 2: genswitch.v1.ClaimUnitResponse
 	(*CopySegmentsRequest)(nil), // 3: genswitch.v1.CopySegmentsRequest
-	(*SegmentChunk)(nil),        // 4: genswitch.v1.SegmentChunk
-	(*BuilderCommand)(nil),      // 5: genswitch.v1.BuilderCommand
-	(*BuilderReply)(nil),        // 6: genswitch.v1.BuilderReply
+	(*RoundInterval)(nil),       // 4: genswitch.v1.RoundInterval
+	(*SegmentChunk)(nil),        // 5: genswitch.v1.SegmentChunk
+	(*BuilderCommand)(nil),      // 6: genswitch.v1.BuilderCommand
+	(*BuilderReply)(nil),        // 7: genswitch.v1.BuilderReply
 }
 var file_build_proto_depIdxs = []int32{
 	0, // 0: genswitch.v1.ClaimUnitRequest.unit:type_name -> genswitch.v1.UnitID
 	0, // 1: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
-	1, // 2: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
-	3, // 3: genswitch.v1.Segments.CopySegments:input_type -> genswitch.v1.CopySegmentsRequest
-	2, // 4: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
-	4, // 5: genswitch.v1.Segments.CopySegments:output_type -> genswitch.v1.SegmentChunk
-	4, // [4:6] is the sub-list for method output_type
-	2, // [2:4] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	4, // 2: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
+	1, // 3: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
+	3, // 4: genswitch.v1.Segments.CopySegments:input_type -> genswitch.v1.CopySegmentsRequest
+	2, // 5: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
+	5, // 6: genswitch.v1.Segments.CopySegments:output_type -> genswitch.v1.SegmentChunk
+	5, // [5:7] is the sub-list for method output_type
+	3, // [3:5] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_build_proto_init() }
@@ -564,7 +642,7 @@ func file_build_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_build_proto_rawDesc), len(file_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

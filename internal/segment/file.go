@@ -88,6 +88,24 @@ func OpenFile(path string) (*File, []Entry, error) {
 	return file, entries, nil
 }
 
+// ParseFile verifies a whole file that is in memory, and returns its entries, which retain data and
+// count as heap-backed.
+func ParseFile(data []byte) (entries []Entry, err error) {
+	err = recoverFaults(func() (err error) {
+		entries, err = parseFile(data, nil)
+		return err
+	})
+	if err != nil {
+		return nil, &CorruptionError{Detail: err.Error()}
+	}
+	for _, entry := range entries {
+		if err := entry.Segment.Verify(); err != nil {
+			return nil, err
+		}
+	}
+	return entries, nil
+}
+
 func mapFile(path string) ([]byte, error) {
 	descriptor, err := os.Open(path)
 	if err != nil {
