@@ -136,8 +136,8 @@ func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
 	}
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
-	// Most bytes are texts, which arrive compressed.
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// Registers repeat their names and ACLs. journal/document-bodies.md has the gain and the cost.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	return options
 }
 
