@@ -1,0 +1,116 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/benchmarks/peers/opensearch"
+	"github.com/genswitch/genswitch/internal/bench"
+)
+
+// clusterRun is one side of a clusterComparison, with the values of its flags.
+type clusterRun struct {
+	*clusterComparison
+	commonFlags
+	config bench.Config
+	peer   opensearch.ClusterConfig
+}
+
+func (c *clusterComparison) newCommand() *cobra.Command {
+	r := &clusterRun{clusterComparison: c}
+	command := newComparisonCommand(c.name, c.summary, &r.commonFlags, func(ctx context.Context, isPeer bool) (string, error) {
+		r.config.Profile, r.config.Seed, r.config.CorpusPath, r.config.Progress = c.profile, r.seed, r.corpusPath, os.Stderr
+		if isPeer {
+			return r.measurePeer(ctx)
+		}
+		return r.measureGenswitch(ctx)
+	})
+	flags, profile, index := command.Flags(), &c.profile, &c.index
+	flags.IntVar(&profile.DocumentCount, "documents", profile.DocumentCount, "number of synthetic documents")
+	flags.IntVar(&profile.NodeCount, "nodes", profile.NodeCount, "number of data nodes")
+	flags.IntVar(&profile.CoreCount, "cores", profile.CoreCount, "cores of the whole cluster, which also set the live load")
+	flags.DurationVar(&profile.ServeDuration, "serve", profile.ServeDuration, "time under traffic after each switch, or of each measurement")
+
+	flags.StringVar(&r.config.Binary, "binary", "", "`PATH` of the executable (genswitch)")
+	flags.StringArrayVar(&r.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node (genswitch)")
+
+	flags.IntVar(&r.peer.BasePort, "base-port", 19200, "first of two ports for each node (peer)")
+	flags.IntVar(&r.peer.HeapGiB, "heap-gib", 6, "heap of each node (peer)")
+	flags.IntVar(&r.peer.ProcessorCount, "processors", 0, "CPUs for which each node sizes its thread pools (peer; default cores / nodes)")
+	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", false, "use the parallel garbage collector instead of G1 (peer)")
+	flags.IntVar(&c.rehearsalDocumentCount, "rehearsal-documents", c.rehearsalDocumentCount, "size of a discarded run that warms the JVMs (peer)")
+	flags.DurationVar(&c.peerWarmUpDuration, "peer-warm-up", c.peerWarmUpDuration, "time under traffic before the measurement (peer; default as for genswitch)")
+	flags.IntVar(&index.ShardCount, "shards", index.ShardCount, "primary shards of each index (peer)")
+	flags.IntVar(&index.SliceCount, "slices", index.SliceCount, "slices of the reindex (peer)")
+	flags.BoolVar(&index.IsSorted, "sorted", index.IsSorted, "sort segments by organization (peer)")
+	flags.BoolVar(&index.HasOffsets, "offsets", index.HasOffsets, "store offsets in the postings, for snippets (peer)")
+	flags.BoolVar(&index.UsesSegmentReplication, "segment-replication", index.UsesSegmentReplication, "copy segments to replicas (peer)")
+	flags.BoolVar(&index.ReindexesWithReplicas, "reindex-with-replicas", index.ReindexesWithReplicas, "keep replicas during the reindex (peer)")
+	flags.BoolVar(&index.MergesAfterReindex, "force-merge", index.MergesAfterReindex, "merge each shard into one segment after the reindex (peer)")
+	return command
+}
+
+func (r *clusterRun) measureGenswitch(ctx context.Context) (string, error) {
+	if r.config.Binary == "" {
+		return "", errors.New("genswitch requires --binary")
+	}
+	figures, report, err := r.measure(ctx, r.config)
+	if err == nil && report.GetViolationCount() > 0 {
+		err = errors.Join(fmt.Errorf("%d violations with --seed %d", report.GetViolationCount(), r.seed), report.WriteText(os.Stderr))
+	}
+	return figures, err
+}
+
+func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
+	config, peer := r.config, r.peer
+	if peer.Installation, err = r.getInstallation(); err != nil {
+		return "", err
+	}
+	if peer.CPUs, err = bench.ReserveCores(config.Profile.CoreCount); err != nil {
+		return "", err
+	}
+	if len(peer.CPUs) == 0 || config.Profile.NodeCount < r.index.CopyCount {
+		return "", fmt.Errorf("%d CPUs for %d nodes: expected Linux, at least 1 CPU and at least %d nodes", len(peer.CPUs), config.Profile.NodeCount, r.index.CopyCount)
+	}
+	peer.NodeCount, config.Profile.CoreCount = config.Profile.NodeCount, len(peer.CPUs)
+	peer.ProcessorCount = cmp.Or(peer.ProcessorCount, max(2, (len(peer.CPUs)+peer.NodeCount-1)/peer.NodeCount))
+	config.Profile.WarmUpDuration = cmp.Or(r.peerWarmUpDuration, config.Profile.WarmUpDuration)
+	r.index.UsesPlainAnalysis = r.usesPlainAnalysis
+
+	slog.Info("starting OpenSearch", "nodes", peer.NodeCount, "cores", len(peer.CPUs))
+	cluster, err := opensearch.StartCluster(ctx, peer)
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, cluster.Destroy()) }()
+	if r.rehearsalDocumentCount > 0 {
+		rehearsal := config
+		rehearsal.CorpusPath, rehearsal.Profile.DocumentCount, rehearsal.Seed = "", r.rehearsalDocumentCount, config.Seed+1
+		figures, err := r.measureThroughGateway(ctx, cluster, rehearsal)
+		if err != nil {
+			return "", fmt.Errorf("rehearsal: %w", err)
+		}
+		slog.Info("rehearsed", "figures", figures)
+	}
+	return r.measureThroughGateway(ctx, cluster, config)
+}
+
+func (r *clusterRun) measureThroughGateway(ctx context.Context, cluster *opensearch.Cluster, config bench.Config) (_ string, err error) {
+	gateway, err := opensearch.StartGateway(ctx, cluster, r.index, slog.Default())
+	if err != nil {
+		return "", err
+	}
+	defer func() { err = errors.Join(err, gateway.Close()) }()
+	config.RouterURLs, config.PeerProcessIDs = []string{gateway.URL}, cluster.GetProcessIDs()
+	figures, _, err := r.measure(ctx, config)
+	if err != nil {
+		return "", err
+	}
+	return figures, gateway.CheckDocumentCounts(ctx)
+}
