@@ -32,6 +32,10 @@ type Profile struct {
 var profiles = []Profile{
 	{Name: "small", DocumentCount: 20_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 4,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 10 * time.Second, ServeDuration: 10 * time.Second},
+	{Name: "resize", DocumentCount: 40_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 6, PartitionCount: 48,
+		LargestOrgPartitionCount: 4, WarmUpDuration: 5 * time.Second, ServeDuration: 2 * time.Second},
+	{Name: "coordination", DocumentCount: 200, OrgCount: 200, NodeCount: 100, RouterCount: 2, CoreCount: 24, PartitionCount: 2000,
+		LargestOrgPartitionCount: 1, WarmUpDuration: 3 * time.Second, ServeDuration: 20 * time.Second},
 	{Name: "standard", DocumentCount: 1_500_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 	// The load generator needs more cores than the cluster to saturate it.
@@ -102,6 +106,9 @@ type Config struct {
 	KeepData bool
 	// Progress receives a line of text for each step and about every two seconds.
 	Progress io.Writer
+
+	// spareNodeCount is set by the benchmark itself.
+	spareNodeCount int
 }
 
 func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }

@@ -114,6 +114,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		SplitOrgs:       map[string]int{largestOrg: profile.LargestOrgPartitionCount},
 		NodeArguments:   e.config.NodeArguments,
 		InitArguments:   e.config.InitArguments,
+		SpareNodeCount:  e.config.spareNodeCount,
 		CPUs:            cores.clusterCPUs,
 		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
 		EnableProfiling: e.config.EnableProfiling,

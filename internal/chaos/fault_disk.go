@@ -80,6 +80,9 @@ func restoreOldDisk(j *injection) error {
 // two dies and the other returns with an older disk, so the survivors are a majority without them.
 func formMajorityWithOldDisk(j *injection) error {
 	replicas := j.shuffleProcesses(j.findReplicaNodes(drawElement(j.random, j.lastStatus.Load().Partitions)))
+	if len(replicas) < 3 {
+		return nil // The spare node holds one.
+	}
 	dead, restored, isolated := replicas[0], replicas[1], replicas[2]
 	defer j.lockProcesses(dead, restored)()
 	restore, err := j.copyDisk(restored)
@@ -168,7 +171,8 @@ func corruptStore(j *injection) error {
 		return err
 	}
 	current, err := j.waitForHealthyStatus(j.ctx)
-	if err != nil || !slices.ContainsFunc(current.Nodes, func(other client.Node) bool { return other.ID == status.Nodes[index].ID }) {
+	// index is negative if the node was between two identities.
+	if err != nil || index >= 0 && !slices.ContainsFunc(current.Nodes, func(other client.Node) bool { return other.ID == status.Nodes[index].ID }) {
 		return err
 	}
 	return j.replaceDisk(node)

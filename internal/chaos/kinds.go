@@ -68,6 +68,9 @@ var allKinds = []*Kind{
 	{"extra_generation", 4, RiskNone, runExtraGeneration},
 	{"split", 8, RiskNone, splitOrg},
 	{"split_and_kill", 5, RiskAvailability, killNodesDuringSplit},
+	{"add_node", 4, RiskAvailability, addNode},
+	{"drain_node", 4, RiskAvailability, drainNode},
+	{"dead_node", 2, RiskLostIdentity, replaceDeadNode},
 }
 
 // GetKindNames returns the names of all kinds of fault.

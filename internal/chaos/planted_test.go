@@ -128,7 +128,7 @@ func runWithDefect(t *testing.T, defect plantedDefect) *Result {
 	}
 	return RunSchedule(ctx, Config{Binary: testcluster.GetBinary(t), Directory: t.TempDir()}, Schedule{
 		Seed: 1, NodeCount: 3, PartitionCount: 2, LargestOrgPartitionCount: 2, DocumentCount: 600,
-		LosesUnsyncedWrites: true, ServeDuration: time.Second,
+		LosesUnsyncedWrites: true, ServeDuration: time.Second, DeadNodeTimeout: time.Hour, HotReadsPerSecond: 1000,
 		Phases: map[workload.Phase]PhaseSchedule{defect.phase: {
 			Steps: []Step{{Kind: &Kind{Name: "planted_defect", Risk: RiskNone, Inject: inject}, Offset: defect.offset}},
 		}},

@@ -7,6 +7,8 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,7 +122,8 @@ func (r *run) executeWithLog(ctx context.Context, binary string) error {
 func (r *run) startCluster(ctx context.Context, binary string) error {
 	s := r.schedule
 	r.logger.Info("run started", "seed", s.Seed, "node_count", s.NodeCount, "partition_count", s.PartitionCount,
-		"loses_unsynced_writes", s.LosesUnsyncedWrites, "network_delay", s.NetworkDelay)
+		"loses_unsynced_writes", s.LosesUnsyncedWrites, "network_delay", s.NetworkDelay,
+		"dead_node_timeout", s.DeadNodeTimeout, "hot_reads_per_second", s.HotReadsPerSecond)
 	documents := corpus.Config{
 		Seed: s.Seed, DocumentCount: s.DocumentCount, OrgCount: orgCount, MeanBytes: meanDocumentBytes, MaxBytes: maxDocumentBytes,
 	}
@@ -132,8 +135,10 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 		PartitionCount: s.PartitionCount,
 		SplitOrgs:      map[string]int{corpus.NewSynthetic(documents).GetOrgs()[0].Name: s.LargestOrgPartitionCount},
 		NodeArguments:  []string{"--log-retention-mib", "1"},
-		InitArguments:  s.getSplitArguments(),
-		EnableFaults:   true,
+		SpareNodeCount: 1,
+		InitArguments: append(s.getSplitArguments(),
+			"--dead-node-timeout", s.DeadNodeTimeout.String(), "--hot-reads-per-second", strconv.Itoa(s.HotReadsPerSecond)),
+		EnableFaults: true,
 		OnExit: func(exited process, err error) {
 			r.abort(fmt.Errorf("%s exited by itself (%w); its log ends with:\n%s", exited.Name, err, exited.ReadLogTail(exitLogTailBytes)))
 		},
@@ -150,7 +155,7 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 	}
 	if _, err := r.overlays.addOverlay(func(plan clusterPlan) {
 		plan.impairTraffic(processes, processes, fault.Direction{Delay: s.NetworkDelay})
-		for _, node := range r.cluster.Nodes {
+		for _, node := range slices.Concat(r.cluster.Nodes, r.cluster.SpareNodes) {
 			plan[node].BufferUnsyncedWrites = s.LosesUnsyncedWrites
 		}
 	}); err != nil {

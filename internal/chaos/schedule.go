@@ -33,6 +33,10 @@ type Schedule struct {
 	LosesUnsyncedWrites bool
 	// NetworkDelay applies to all links for the whole run. It widens the windows of races.
 	NetworkDelay time.Duration
+	// DeadNodeTimeout can be shorter than a fault, and HotReadsPerSecond below the traffic, so that
+	// replicas move without a step that asks for it.
+	DeadNodeTimeout   time.Duration
+	HotReadsPerSecond int
 	// WarmUpDuration precedes the job. It and ServeDuration, after each switch, run traffic.
 	WarmUpDuration, ServeDuration time.Duration
 	// CoolDownDuration is the time for which traffic goes on after the recovery.
@@ -109,6 +113,8 @@ func DrawSchedule(seed uint64, kinds []*Kind) Schedule {
 		}
 		schedule.Phases[window.phase] = phase
 	}
+	schedule.DeadNodeTimeout = drawElement(random, []time.Duration{2 * time.Second, time.Hour})
+	schedule.HotReadsPerSecond = drawElement(random, []int{5, 1000})
 	return schedule
 }
 

@@ -14,7 +14,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
-		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand())
+		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchResizeCommand(), newBenchCoordinationCommand())
 }
 
 // registerRunFlags adds the flags that bench and demo share.
