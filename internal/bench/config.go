@@ -64,6 +64,9 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 	p.RouterCount = cmp.Or(overrides.RouterCount, p.RouterCount)
 	p.CoreCount = cmp.Or(overrides.CoreCount, p.CoreCount)
 	p.PartitionCount = cmp.Or(overrides.PartitionCount, p.PartitionCount)
+	if p.PartitionCount > 0 {
+		p.LargestOrgPartitionCount = min(p.LargestOrgPartitionCount, p.PartitionCount)
+	}
 	p.WarmUpDuration = cmp.Or(overrides.WarmUpDuration, p.WarmUpDuration)
 	p.ServeDuration = cmp.Or(overrides.ServeDuration, p.ServeDuration)
 	if p != original {
