@@ -18,6 +18,9 @@ const (
 	fillerWriteCount = 96
 	fillerBytes      = 128 << 10
 	fillerTimeout    = 5 * time.Second
+
+	// idleDuration is long enough for a group to become quiescent.
+	idleDuration = time.Second
 )
 
 // runWhileKilled sends SIGKILL to targets, calls during, and starts them again. The caller holds
@@ -131,6 +134,19 @@ func disableNodeDuringBulkLoad(j *injection) error {
 				client.Document{Version: time.Now().UnixNano(), Body: base64.StdEncoding.EncodeToString(data)})
 		}
 		return nil
+	}, j.drawNode())
+}
+
+// disableNodeWhileIdle stops the traffic, so that the node fails while its groups send no heartbeats.
+func disableNodeWhileIdle(j *injection) error {
+	j.trafficMutex.Lock()
+	defer j.trafficMutex.Unlock()
+	j.stopTraffic()
+	sleepFor(j.ctx, idleDuration)
+	return j.disableNodes(func() error {
+		sleepFor(j.ctx, drawDuration(j.random, 0, idleDuration))
+		j.stopTraffic = j.workload.StartTraffic(traffic)
+		return j.holdFault()
 	}, j.drawNode())
 }
 

@@ -71,6 +71,7 @@ var allKinds = []*Kind{
 	{"add_node", 4, RiskAvailability, addNode},
 	{"drain_node", 4, RiskAvailability, drainNode},
 	{"dead_node", 2, RiskLostIdentity, replaceDeadNode},
+	{"idle_failure", 4, RiskAvailability, disableNodeWhileIdle},
 }
 
 // GetKindNames returns the names of all kinds of fault.

@@ -59,10 +59,12 @@ type run struct {
 	// abort ends the run with a failure.
 	abort context.CancelCauseFunc
 
-	cluster     *localcluster.Cluster
-	api         *client.Client
-	workload    *workload.Workload
-	stopTraffic func()
+	cluster  *localcluster.Cluster
+	api      *client.Client
+	workload *workload.Workload
+	// trafficMutex is held by a step that stops the traffic and starts it again.
+	trafficMutex sync.Mutex
+	stopTraffic  func()
 	// lastStatus is the most recent status that named a control leader.
 	lastStatus atomic.Pointer[client.Cluster]
 
