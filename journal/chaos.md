@@ -1,0 +1,45 @@
+# Chaos runs
+
+## Problem
+
+The end-to-end tests inject one fault at a time, at a moment that their author chose. Bugs in a system like this one need two
+faults at once, or one fault inside a window of a few milliseconds, such as between the gate and the route's delivery.
+
+## Design
+
+- **Faults are tied to phases, not to the clock.** Without faults, a cutover took 68 ms in one run (seed 1), so a fault at a random
+  time would almost never hit one. Each step starts at an offset from its phase. For the build and the switches, half of the offsets
+  are log-uniform from 1 ms, and a third are negative, which holds the call back until the fault is in effect. Half of the seeds also
+  delay every link by 1 or 4 ms, which stretches those windows.
+- **Steps overlap, unless the design excludes the pair.** A rebooted replica waits for every other voter, so a reboot during the
+  replacement of an empty disk needs an operator by design. Each kind names its risk, and a step that risks a disk holds a lock until
+  the cluster is healthy. Everything else runs concurrently, so disks are full while nodes restart, and leaders fail during replacements.
+- **Damage to the store that the node has not noticed is removed at the end of its step,** by emptying that disk. Otherwise the node
+  could lose its identity at any later time, together with another one. The cost: no run holds latent damage for more than a few seconds.
+- **Recovery is checked with the gate.** After the faults, `verify` compares both generations with the store on every replica, and the
+  replicas' permission digests with each other. Clients alone would see a diverged replica only if a query happened to reach it.
+- **Real processes, not a simulation.** A seed does not fix thread timing, so a failure may not repeat. In return, the runs include
+  Pebble, gRPC, net/http and the kernel, and that is where most of the bugs below were. `changelog.TestRandomFaults` covers the log in one process.
+
+## Bugs found
+
+`internal/chaos/regression_test.go` lists these seeds, with the length of the table of kinds that reproduces their schedules:
+`go test ./internal/chaos -run Regression -regressions`. The focused tests always run.
+
+| Seeds | Symptom | Cause | Fix | Focused test |
+| --- | --- | --- | --- | --- |
+| 283 | 89 violations of `no_earlier_route` | **A wrong answer from the Go client.** A rollback was canceled with another request's 409 as the context's cause. net/http wraps the cause, `errors.As` found the 409, and `IsOutcomeUnknown` said "not applied" of a rollback that took effect. Any caller that writes from an errgroup could hit this. | A transport error no longer wraps an `Error`. | `TestWriteCanceledByAnotherRefusalHasUnknownOutcome` |
+| 1, 20 | A node exits at every start | Pebble reports a truncated table with a plain error, so the node did not rejoin. | It counts as corruption. | `TestDamagedFileIsHarmlessOrReportedAsCorruption` |
+| 24, 322 | A node panics at every start | Pebble 2.1.7 passes nil metadata to its own corruption report when a blob file's footer is damaged. | Texts moved to the store's own files, so there are no blob files. | The same |
+| 12 | A node exits on a full disk | `ENOSPC` from a state machine's `Sync` was fatal, though it only has to postpone the log's compaction. | Compaction is retried. After any other fatal `ENOSPC`, the node reopens its data instead of exiting. | `TestFullDiskOnlyPostponesCompaction` |
+| 49, 133, 153, 248, 321, 347 | A node panics on a full disk | Pebble treats a failed write of its manifest as fatal. | That write waits for space. | `TestNodeThatStartsOnFullDiskWaitsForSpace` |
+| 184, 191, 263 | `bind: address already in use` | `localcluster` assumed that ephemeral ports start above 32000, and took no account of the machine's setting. | It reads the kernel's range. | `TestReservableRangeEndsBelowEphemeralRange` |
+
+## Changes to the test itself
+
+| Seeds | Problem | Change |
+| --- | --- | --- |
+| 107, 156 and 11 more | The job ended when a build was refused with `insufficient_disk` during `full_disk`. That refusal is the documented behaviour. | The creation is retried, and must still succeed within the run's time limit. |
+
+A wrong first guess about seed 283: the run had already been aborted, so the violations looked like an artifact of the abort. The history
+showed the rollback as `refused`, with another request's error text.
