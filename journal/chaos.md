@@ -33,6 +33,7 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 | 24, 322 | A node panics at every start | Pebble 2.1.7 passes nil metadata to its own corruption report when a blob file's footer is damaged. | Texts moved to the store's own files, so there are no blob files. | The same |
 | 12 | A node exits on a full disk | `ENOSPC` from a state machine's `Sync` was fatal, though it only has to postpone the log's compaction. | Compaction is retried. After any other fatal `ENOSPC`, the node reopens its data instead of exiting. | `TestFullDiskOnlyPostponesCompaction` |
 | 49, 133, 153, 248, 321, 347 | A node panics on a full disk | Pebble treats a failed write of its manifest as fatal. | That write waits for space. | `TestNodeThatStartsOnFullDiskWaitsForSpace` |
+| 1271, with the race detector | A node that starts on a full disk panics | Pebble's `Open` failed at its `OPTIONS` file and then panicked in its cleanup, with a table still in use. The focused test also showed a panic when the manifest cannot be created. | Only the write of a table may fail for a full disk. Pebble's other files wait for space. | `TestOpenWaitsForSpaceForEachMetadataFile` |
 | 184, 191, 263 | `bind: address already in use` | `localcluster` assumed that ephemeral ports start above 32000, and took no account of the machine's setting. | It reads the kernel's range. | `TestReservableRangeEndsBelowEphemeralRange` |
 
 ## Changes to the test itself

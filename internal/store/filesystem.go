@@ -23,15 +23,24 @@ type pebbleFilesystem struct {
 
 func (f pebbleFilesystem) Unwrap() vfs.FS { return f.FS }
 
+// Create lets only a table fail for a full disk. Pebble survives no other failure: it panics for the
+// manifest, and an Open that fails at the OPTIONS file leaves its background work running.
 func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := f.FS.Create(name, category)
-	if err != nil {
-		return nil, delayIfDiskIsFull(err)
+	for {
+		file, err := f.FS.Create(name, category)
+		switch isTable := strings.HasSuffix(name, ".sst"); {
+		case errors.Is(delayIfDiskIsFull(err), syscall.ENOSPC) && !isTable:
+			continue
+		case err != nil:
+			return nil, err
+		case isTable:
+			return tableFile{file}, nil
+		case strings.HasPrefix(f.PathBase(name), "MANIFEST-"):
+			return manifestFile{metadataFile{file}, f.texts}, nil
+		default:
+			return metadataFile{file}, nil
+		}
 	}
-	if strings.HasPrefix(f.PathBase(name), "MANIFEST-") {
-		return manifestFile{file, f.texts}, nil
-	}
-	return tableFile{file}, nil
 }
 
 // removeOptionsFiles deletes Pebble's record of the options that it last ran with. It has no checksum,
@@ -61,21 +70,27 @@ func (f tableFile) Write(data []byte) (int, error) {
 	return count, delayIfDiskIsFull(err)
 }
 
-type manifestFile struct {
-	vfs.File
-	texts *textfile.Set
-}
+type metadataFile struct{ vfs.File }
 
-// Write waits while the disk is full, because Pebble treats any error as fatal. It is Write that
-// syncs the texts, and not Sync, because unsynced bytes can survive a crash too.
-func (f manifestFile) Write(data []byte) (written int, err error) {
-	if err := f.texts.Sync(); err != nil {
-		return 0, err
-	}
+// Write waits while the disk is full.
+func (f metadataFile) Write(data []byte) (written int, err error) {
 	for {
 		count, err := f.File.Write(data[written:])
 		if written += count; !errors.Is(delayIfDiskIsFull(err), syscall.ENOSPC) {
 			return written, err
 		}
 	}
+}
+
+type manifestFile struct {
+	metadataFile
+	texts *textfile.Set
+}
+
+// Write syncs the texts, and Sync does not, because unsynced bytes can survive a crash too.
+func (f manifestFile) Write(data []byte) (int, error) {
+	if err := f.texts.Sync(); err != nil {
+		return 0, err
+	}
+	return f.metadataFile.Write(data)
 }
