@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/klauspost/compress/zstd"
@@ -17,7 +18,12 @@ import (
 // MaxTextBytes limits the length of a title plus its body.
 const MaxTextBytes = 8 << 20
 
-const digestBytes = 16
+const (
+	digestBytes      = 16
+	blockHeaderBytes = 3
+	// maxFrameBytes bounds what a snippet has to decompress. journal/request-path.md compares sizes.
+	maxFrameBytes = 16 << 10
+)
 
 var errMalformedText = errors.New("stored text has a malformed title length")
 
@@ -42,7 +48,7 @@ var getDecoder = sync.OnceValue(func() *zstd.Decoder {
 // EncodeContent builds a content register value. The title stays uncompressed, so that a hit
 // without a snippet needs no decompression:
 //
-//	uvarint title length | title | zstd frame of the body (empty for an empty body)
+//	uvarint title length | title | zstd frames of the body (none for an empty body)
 func EncodeContent(title, body, attributes []byte) *pb.Content {
 	text := make([]byte, 0, binary.MaxVarintLen32+len(title)+len(body)/2+32)
 	text = append(binary.AppendUvarint(text, uint64(len(title))), title...)
@@ -50,7 +56,10 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 	digest.Write(text)
 	digest.Write(body)
 	if len(body) > 0 {
-		text = getEncoder().EncodeAll(body, text)
+		frameCount := (len(body) + maxFrameBytes - 1) / maxFrameBytes
+		for part := range slices.Chunk(body, (len(body)+frameCount-1)/frameCount) {
+			text = getEncoder().EncodeAll(part, text)
+		}
 	}
 	return &pb.Content{
 		Text:       text,
@@ -80,4 +89,29 @@ func DecodeText(text, bodyBuffer []byte) (title, body []byte, err error) {
 		return nil, nil, fmt.Errorf("decompress stored body: %w", err)
 	}
 	return title, body, nil
+}
+
+// DecodeExcerpt decompresses only the frames of compressedBody that overlap the body's bytes from
+// start to end. It appends them to buffer, and returns the offset in the body at which they begin.
+func DecodeExcerpt(compressedBody []byte, start, end int, buffer []byte) (excerpt []byte, excerptStart int, err error) {
+	first, limit := 0, 0 // the frames, in compressedBody
+	for offset := 0; limit < len(compressedBody) && offset < end; {
+		if offset <= start {
+			first, excerptStart = limit, offset
+		}
+		var header zstd.Header
+		if err := header.Decode(compressedBody[limit:]); err != nil {
+			return nil, 0, fmt.Errorf("frame header at offset %d of stored body: %w", limit, err)
+		}
+		if !header.HasFCS || !header.FirstBlock.Last || header.HasCheckSum {
+			limit = len(compressedBody) // The frame's end is not known without decoding it.
+			break
+		}
+		limit = min(limit+header.HeaderSize+blockHeaderBytes+header.FirstBlock.CompressedSize, len(compressedBody))
+		offset += int(header.FrameContentSize)
+	}
+	if excerpt, err = getDecoder().DecodeAll(compressedBody[first:limit], buffer); err != nil {
+		return nil, 0, fmt.Errorf("decompress stored body: %w", err)
+	}
+	return excerpt, excerptStart, nil
 }

@@ -2,6 +2,7 @@ package document
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"strings"
 	"testing"
 )
@@ -26,6 +27,27 @@ func TestDecodeTextRejectsMalformedInput(t *testing.T) {
 	for _, text := range [][]byte{nil, {5, 'a'}, {0, 1, 2, 3, 4, 5}} {
 		if _, _, err := DecodeText(text, nil); err == nil {
 			t.Errorf("DecodeText(%v) succeeded", text)
+		}
+	}
+}
+
+func TestExcerptCoversItsRange(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		// Alphabets of 1 and 256 letters give run-length and raw blocks.
+		body, alphabetSize := make([]byte, random.IntN(1<<random.IntN(19))), []int{1, 20, 256}[random.IntN(3)]
+		for i := range body {
+			body[i] = byte(random.IntN(alphabetSize))
+		}
+		_, framed, _ := DecodeTitle(EncodeContent(nil, body, nil).Text)
+		start := random.IntN(len(body) + 1)
+		end := start + 1 + random.IntN(2000)
+		for i, compressed := range [][]byte{framed, getEncoder().EncodeAll(body, nil)} {
+			excerpt, offset, err := DecodeExcerpt(compressed, start, end, nil)
+			if err != nil || offset > start || offset+len(excerpt) < min(end, len(body)) || !bytes.HasPrefix(body[offset:], excerpt) ||
+				i == 0 && len(excerpt) > 2*maxFrameBytes {
+				t.Fatalf("range %d to %d of %d bytes: excerpt of %d bytes at %d, error %v", start, end, len(body), len(excerpt), offset, err)
+			}
 		}
 	}
 }
