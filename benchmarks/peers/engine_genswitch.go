@@ -147,11 +147,12 @@ func executeQuery(ctx context.Context, scheme *analysis.Scheme, view *search.Vie
 		q.Words = `"` + q.Words + `"`
 	}
 	query := search.ParseQuery(scheme, q.Words, q.Type == "or")
-	statistics, err := view.CollectStatistics(query)
+	lookup := view.NewLookup(query)
+	statistics, err := lookup.CollectStatistics()
 	if err != nil {
 		return 0, err
 	}
-	hits, err := view.Search(ctx, query, search.Options{Statistics: statistics, Limit: hitLimit})
+	hits, err := lookup.Search(ctx, search.Options{Statistics: statistics, Limit: hitLimit})
 	return len(hits), err
 }
 

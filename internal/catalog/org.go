@@ -44,6 +44,8 @@ type Org struct {
 	size          Size
 	revision      keyspace.Timestamp
 	textRevision  keyspace.Timestamp
+	aclRevision   keyspace.Timestamp
+	grants        *grantIndex // nil until it is needed
 	subscriptions []*Subscription
 	// view is nil after a change, until it is next requested.
 	view *View
@@ -63,7 +65,7 @@ func (o *Org) GetView() *View {
 func (o *Org) getViewLocked() *View {
 	if o.view == nil {
 		o.view = &View{
-			Revision: o.revision, TextRevision: o.textRevision, Size: o.size,
+			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision, Size: o.size,
 			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(),
 		}
 	}
@@ -99,10 +101,12 @@ func (o *Org) setDocument(update store.Update) bool {
 	defer o.mutex.Unlock()
 	o.view, o.revision = nil, max(o.revision, update.Timestamp)
 	ordinal, wasLive := o.ordinals[update.PreviousTextTimestamp]
+	hasNewACL := true
 	switch {
 	case wasLive:
 		previous, _ := o.documents.getSlot(uint32(ordinal))
 		o.size.Add(Size{-1, -int64(previous.TextBytes)})
+		hasNewACL = previous.ACLVersion != entry.ACLVersion
 	case !document.IsLive():
 		return false
 	case len(o.freeOrdinals) > 0:
@@ -113,6 +117,10 @@ func (o *Org) setDocument(update store.Update) bool {
 	o.documents.setSlot(uint32(ordinal), entry, payload)
 	if document.IsLive() {
 		o.size.Add(Size{1, int64(entry.TextBytes)})
+		if hasNewACL {
+			o.recordGrantsLocked(ordinal, payload[:int(entry.allowCount)*principalIDBytes])
+			o.aclRevision = max(o.aclRevision, keyspace.Timestamp(document.AclTimestamp))
+		}
 	}
 	if entry.TextTimestamp == update.PreviousTextTimestamp {
 		return false

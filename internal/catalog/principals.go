@@ -88,12 +88,19 @@ func (s *Subject) addID(id principalID) (isNew bool) {
 	return !found
 }
 
+func (s *Subject) holdsID(id principalID) bool {
+	return s.filter[id/64%4]&(1<<(id%64)) != 0 && s.searchID(id)
+}
+
+func (s *Subject) searchID(id principalID) bool {
+	_, found := slices.BinarySearch(s.ids, id)
+	return found
+}
+
 func (s *Subject) holdsAny(encodedIDs []byte) bool {
 	for ; len(encodedIDs) > 0; encodedIDs = encodedIDs[principalIDBytes:] {
-		if id := decodePrincipalID(encodedIDs); s.filter[id/64%4]&(1<<(id%64)) != 0 {
-			if _, found := slices.BinarySearch(s.ids, id); found {
-				return true
-			}
+		if s.holdsID(decodePrincipalID(encodedIDs)) {
+			return true
 		}
 	}
 	return false

@@ -48,7 +48,7 @@ func (o *Org) getFirstHash(first keyspace.Key) uint64 {
 
 func (o *Org) copyDocuments(firstHash uint64) *Org {
 	view, copied := o.GetView(), newOrg(o.Name)
-	copied.revision, copied.textRevision = view.Revision, view.TextRevision
+	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
 	// With equal principal IDs, payloads are copied as they are.
 	copied.principals.ids, copied.principals.names = maps.Clone(o.principals.ids), slices.Clone(o.principals.names)
 	for ordinal, entry := range view.GetEntries() {

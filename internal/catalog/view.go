@@ -13,7 +13,9 @@ type View struct {
 	// text change. Within one Catalog, equal revisions mean equal state.
 	Revision     keyspace.Timestamp
 	TextRevision keyspace.Timestamp
-	Size         Size
+	// ACLRevision is at or after the last ACL write of every live document.
+	ACLRevision keyspace.Timestamp
+	Size        Size
 
 	org         *Org
 	documents   tableView[Entry]

@@ -103,10 +103,15 @@ func (t *tracker) attachSegment(loaded *segment.Segment) (attached catalog.Size)
 
 // addMissingLocked adds and visits the documents of loaded that are current and not yet indexed.
 func (t *tracker) addMissingLocked(loaded *segment.Segment, visit func(catalog.Ordinal, catalog.Entry)) {
-	ordinals := make([]search.Ordinal, loaded.GetDocumentCount())
+	ordinals := slices.Repeat([]search.Ordinal{search.NoOrdinal}, loaded.GetDocumentCount())
 	for i := range ordinals {
-		ordinals[i] = search.NoOrdinal
-		ordinal, entry, found := t.org.FindDocument(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
+		var keyHash, textTimestamp uint64
+		if err := loaded.ReadTable(func() { keyHash, textTimestamp = loaded.GetKeyHash(i), loaded.GetTextTimestamp(i) }); err != nil {
+			// The next round finds these documents missing, and indexes them.
+			t.generation.indexer.Logger.Error("segment is unreadable", "org", t.org.Name, "error", err)
+			break
+		}
+		ordinal, entry, found := t.org.FindDocument(keyHash, keyspace.Timestamp(textTimestamp))
 		if found && t.isMissingLocked(ordinal, entry) && !t.isOmitted(ordinal) {
 			ordinals[i] = search.Ordinal(ordinal)
 			visit(ordinal, entry)

@@ -213,10 +213,10 @@ func TestDamagedFileIsRebuiltFromTheStore(t *testing.T) {
 		f.reopenGeneration(false)
 
 		query := search.ParseQuery(f.generation.Scheme, "common", false)
-		statistics, err := f.pinFreshView().Index.CollectStatistics(query)
+		statistics, err := f.pinFreshView().Index.NewLookup(query).CollectStatistics()
 		if err != nil {
 			f.generation.ReportIndexError(f.catalog.GetOrg(org), err)
-			statistics, err = f.pinFreshView().Index.CollectStatistics(query)
+			statistics, err = f.pinFreshView().Index.NewLookup(query).CollectStatistics()
 		}
 		if err != nil || statistics.ChunkFrequencies[0] != 200 {
 			t.Fatalf("damage at %d%%: statistics = %v, error = %v", percent, statistics, err)

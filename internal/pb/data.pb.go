@@ -895,8 +895,10 @@ type SearchRequest struct {
 	// Return statistics and no hits. The home partition also returns the principals of user.
 	StatisticsOnly bool `protobuf:"varint,12,opt,name=statistics_only,json=statisticsOnly,proto3" json:"statistics_only,omitempty"`
 	// If set, scores use these and not the partition's own.
-	Statistics    *Statistics  `protobuf:"bytes,13,opt,name=statistics,proto3" json:"statistics,omitempty"`
-	After         *SearchAfter `protobuf:"bytes,14,opt,name=after,proto3" json:"after,omitempty"`
+	Statistics *Statistics  `protobuf:"bytes,13,opt,name=statistics,proto3" json:"statistics,omitempty"`
+	After      *SearchAfter `protobuf:"bytes,14,opt,name=after,proto3" json:"after,omitempty"`
+	// Return text references in place of titles and snippets.
+	DeferTexts    bool `protobuf:"varint,15,opt,name=defer_texts,json=deferTexts,proto3" json:"defer_texts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1029,6 +1031,82 @@ func (x *SearchRequest) GetAfter() *SearchAfter {
 	return nil
 }
 
+func (x *SearchRequest) GetDeferTexts() bool {
+	if x != nil {
+		return x.DeferTexts
+	}
+	return false
+}
+
+// An immutable stored text, and the byte range of its body in which a match starts.
+type TextReference struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	DocumentHash  uint64                 `protobuf:"fixed64,1,opt,name=document_hash,json=documentHash,proto3" json:"document_hash,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	MatchStart    uint32                 `protobuf:"varint,3,opt,name=match_start,json=matchStart,proto3" json:"match_start,omitempty"`
+	MatchEnd      uint32                 `protobuf:"varint,4,opt,name=match_end,json=matchEnd,proto3" json:"match_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextReference) Reset() {
+	*x = TextReference{}
+	mi := &file_data_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextReference) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextReference) ProtoMessage() {}
+
+func (x *TextReference) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextReference.ProtoReflect.Descriptor instead.
+func (*TextReference) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TextReference) GetDocumentHash() uint64 {
+	if x != nil {
+		return x.DocumentHash
+	}
+	return 0
+}
+
+func (x *TextReference) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *TextReference) GetMatchStart() uint32 {
+	if x != nil {
+		return x.MatchStart
+	}
+	return 0
+}
+
+func (x *TextReference) GetMatchEnd() uint32 {
+	if x != nil {
+		return x.MatchEnd
+	}
+	return 0
+}
+
 type Hit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1037,15 +1115,17 @@ type Hit struct {
 	Title   string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
 	Snippet string                 `protobuf:"bytes,5,opt,name=snippet,proto3" json:"snippet,omitempty"`
 	// Alternating start and end byte offsets in snippet.
-	Highlights    []uint32 `protobuf:"varint,6,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
-	AclVersion    int64    `protobuf:"varint,7,opt,name=acl_version,json=aclVersion,proto3" json:"acl_version,omitempty"`
+	Highlights []uint32 `protobuf:"varint,6,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
+	AclVersion int64    `protobuf:"varint,7,opt,name=acl_version,json=aclVersion,proto3" json:"acl_version,omitempty"`
+	// Set until title and snippet are.
+	Text          *TextReference `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1137,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1150,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hit) GetId() string {
@@ -1122,6 +1202,13 @@ func (x *Hit) GetAclVersion() int64 {
 	return 0
 }
 
+func (x *Hit) GetText() *TextReference {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
 type SearchResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Range          *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1134,14 +1221,18 @@ type SearchResponse struct {
 	// The partition's own statistics, unless the request supplied some.
 	Statistics *Statistics `protobuf:"bytes,7,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// Set if statistics_only and user are.
-	Principals    *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
+	Principals *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
+	// The timestamp of the organization's last change in the partition.
+	Revision uint64 `protobuf:"fixed64,9,opt,name=revision,proto3" json:"revision,omitempty"`
+	// At or after the last ACL write of each of its live documents.
+	AclRevision   uint64 `protobuf:"fixed64,10,opt,name=acl_revision,json=aclRevision,proto3" json:"acl_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1244,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1257,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SearchResponse) GetRange() *KeyRange {
@@ -1225,6 +1316,149 @@ func (x *SearchResponse) GetPrincipals() *Principals {
 	return nil
 }
 
+func (x *SearchResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetAclRevision() uint64 {
+	if x != nil {
+		return x.AclRevision
+	}
+	return 0
+}
+
+type FetchTextsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Org           string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
+	GenerationId  uint64                 `protobuf:"varint,3,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	Query         string                 `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
+	Snippets      bool                   `protobuf:"varint,5,opt,name=snippets,proto3" json:"snippets,omitempty"`
+	Texts         []*TextReference       `protobuf:"bytes,6,rep,name=texts,proto3" json:"texts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchTextsRequest) Reset() {
+	*x = FetchTextsRequest{}
+	mi := &file_data_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchTextsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchTextsRequest) ProtoMessage() {}
+
+func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
+func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FetchTextsRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *FetchTextsRequest) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *FetchTextsRequest) GetGenerationId() uint64 {
+	if x != nil {
+		return x.GenerationId
+	}
+	return 0
+}
+
+func (x *FetchTextsRequest) GetQuery() string {
+	if x != nil {
+		return x.Query
+	}
+	return ""
+}
+
+func (x *FetchTextsRequest) GetSnippets() bool {
+	if x != nil {
+		return x.Snippets
+	}
+	return false
+}
+
+func (x *FetchTextsRequest) GetTexts() []*TextReference {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
+type FetchTextsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The title and the snippet of each text.
+	Hits          []*Hit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FetchTextsResponse) Reset() {
+	*x = FetchTextsResponse{}
+	mi := &file_data_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchTextsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchTextsResponse) ProtoMessage() {}
+
+func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
+func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *FetchTextsResponse) GetHits() []*Hit {
+	if x != nil {
+		return x.Hits
+	}
+	return nil
+}
+
 type ReadChangesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1243,7 +1477,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1255,7 +1489,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1268,7 +1502,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadChangesRequest) GetPartitionId() uint32 {
@@ -1325,7 +1559,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1571,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1584,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Change) GetTimestamp() uint64 {
@@ -1388,7 +1622,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1400,7 +1634,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1413,7 +1647,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReadChangesResponse) GetRange() *KeyRange {
@@ -1458,7 +1692,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1704,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1717,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -1530,7 +1764,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1776,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1789,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -1575,7 +1809,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1821,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1834,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -1627,7 +1861,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1873,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1886,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -1715,7 +1949,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1961,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1974,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -1800,7 +2034,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2046,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2059,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 type GenerationStatus struct {
@@ -1846,7 +2080,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +2092,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +2105,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -1948,7 +2182,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2194,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2207,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -2044,7 +2278,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2056,7 +2290,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2069,7 +2303,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -2159,7 +2393,7 @@ const file_data_proto_rawDesc = "" +
 	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"3\n" +
 	"\vSearchAfter\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xf1\x03\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\x92\x04\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2179,7 +2413,15 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"statistics\x18\r \x01(\v2\x18.genswitch.v1.StatisticsR\n" +
 	"statistics\x12/\n" +
-	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\"\xb6\x01\n" +
+	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\x12\x1f\n" +
+	"\vdefer_texts\x18\x0f \x01(\bR\n" +
+	"deferTexts\"\x90\x01\n" +
+	"\rTextReference\x12#\n" +
+	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
+	"\vmatch_start\x18\x03 \x01(\rR\n" +
+	"matchStart\x12\x1b\n" +
+	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\xe7\x01\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -2190,7 +2432,8 @@ const file_data_proto_rawDesc = "" +
 	"highlights\x18\x06 \x03(\rR\n" +
 	"highlights\x12\x1f\n" +
 	"\vacl_version\x18\a \x01(\x03R\n" +
-	"aclVersion\"\xd8\x02\n" +
+	"aclVersion\x12/\n" +
+	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\"\x97\x03\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2203,7 +2446,19 @@ const file_data_proto_rawDesc = "" +
 	"statistics\x128\n" +
 	"\n" +
 	"principals\x18\b \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\xcc\x01\n" +
+	"principals\x12\x1a\n" +
+	"\brevision\x18\t \x01(\x06R\brevision\x12!\n" +
+	"\facl_revision\x18\n" +
+	" \x01(\x06R\vaclRevision\"\xd2\x01\n" +
+	"\x11FetchTextsRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
+	"\rgeneration_id\x18\x03 \x01(\x04R\fgenerationId\x12\x14\n" +
+	"\x05query\x18\x04 \x01(\tR\x05query\x12\x1a\n" +
+	"\bsnippets\x18\x05 \x01(\bR\bsnippets\x121\n" +
+	"\x05texts\x18\x06 \x03(\v2\x1b.genswitch.v1.TextReferenceR\x05texts\";\n" +
+	"\x12FetchTextsResponse\x12%\n" +
+	"\x04hits\x18\x01 \x03(\v2\x11.genswitch.v1.HitR\x04hits\"\xcc\x01\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -2285,12 +2540,14 @@ const file_data_proto_rawDesc = "" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_DUPLICATE\x10\x02\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
-	"\x18OUTCOME_VERSION_CONFLICT\x10\x042\xf9\x05\n" +
+	"\x18OUTCOME_VERSION_CONFLICT\x10\x042\xca\x06\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
 	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12C\n" +
-	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12R\n" +
+	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12O\n" +
+	"\n" +
+	"FetchTexts\x12\x1f.genswitch.v1.FetchTextsRequest\x1a .genswitch.v1.FetchTextsResponse\x12R\n" +
 	"\vResolveUser\x12 .genswitch.v1.ResolveUserRequest\x1a!.genswitch.v1.ResolveUserResponse\x12R\n" +
 	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12N\n" +
 	"\x0eSplitPartition\x12#.genswitch.v1.SplitPartitionRequest\x1a\x17.genswitch.v1.SplitList\x12F\n" +
@@ -2312,7 +2569,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_data_proto_goTypes = []any{
 	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
 	(Outcome)(0),                  // 1: genswitch.v1.Outcome
@@ -2329,80 +2586,88 @@ var file_data_proto_goTypes = []any{
 	(*Statistics)(nil),            // 12: genswitch.v1.Statistics
 	(*SearchAfter)(nil),           // 13: genswitch.v1.SearchAfter
 	(*SearchRequest)(nil),         // 14: genswitch.v1.SearchRequest
-	(*Hit)(nil),                   // 15: genswitch.v1.Hit
-	(*SearchResponse)(nil),        // 16: genswitch.v1.SearchResponse
-	(*ReadChangesRequest)(nil),    // 17: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                // 18: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),   // 19: genswitch.v1.ReadChangesResponse
-	(*SplitPartitionRequest)(nil), // 20: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),     // 21: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),             // 22: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),         // 23: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 24: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),      // 25: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),      // 26: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),         // 27: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),     // 28: genswitch.v1.GetStatusResponse
-	(*Operation)(nil),             // 29: genswitch.v1.Operation
-	(*Configuration)(nil),         // 30: genswitch.v1.Configuration
-	(*KeyRange)(nil),              // 31: genswitch.v1.KeyRange
-	(*Key)(nil),                   // 32: genswitch.v1.Key
-	(*Split)(nil),                 // 33: genswitch.v1.Split
+	(*TextReference)(nil),         // 15: genswitch.v1.TextReference
+	(*Hit)(nil),                   // 16: genswitch.v1.Hit
+	(*SearchResponse)(nil),        // 17: genswitch.v1.SearchResponse
+	(*FetchTextsRequest)(nil),     // 18: genswitch.v1.FetchTextsRequest
+	(*FetchTextsResponse)(nil),    // 19: genswitch.v1.FetchTextsResponse
+	(*ReadChangesRequest)(nil),    // 20: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                // 21: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),   // 22: genswitch.v1.ReadChangesResponse
+	(*SplitPartitionRequest)(nil), // 23: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),     // 24: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),             // 25: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),         // 26: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),        // 27: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),      // 28: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),      // 29: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),         // 30: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),     // 31: genswitch.v1.GetStatusResponse
+	(*Operation)(nil),             // 32: genswitch.v1.Operation
+	(*Configuration)(nil),         // 33: genswitch.v1.Configuration
+	(*KeyRange)(nil),              // 34: genswitch.v1.KeyRange
+	(*Key)(nil),                   // 35: genswitch.v1.Key
+	(*Split)(nil),                 // 36: genswitch.v1.Split
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	29, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	32, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	30, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	31, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	31, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	33, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	34, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	34, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	7,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	29, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	32, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
 	7,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
 	7,  // 11: genswitch.v1.SearchRequest.principals:type_name -> genswitch.v1.Principals
 	12, // 12: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	13, // 13: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
-	31, // 14: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	15, // 15: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	12, // 16: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	7,  // 17: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	29, // 18: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	31, // 19: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	18, // 20: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	31, // 21: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	32, // 22: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	33, // 23: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	31, // 24: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	31, // 25: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	26, // 26: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	27, // 27: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 28: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 29: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 30: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	14, // 31: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
-	10, // 32: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	17, // 33: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	20, // 34: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	21, // 35: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	23, // 36: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	25, // 37: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 38: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 39: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 40: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	16, // 41: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	11, // 42: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	19, // 43: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	22, // 44: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	22, // 45: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	24, // 46: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	28, // 47: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	38, // [38:48] is the sub-list for method output_type
-	28, // [28:38] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 14: genswitch.v1.Hit.text:type_name -> genswitch.v1.TextReference
+	34, // 15: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	16, // 16: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	12, // 17: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	7,  // 18: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
+	15, // 19: genswitch.v1.FetchTextsRequest.texts:type_name -> genswitch.v1.TextReference
+	16, // 20: genswitch.v1.FetchTextsResponse.hits:type_name -> genswitch.v1.Hit
+	32, // 21: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	34, // 22: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	21, // 23: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	34, // 24: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	35, // 25: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	36, // 26: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	34, // 27: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	34, // 28: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	29, // 29: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	30, // 30: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 31: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 32: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 33: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	14, // 34: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
+	18, // 35: genswitch.v1.Data.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	10, // 36: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	20, // 37: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	23, // 38: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	24, // 39: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	26, // 40: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	28, // 41: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 42: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 43: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 44: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	17, // 45: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
+	19, // 46: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	11, // 47: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	22, // 48: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	25, // 49: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	25, // 50: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	27, // 51: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	31, // 52: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	42, // [42:53] is the sub-list for method output_type
+	31, // [31:42] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2417,7 +2682,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

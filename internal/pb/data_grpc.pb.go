@@ -23,6 +23,7 @@ const (
 	Data_Append_FullMethodName         = "/genswitch.v1.Data/Append"
 	Data_GetDocument_FullMethodName    = "/genswitch.v1.Data/GetDocument"
 	Data_Search_FullMethodName         = "/genswitch.v1.Data/Search"
+	Data_FetchTexts_FullMethodName     = "/genswitch.v1.Data/FetchTexts"
 	Data_ResolveUser_FullMethodName    = "/genswitch.v1.Data/ResolveUser"
 	Data_ReadChanges_FullMethodName    = "/genswitch.v1.Data/ReadChanges"
 	Data_SplitPartition_FullMethodName = "/genswitch.v1.Data/SplitPartition"
@@ -46,6 +47,8 @@ type DataClient interface {
 	GetDocument(ctx context.Context, in *GetDocumentRequest, opts ...grpc.CallOption) (*GetDocumentResponse, error)
 	// Any replica, behind the read barrier.
 	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
+	// Any replica. Completes hits of a search with defer_texts.
+	FetchTexts(ctx context.Context, in *FetchTextsRequest, opts ...grpc.CallOption) (*FetchTextsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(ctx context.Context, in *ResolveUserRequest, opts ...grpc.CallOption) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -102,6 +105,16 @@ func (c *dataClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SearchResponse)
 	err := c.cc.Invoke(ctx, Data_Search_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) FetchTexts(ctx context.Context, in *FetchTextsRequest, opts ...grpc.CallOption) (*FetchTextsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FetchTextsResponse)
+	err := c.cc.Invoke(ctx, Data_FetchTexts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -183,6 +196,8 @@ type DataServer interface {
 	GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error)
 	// Any replica, behind the read barrier.
 	Search(context.Context, *SearchRequest) (*SearchResponse, error)
+	// Any replica. Completes hits of a search with defer_texts.
+	FetchTexts(context.Context, *FetchTextsRequest) (*FetchTextsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -216,6 +231,9 @@ func (UnimplementedDataServer) GetDocument(context.Context, *GetDocumentRequest)
 }
 func (UnimplementedDataServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
+}
+func (UnimplementedDataServer) FetchTexts(context.Context, *FetchTextsRequest) (*FetchTextsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FetchTexts not implemented")
 }
 func (UnimplementedDataServer) ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveUser not implemented")
@@ -324,6 +342,24 @@ func _Data_Search_Handler(srv interface{}, ctx context.Context, dec func(interfa
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DataServer).Search(ctx, req.(*SearchRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_FetchTexts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FetchTextsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).FetchTexts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_FetchTexts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).FetchTexts(ctx, req.(*FetchTextsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -458,6 +494,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Search",
 			Handler:    _Data_Search_Handler,
+		},
+		{
+			MethodName: "FetchTexts",
+			Handler:    _Data_FetchTexts_Handler,
 		},
 		{
 			MethodName: "ResolveUser",

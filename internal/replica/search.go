@@ -8,7 +8,6 @@ import (
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/attribute"
 	"github.com/genswitch/genswitch/internal/catalog"
-	"github.com/genswitch/genswitch/internal/document"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
@@ -53,10 +52,14 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 			return nil, err
 		}
 		defer release()
+		query := search.ParseQuery(g.Scheme, request.Query, request.MatchAny)
 		execution := searchExecution{
 			store: s.store.Reader, state: current, view: view, request: request,
-			query:    search.ParseQuery(g.Scheme, request.Query, request.MatchAny),
-			response: &pb.SearchResponse{Range: current.keys.Encode(), GenerationId: settings.Id, GenerationName: settings.Name, Stale: view.IsStale},
+			query: query, lookup: view.Index.NewLookup(query),
+			response: &pb.SearchResponse{
+				Range: current.keys.Encode(), GenerationId: settings.Id, GenerationName: settings.Name, Stale: view.IsStale,
+				Revision: uint64(view.Catalog.Revision), AclRevision: uint64(view.Catalog.ACLRevision),
+			},
 		}
 		if err := execution.fillResponse(ctx); err != nil {
 			if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
@@ -114,6 +117,7 @@ type searchExecution struct {
 	view     generation.View
 	request  *pb.SearchRequest
 	query    *search.Query
+	lookup   *search.Lookup
 	response *pb.SearchResponse
 }
 
@@ -130,13 +134,13 @@ func (e *searchExecution) fillResponse(ctx context.Context) error {
 	}
 	// One more hit than the limit tells whether another page follows.
 	options := search.Options{Statistics: statistics, Limit: int(e.request.Limit) + 1}
-	if options.Accept, err = e.buildAcceptFunction(); err != nil {
+	if err := e.setFilters(&options); err != nil {
 		return err
 	}
 	if after := e.request.After; after != nil {
 		options.After = &search.After{Score: after.Score, ID: after.Id}
 	}
-	hits, err := e.view.Index.Search(ctx, e.query, options)
+	hits, err := e.lookup.Search(ctx, options)
 	if errors.Is(err, search.ErrStatisticsMismatch) {
 		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
 	} else if err != nil {
@@ -145,7 +149,15 @@ func (e *searchExecution) fillResponse(ctx context.Context) error {
 	if len(hits) > int(e.request.Limit) {
 		hits, e.response.HasMore = hits[:e.request.Limit], true
 	}
-	return e.fetchHits(ctx, hits)
+	e.response.Hits = e.convertHits(hits)
+	if e.request.DeferTexts {
+		return nil
+	}
+	var snippetQuery *search.Query
+	if e.request.Snippets {
+		snippetQuery = e.query
+	}
+	return fillTexts(ctx, e.store, e.request.Org, snippetQuery, e.response.Hits)
 }
 
 func (e *searchExecution) getStatistics() (search.Statistics, error) {
@@ -155,7 +167,7 @@ func (e *searchExecution) getStatistics() (search.Statistics, error) {
 			ChunkCount: given.ChunkCount, ChunkTokenCount: given.ChunkTokenCount, ChunkFrequencies: given.ChunkFrequencies,
 		}, nil
 	}
-	own, err := e.view.Index.CollectStatistics(e.query)
+	own, err := e.lookup.CollectStatistics()
 	e.response.Statistics = &pb.Statistics{
 		DocumentCount: own.DocumentCount, TitleTokenCount: own.TitleTokenCount, TitleFrequencies: own.TitleFrequencies,
 		ChunkCount: own.ChunkCount, ChunkTokenCount: own.ChunkTokenCount, ChunkFrequencies: own.ChunkFrequencies,
@@ -163,53 +175,43 @@ func (e *searchExecution) getStatistics() (search.Statistics, error) {
 	return own, err
 }
 
-// buildAcceptFunction returns the catalog's decision on a proposed hit: it must be the document's
+// setFilters makes the catalog decide on each proposed hit: it must be the document's
 // current text, readable by the user, and pass the filter.
-func (e *searchExecution) buildAcceptFunction() (func(search.Ordinal, uint64) bool, error) {
+func (e *searchExecution) setFilters(options *search.Options) error {
 	subject, err := e.state.resolveSubject(e.view.Catalog, e.request.Org, e.request.User, e.request.Principals)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	var filter *attribute.Filter
 	if len(e.request.Filter) > 0 && !fault.IsPlanted(fault.IgnoreFilters) {
 		if filter, err = attribute.ParseFilter(e.request.Filter); err != nil {
-			return nil, apierror.New(apierror.InvalidRequest, "filter: %v", err)
+			return apierror.New(apierror.InvalidRequest, "filter: %v", err)
 		}
 	}
 	documents := e.view.Catalog
-	return func(ordinal search.Ordinal, textTimestamp uint64) bool {
+	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
 		entry := documents.GetDocument(catalog.Ordinal(ordinal))
 		return uint64(entry.TextTimestamp) == textTimestamp && subject.CanRead(&entry) && (filter == nil || filter.Matches(entry.GetAttributes()))
-	}, nil
-}
-
-// fetchHits reads the title and snippet of exactly the text that the view names.
-func (e *searchExecution) fetchHits(ctx context.Context, hits []search.Hit) error {
-	var body []byte
-	for _, hit := range hits {
-		entry := e.view.Catalog.GetDocument(catalog.Ordinal(hit.Ordinal))
-		fetched := &pb.Hit{Id: hit.ID, Version: entry.Version, AclVersion: entry.ACLVersion, Score: hit.Score}
-		err := e.store.ReadText(e.view.Catalog.GetTextKey(entry.Entry), func(_, text []byte) (err error) {
-			var title []byte
-			if e.request.Snippets {
-				title, body, err = document.DecodeText(text, body[:0])
-			} else {
-				title, _, err = document.DecodeTitle(text)
-			}
-			fetched.Title = string(title)
-			return err
-		})
-		if err = errors.Join(err, ctx.Err()); err != nil {
-			return err
+	}
+	options.ListAccepted = func(maxCount int) ([]search.Ordinal, bool) {
+		readable, isComplete := documents.ListReadable(subject, maxCount)
+		ordinals := make([]search.Ordinal, len(readable))
+		for i, ordinal := range readable {
+			ordinals[i] = search.Ordinal(ordinal)
 		}
-		if e.request.Snippets {
-			var highlights [][2]int
-			fetched.Snippet, highlights = e.query.BuildSnippet(hit, body)
-			for _, highlight := range highlights {
-				fetched.Highlights = append(fetched.Highlights, uint32(highlight[0]), uint32(highlight[1]))
-			}
-		}
-		e.response.Hits = append(e.response.Hits, fetched)
+		return ordinals, isComplete
 	}
 	return nil
+}
+
+// convertHits returns hits that refer to exactly the texts that the view names.
+func (e *searchExecution) convertHits(hits []search.Hit) []*pb.Hit {
+	converted, values, texts := make([]*pb.Hit, len(hits)), make([]pb.Hit, len(hits)), make([]pb.TextReference, len(hits))
+	for i, hit := range hits {
+		entry := e.view.Catalog.GetDocument(catalog.Ordinal(hit.Ordinal))
+		texts[i] = pb.TextReference{DocumentHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), MatchStart: hit.ChunkStart, MatchEnd: hit.ChunkEnd}
+		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, AclVersion: entry.ACLVersion, Score: hit.Score, Text: &texts[i]}
+		converted[i] = &values[i]
+	}
+	return converted
 }

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -32,6 +33,7 @@ type fakeNode struct {
 	pb.UnimplementedControlServer
 
 	mutex         sync.Mutex
+	fetchedCount  int
 	onWrite       func(*pb.WriteRequest) (*pb.WriteResponse, error)
 	onAppend      func(*pb.AppendRequest) (*pb.AppendResponse, error)
 	onGetDocument func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error)
@@ -61,6 +63,16 @@ func (n *fakeNode) GetDocument(_ context.Context, r *pb.GetDocumentRequest) (*pb
 
 func (n *fakeNode) Search(_ context.Context, r *pb.SearchRequest) (*pb.SearchResponse, error) {
 	return runScript(n, &n.onSearch, r)
+}
+
+// FetchTexts makes a title from each text reference.
+func (n *fakeNode) FetchTexts(_ context.Context, r *pb.FetchTextsRequest) (*pb.FetchTextsResponse, error) {
+	reply := &pb.FetchTextsResponse{}
+	for _, text := range r.Texts {
+		reply.Hits = append(reply.Hits, &pb.Hit{Title: fmt.Sprintf("%d-%d", text.GetTimestamp(), r.PartitionId)})
+	}
+	n.runLocked(func() { n.fetchedCount += len(r.Texts) })
+	return reply, nil
 }
 
 func (n *fakeNode) ResolveUser(_ context.Context, r *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {

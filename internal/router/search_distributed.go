@@ -3,8 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,13 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
-const (
-	generationRetryDelay = 20 * time.Millisecond
-	// A query whose user's memberships change during every scoring round settles for a stale answer
-	// after both this many rounds and this much time.
-	minExactRounds      = 4
-	exactScoringTimeout = 500 * time.Millisecond
-)
+const generationRetryDelay = 20 * time.Millisecond
 
 // distributedSearch is one query of an organization that spans several partitions.
 type distributedSearch struct {
@@ -129,56 +121,6 @@ func addStatistics(sum, part *pb.Statistics) error {
 	return nil
 }
 
-// hitState identifies the values of a document's two registers. Versions only rise, so a state
-// that is seen twice held at every instant in between.
-type hitState struct {
-	id                  string
-	version, aclVersion int64
-}
-
-// scoreWithStableMemberships scores with the generation, the statistics and the principals of
-// first. Old memberships must not meet new content, so it repeats the round until the user's
-// memberships did not change during it.
-//
-// That may never happen. A round is also safe if each of its hits was in the same state in an
-// earlier round: the principals were resolved between the two, and at that instant the user could
-// read them all. Such an answer can miss a document whose ACL changed meanwhile, so it is stale.
-func (d *distributedSearch) scoreWithStableMemberships(ctx context.Context, first *pb.SearchResponse) (*pb.SearchResponse, error) {
-	request := d.query.CloneVT()
-	request.User, request.Principals = "", first.Principals
-	request.GenerationId, request.Statistics = first.GenerationId, first.Statistics
-	var seen map[hitState]bool
-	for round, start := 1, time.Now(); ; round++ {
-		replies, err := d.searchPartitions(ctx, d.partitions, request)
-		if err != nil {
-			return nil, err
-		}
-		merged := mergeReplies(replies, int(request.Limit))
-		merged.Statistics, merged.Stale = first.Statistics, merged.Stale || first.Stale
-		principals, err := d.resolveUser(ctx)
-		if err != nil {
-			return nil, err
-		}
-		if principals.MembershipTimestamp == request.Principals.GetMembershipTimestamp() {
-			return merged, nil
-		}
-		if seen == nil {
-			seen = map[hitState]bool{}
-		}
-		isSafe := true
-		for _, hit := range merged.Hits {
-			state := hitState{hit.Id, hit.Version, hit.AclVersion}
-			isSafe = isSafe && seen[state]
-			seen[state] = true
-		}
-		if isSafe && round >= minExactRounds && time.Since(start) > exactScoringTimeout {
-			merged.Stale = true
-			return merged, nil
-		}
-		request.Principals = principals
-	}
-}
-
 func (d *distributedSearch) resolveUser(ctx context.Context) (*pb.Principals, error) {
 	return d.server.resolveUser(ctx, d.partitions[0].ID, d.query.Org, d.query.User)
 }
@@ -197,18 +139,4 @@ func (d *distributedSearch) searchPartitions(ctx context.Context, partitions []*
 		})
 	}
 	return replies, calls.Wait()
-}
-
-func mergeReplies(replies []*pb.SearchResponse, limit int) *pb.SearchResponse {
-	merged := &pb.SearchResponse{GenerationId: replies[0].GenerationId, GenerationName: replies[0].GenerationName}
-	for _, reply := range replies {
-		merged.Hits = append(merged.Hits, reply.Hits...)
-		merged.Stale = merged.Stale || reply.Stale
-		merged.HasMore = merged.HasMore || reply.HasMore
-	}
-	slices.SortFunc(merged.Hits, func(a, b *pb.Hit) int { return cmp.Or(cmp.Compare(b.Score, a.Score), strings.Compare(a.Id, b.Id)) })
-	if len(merged.Hits) > limit {
-		merged.Hits, merged.HasMore = merged.Hits[:limit], true
-	}
-	return merged
 }

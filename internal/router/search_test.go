@@ -19,6 +19,8 @@ type searchModel struct {
 	isMember            bool
 	membershipTimestamp uint64
 	aclVersion          int64
+	// otherACLWriteCount counts the ACL changes of documents that are not hits.
+	otherACLWriteCount uint64
 	// documentCount is what each partition reports. A score is the summed count times 1 or 2.
 	documentCount uint64
 	// afterScoring runs at the end of each scoring call.
@@ -46,14 +48,15 @@ func (m *searchModel) answerSearch(request *pb.SearchRequest) (*pb.SearchRespons
 	if request.GenerationId != 2 && (request.GenerationId != 0 || request.PartitionId != 1) {
 		return nil, apierror.New(apierror.GenerationGone, "generation %d is dropped", request.GenerationId)
 	}
-	reply := &pb.SearchResponse{Range: getPartitionRange(request.PartitionId), GenerationId: 2, GenerationName: "g2"}
+	reply := &pb.SearchResponse{Range: getPartitionRange(request.PartitionId), GenerationId: 2, GenerationName: "g2",
+		Revision: uint64(m.aclVersion) + m.otherACLWriteCount, AclRevision: uint64(m.aclVersion) + m.otherACLWriteCount}
 	if request.StatisticsOnly {
 		reply.Statistics, reply.Principals = &pb.Statistics{DocumentCount: m.documentCount}, m.getPrincipals()
 		return reply, nil
 	}
 	for factor := 2; factor > 0 && len(request.Principals.Names) > 0; factor-- {
 		hit := &pb.Hit{Id: fmt.Sprintf("%d-%d", factor, request.PartitionId), Version: 1, AclVersion: m.aclVersion,
-			Score: float64(factor) * float64(request.Statistics.DocumentCount)}
+			Score: float64(factor) * float64(request.Statistics.DocumentCount), Text: &pb.TextReference{Timestamp: uint64(factor)}}
 		if after := request.After; after == nil || hit.Score < after.Score || hit.Score == after.Score && hit.Id > after.Id {
 			reply.Hits = append(reply.Hits, hit)
 		}
@@ -76,9 +79,16 @@ func TestPagesKeepTheStatisticsOfTheFirst(t *testing.T) {
 		}
 		for _, hit := range page.Hits {
 			hits = append(hits, fmt.Sprint(hit.ID, "=", hit.Score))
+			if hit.Title != hit.ID {
+				t.Errorf("hit %s has the title of %s", hit.ID, hit.Title)
+			}
 		}
 		query.Cursor += page.NextCursor
-		m.runLocked(func() { m.documentCount = 100 })
+		m.runLocked(func() {
+			if m.documentCount = 100; m.fetchedCount != len(hits) {
+				t.Errorf("%d texts were fetched for %d hits", m.fetchedCount, len(hits))
+			}
+		})
 	}
 	if actual, expected := strings.Join(hits, " "), "2-1=12 2-2=12 2-3=12 1-1=6 1-2=6 1-3=6"; actual != expected {
 		t.Errorf("hits = %s, expected %s", actual, expected)
@@ -148,6 +158,17 @@ func TestSearchEndsUnderConstantMembershipChanges(t *testing.T) {
 		return nil
 	}
 	f := startFixture(t, &m.fakeNode)
+	if page, err := f.client.Search(t.Context(), splitOrg, splitQuery); err != nil || len(page.Hits) != 4 || page.Stale {
+		t.Errorf("page = %+v, %v, expected 4 fresh hits", page, err)
+	}
+	// If another document's ACL changes in every round too, that document may be missing.
+	m.runLocked(func() {
+		m.afterScoring = func(uint32, *pb.SearchResponse) error {
+			m.membershipTimestamp++
+			m.otherACLWriteCount++
+			return nil
+		}
+	})
 	if page, err := f.client.Search(t.Context(), splitOrg, splitQuery); err != nil || len(page.Hits) != 4 || !page.Stale {
 		t.Errorf("page = %+v, %v, expected 4 stale hits", page, err)
 	}

@@ -12,31 +12,17 @@ type bodyMatch struct {
 	chunk, position uint32
 }
 
-// evaluateDocument offers document to the collector if it matches. driverBound bounds the
-// contribution of the first driverCount terms of s.probeOrder. The tests run from cheap to costly.
-func (s *searcher) evaluateDocument(document uint32, driverCount int, driverBound float64) error {
-	if !s.source.isLive(document) {
+// evaluateDocument offers a live document to the collector if it is accepted and matches.
+func (s *searcher) evaluateDocument(document uint32) error {
+	if !s.isAccepted(document) {
 		return nil
 	}
-	// Without a threshold or a required term, probing rejects nothing.
-	filtersFirst := !s.isConjunctive && !s.collector.isFull()
-	if filtersFirst && !s.isAccepted(document) {
+	hasTerm := false
+	for _, term := range s.probeOrder {
+		hasTerm = s.probeTerm(term, document) || hasTerm
+	}
+	if !hasTerm {
 		return nil
-	}
-	bound := driverBound
-	for _, term := range s.probeOrder[driverCount:] {
-		if !s.probeTerm(term, document) && term.isRequired {
-			return nil
-		}
-		if bound += term.titleWeight + term.chunkBound; bound+term.followingBound < s.collector.threshold {
-			return nil
-		}
-	}
-	if !filtersFirst && !s.isAccepted(document) {
-		return nil
-	}
-	for _, term := range s.probeOrder[:driverCount] {
-		s.probeTerm(term, document)
 	}
 	phraseStart, isMatch, err := s.matchPhrases(document)
 	if !isMatch {

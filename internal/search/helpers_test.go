@@ -113,11 +113,12 @@ func copyToFile(t testing.TB, s *segment.Segment) *segment.Segment {
 // searchView searches view with its own statistics.
 func searchView(t testing.TB, view *View, query *Query, options Options) []Hit {
 	var err error
-	options.Statistics, err = view.CollectStatistics(query)
+	lookup := view.NewLookup(query)
+	options.Statistics, err = lookup.CollectStatistics()
 	if err != nil {
 		t.Fatal(err)
 	}
-	hits, err := view.Search(t.Context(), query, options)
+	hits, err := lookup.Search(t.Context(), options)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -6,6 +6,7 @@
 package search
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -37,6 +38,7 @@ type snapshot struct {
 	*membership
 	segment *segment.Segment
 	deleted []uint32 // a prefix of the append-only delete list
+	slot    uint32   // index in Index.slots plus 1; 0 if the segment is not in the index
 }
 
 func (s *snapshot) isLive(document uint32) bool {
@@ -49,9 +51,10 @@ type member struct {
 	snapshot
 	live      segment.Counts
 	total     segment.Counts
-	slot      uint32 // index in Index.slots plus 1; 0 if the member is not in the index
 	isMerging bool
 	isCorrupt bool
+	// tableError is the first failure to read the document table. live is wrong from then on.
+	tableError error
 }
 
 func newMember(s *segment.Segment, ordinals []Ordinal) *member {
@@ -64,20 +67,29 @@ func newMember(s *segment.Segment, ordinals []Ordinal) *member {
 func (m *member) deleteDocument(document uint32) {
 	m.deleted = append(m.deleted, document)
 	m.deleteNumbers[document].Store(uint32(len(m.deleted)))
-	m.live.Subtract(m.segment.GetCounts(int(document)))
+	counts := segment.Counts{Documents: 1}
+	m.readTable(func() { counts = m.segment.GetCounts(int(document)) })
+	m.live.Subtract(counts)
 }
 
-// location is the address of a live document. The zero location means that there is none.
-type location struct {
-	slot, document uint32
+// readTable calls read unless the segment's document table has been unreadable before.
+func (m *member) readTable(read func()) {
+	if m.tableError == nil {
+		m.tableError = m.segment.ReadTable(read)
+	}
+}
+
+// decodeLocation splits the address of a live document. The location 0 means that there is none.
+func decodeLocation(location uint64) (slot, document uint32) {
+	return uint32(location >> 32), uint32(location)
 }
 
 // Index is the mutable set of an organization's segments. It holds 16 pointer-free bytes of heap
 // per document. It is not safe for concurrent use, but its views are.
 type Index struct {
-	slots     []*member  // nil elements are free; every member has a live document
-	locations []location // by Ordinal
-	view      *View      // nil after a change
+	slots     []*member // nil elements are free; every member has a live document
+	locations []uint64  // by Ordinal; written atomically
+	view      *View     // nil after a change
 }
 
 // NewIndex returns an empty index.
@@ -98,9 +110,9 @@ func (x *Index) Add(s *segment.Segment, ordinals []Ordinal) {
 		}
 		x.Remove(ordinal)
 		if missing := int(ordinal) + 1 - len(x.locations); missing > 0 {
-			x.locations = append(x.locations, make([]location, missing)...)
+			x.locations = append(x.locations, make([]uint64, missing)...)
 		}
-		x.locations[ordinal] = location{m.slot, uint32(document)}
+		x.setLocation(ordinal, m.slot, uint32(document))
 	}
 	if m.live.Documents == 0 {
 		x.detachMember(m)
@@ -113,26 +125,26 @@ func (x *Index) Remove(ordinal Ordinal) {
 	if m == nil {
 		return
 	}
-	x.locations[ordinal], x.view = location{}, nil
+	x.setLocation(ordinal, 0, 0)
 	m.deleteDocument(document)
 	if m.live.Documents == 0 {
 		x.detachMember(m)
 	}
 }
 
-// GetTextTimestamp returns the text timestamp of the document with ordinal, or 0 if there is none.
-func (x *Index) GetTextTimestamp(ordinal Ordinal) uint64 {
-	m, document := x.findDocument(ordinal)
-	if m == nil {
-		return 0
+// GetTextTimestamp returns the text timestamp of the document with ordinal, or 0 if there is none
+// or its segment is unreadable.
+func (x *Index) GetTextTimestamp(ordinal Ordinal) (timestamp uint64) {
+	if m, document := x.findDocument(ordinal); m != nil {
+		m.readTable(func() { timestamp = m.segment.GetTextTimestamp(int(document)) })
 	}
-	return m.segment.GetTextTimestamp(int(document))
+	return timestamp
 }
 
 // ReplaceSegment substitutes replacement, which has the same bytes, for old. It does nothing if old
 // is no longer in the index, and may be called while old is being merged.
 func (x *Index) ReplaceSegment(old, replacement *segment.Segment) {
-	if m := x.findMember(old); m != nil {
+	if m := x.findMember(old); m != nil && m.tableError == nil {
 		m.segment, x.view = replacement, nil
 	}
 }
@@ -147,7 +159,7 @@ func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
 	var lost []Ordinal
 	for document, ordinal := range m.ordinals {
 		if m.isLive(uint32(document)) {
-			x.locations[ordinal] = location{}
+			x.setLocation(ordinal, 0, 0)
 			lost = append(lost, ordinal)
 		}
 	}
@@ -160,22 +172,30 @@ func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
 // segments.
 func (x *Index) GetView() *View {
 	if x.view == nil {
-		x.view = &View{segments: make([]snapshot, 0, len(x.slots))}
+		x.view = &View{segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)), locations: x.locations}
 		for _, m := range x.slots {
 			if m != nil {
 				x.view.segments = append(x.view.segments, m.snapshot)
+				x.view.sources = append(x.view.sources, m.segment)
 				x.view.counts.Add(m.live)
+				x.view.tableError = cmp.Or(x.view.tableError, m.tableError)
 			}
 		}
 	}
 	return x.view
 }
 
+func (x *Index) setLocation(ordinal Ordinal, slot, document uint32) {
+	atomic.StoreUint64(&x.locations[ordinal], uint64(slot)<<32|uint64(document))
+	x.view = nil
+}
+
 func (x *Index) findDocument(ordinal Ordinal) (*member, uint32) {
-	if int(ordinal) >= len(x.locations) || x.locations[ordinal].slot == 0 {
+	if int(ordinal) >= len(x.locations) || x.locations[ordinal] == 0 {
 		return nil, 0
 	}
-	return x.slots[x.locations[ordinal].slot-1], x.locations[ordinal].document
+	slot, document := decodeLocation(x.locations[ordinal])
+	return x.slots[slot-1], document
 }
 
 func (x *Index) findMember(s *segment.Segment) *member {

@@ -164,7 +164,7 @@ func (x *Index) FinishMerge(merge *Merge) {
 	x.attachMember(output)
 	for document, ordinal := range output.ordinals {
 		if output.isLive(uint32(document)) {
-			x.locations[ordinal] = location{output.slot, uint32(document)}
+			x.setLocation(ordinal, output.slot, uint32(document))
 		}
 	}
 }

@@ -125,11 +125,11 @@ func (m *model) pinState() modelState {
 }
 
 // searchViews scores every view with the sum of their statistics and merges the pages.
-func (s modelState) searchViews(t *testing.T, query *Query, options Options) ([]Hit, Statistics) {
+func (s modelState) searchViews(t *testing.T, query *Query, options Options, listsAccepted bool) ([]Hit, Statistics) {
 	sum := &options.Statistics
 	sum.TitleFrequencies, sum.ChunkFrequencies = make([]uint64, query.scoredCount), make([]uint64, query.scoredCount)
 	for _, view := range s.views {
-		part, err := view.CollectStatistics(query)
+		part, err := view.NewLookup(query).CollectStatistics()
 		requireNoError(t, err)
 		sum.DocumentCount += part.DocumentCount
 		sum.TitleTokenCount += part.TitleTokenCount
@@ -142,7 +142,18 @@ func (s modelState) searchViews(t *testing.T, query *Query, options Options) ([]
 	}
 	var hits []Hit
 	for _, view := range s.views {
-		page, err := view.Search(t.Context(), query, options)
+		if listsAccepted {
+			// Every second document is listed even if it is not accepted.
+			options.ListAccepted = func(int) (ordinals []Ordinal, isComplete bool) {
+				for document := range view.GetDocuments() {
+					if options.Accept(document.Ordinal, document.TextTimestamp) || document.Ordinal%2 == 0 {
+						ordinals = append(ordinals, document.Ordinal)
+					}
+				}
+				return ordinals, true
+			}
+		}
+		page, err := view.NewLookup(query).Search(t.Context(), options)
 		requireNoError(t, err)
 		hits = append(hits, page...)
 	}
@@ -186,7 +197,7 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 		if err := reference.CompareHits(slices.DeleteFunc(referenceIndex.Search(text, matchAny), isRejected), exhaustive, len(documents)); err != nil {
 			t.Fatalf("%s: %v", description, err)
 		}
-		expectedStatistics, err := fresh.CollectStatistics(query)
+		expectedStatistics, err := fresh.NewLookup(query).CollectStatistics()
 		requireNoError(t, err)
 		options := Options{Limit: selectOne(random, 1, 3, 10, 50), Accept: func(ordinal Ordinal, timestamp uint64) bool {
 			if expected := s.documents[ordinal].timestamp; timestamp != expected {
@@ -195,7 +206,7 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 			return timestamp%modulus == 0
 		}}
 		for page := range 3 {
-			hits, statistics := s.searchViews(t, query, options)
+			hits, statistics := s.searchViews(t, query, options, (len(text)+page)%2 == 0)
 			if !reflect.DeepEqual(statistics, expectedStatistics) {
 				t.Fatalf("%s: statistics=%+v, expected %+v", description, statistics, expectedStatistics)
 			}

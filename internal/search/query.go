@@ -1,6 +1,7 @@
 package search
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"unicode"
@@ -19,8 +20,8 @@ type Query struct {
 	phrases     []phrase // required, of several tokens each
 	exclusions  []phrase
 
-	poolLookup   sync.Once
-	analyzerPool *sync.Pool // of *snippetAnalyzer; written under poolLookup
+	analyzerPool   *sync.Pool // of *textAnalyzer
+	sourcePrefixes [][]byte   // see buildSourcePrefixes
 }
 
 type queryTerm struct {
@@ -45,23 +46,26 @@ type queryItem struct {
 // ParseQuery parses text, which is never a syntax error. Every token of a bare word is required
 // unless matchAny is set; a quoted phrase is always required; a leading '-' excludes a word or phrase.
 func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
-	q := &Query{scheme: scheme, termIndexes: map[string]int{}}
+	q := &Query{scheme: scheme, termIndexes: map[string]int{}, analyzerPool: getAnalyzerPool(scheme)}
+	a := q.analyzerPool.Get().(*textAnalyzer)
+	defer a.release()
 	items := splitItems(text)
 	for _, item := range items {
 		if item.isExcluded {
 			continue
 		}
-		tokens := q.addTokens(item.text, item.isQuoted || !matchAny)
+		tokens := q.addTokens(a, item.text, item.isQuoted || !matchAny)
 		if item.isQuoted && len(tokens) > 1 {
 			q.phrases = append(q.phrases, tokens)
 		}
 	}
 	q.scoredCount = len(q.terms)
+	q.sourcePrefixes = q.buildSourcePrefixes()
 	for _, item := range items {
 		if !item.isExcluded {
 			continue
 		}
-		if tokens := q.addTokens(item.text, false); len(tokens) > 0 {
+		if tokens := q.addTokens(a, item.text, false); len(tokens) > 0 {
 			q.exclusions = append(q.exclusions, tokens)
 		}
 	}
@@ -92,20 +96,21 @@ func splitItems(text string) []queryItem {
 }
 
 // addTokens analyzes text, adds its terms to q, and returns its tokens.
-func (q *Query) addTokens(text string, isRequired bool) phrase {
-	tokens := q.scheme.Analyze([]byte(text))
-	result := make(phrase, len(tokens))
-	for i, token := range tokens {
-		index, exists := q.termIndexes[token.Term]
+func (q *Query) addTokens(a *textAnalyzer, text string, isRequired bool) phrase {
+	a.analyzer.AnalyzeField([]byte(text), &a.field)
+	result := make(phrase, len(a.field.Terms))
+	for i, id := range a.field.Terms {
+		term := a.analyzer.GetTerm(id)
+		index, exists := q.termIndexes[string(term)]
 		if !exists {
 			index = len(q.terms)
-			q.termIndexes[token.Term] = index
-			q.terms = append(q.terms, queryTerm{text: []byte(token.Term)})
+			q.termIndexes[string(term)] = index
+			q.terms = append(q.terms, queryTerm{text: slices.Clone(term)})
 		}
 		if isRequired {
 			q.terms[index].isRequired = true
 		}
-		result[i] = phraseToken{index, uint32(token.Position - tokens[0].Position)}
+		result[i] = phraseToken{index, a.field.Positions[i] - a.field.Positions[0]}
 	}
 	return result
 }

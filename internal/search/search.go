@@ -25,6 +25,9 @@ type Options struct {
 	// Accept filters documents before they are ranked; nil accepts all. It is called at most once
 	// for a document, and not for those that cannot enter the page.
 	Accept func(ordinal Ordinal, textTimestamp uint64) bool
+	// ListAccepted, if set, may return a superset of the documents that Accept accepts, with about
+	// maxCount elements at most. The search is then driven by that list instead of by postings.
+	ListAccepted func(maxCount int) (ordinals []Ordinal, isComplete bool)
 }
 
 // Hit is a matching document.
@@ -83,6 +86,7 @@ type searcher struct {
 	probeOrder    []*termScorer // scored terms in the segment: required ones by frequency, then the others by rank
 	isConjunctive bool          // probeOrder[0] is required
 	window        window
+	pending, band []pendingDocument // in document order
 
 	// The document that is being evaluated.
 	present        []*termScorer // its scored terms, by rank
@@ -96,8 +100,8 @@ var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 
 // Search returns the best options.Limit accepted documents after options.After, by descending score
 // and then by ID. A damaged segment causes a *segment.CorruptionError.
-func (v *View) Search(ctx context.Context, q *Query, options Options) ([]Hit, error) {
-	statistics := &options.Statistics
+func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err error) {
+	q, statistics := l.query, &options.Statistics
 	if len(statistics.TitleFrequencies) != q.scoredCount || len(statistics.ChunkFrequencies) != q.scoredCount {
 		return nil, fmt.Errorf("%w: titleFrequencyCount=%d, chunkFrequencyCount=%d, termCount=%d",
 			ErrStatisticsMismatch, len(statistics.TitleFrequencies), len(statistics.ChunkFrequencies), q.scoredCount)
@@ -107,16 +111,32 @@ func (v *View) Search(ctx context.Context, q *Query, options Options) ([]Hit, er
 	}
 	s := searcherPool.Get().(*searcher)
 	s.prepareQuery(ctx, q, &options)
-	for i := range v.segments {
-		s.source = &v.segments[i]
-		// After an error the buffers may hold partial sums, so s is not reused.
-		if err := s.source.segment.Read(s.searchSegment); err != nil {
-			return nil, err
+	err = l.readSegments(func() error {
+		if err := s.searchView(l, options.ListAccepted); err != nil {
+			return err
+		}
+		hits = s.buildHits()
+		return nil
+	})
+	// After an error the buffers may hold partial sums, so s is not reused.
+	if err == nil {
+		s.release()
+	}
+	return hits, err
+}
+
+func (s *searcher) searchView(l *Lookup, listAccepted func(int) ([]Ordinal, bool)) error {
+	if addresses, isComplete := l.locateListed(listAccepted); isComplete {
+		return s.searchListed(l, addresses)
+	}
+	for i := range l.view.segments {
+		if s.prepareSegment(l, i) {
+			if err := s.searchSegment(); err != nil {
+				return err
+			}
 		}
 	}
-	hits, err := s.buildHits()
-	s.release()
-	return hits, err
+	return nil
 }
 
 func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options) {
@@ -151,25 +171,22 @@ func (s *searcher) release() {
 	searcherPool.Put(s)
 }
 
-// openTerm positions the term's cursor in the current segment, and reports whether it occurs there.
-func (s *searcher) openTerm(term *termScorer) bool {
-	var location segment.Term
-	location, term.isInSegment = s.source.segment.FindTerm(term.text)
-	term.posting, term.boundedBlock = segment.Posting{}, -1
-	if term.isInSegment {
-		term.cursor.Reset(s.source.segment, location)
+// prepareSegment opens the terms in a segment of the view, and reports whether it can hold a match.
+func (s *searcher) prepareSegment(l *Lookup, segmentIndex int) bool {
+	locations := l.getLocations(segmentIndex)
+	for i, location := range locations {
+		if location == segment.NoTerm && s.query.terms[i].isRequired {
+			return false
+		}
 	}
-	return term.isInSegment
-}
-
-// prepareSegment opens the terms in the current segment, and reports whether it can hold a match.
-func (s *searcher) prepareSegment() bool {
-	s.probeOrder, s.layoutDocument = s.probeOrder[:0], segment.NoDocument
-	for _, term := range s.ranked {
+	s.source, s.probeOrder, s.layoutDocument = &l.view.segments[segmentIndex], s.probeOrder[:0], segment.NoDocument
+	for i, location := range locations {
+		term := &s.terms[i]
+		term.isInSegment, term.posting, term.boundedBlock = location != segment.NoTerm, segment.Posting{}, -1
+		if term.isInSegment {
+			term.cursor.Reset(s.source.segment, location)
+		}
 		if term.isRequired {
-			if !s.openTerm(term) {
-				return false
-			}
 			s.probeOrder = append(s.probeOrder, term)
 		}
 	}
@@ -178,36 +195,24 @@ func (s *searcher) prepareSegment() bool {
 		return cmp.Compare(left.cursor.GetPostingCount(), right.cursor.GetPostingCount())
 	})
 	for _, term := range s.ranked {
-		if !term.isRequired && s.openTerm(term) {
+		if !term.isRequired && term.isInSegment {
 			s.probeOrder = append(s.probeOrder, term)
 		}
 	}
-	if len(s.probeOrder) == 0 {
-		return false
-	}
-	for i := s.query.scoredCount; i < len(s.terms); i++ {
-		s.openTerm(&s.terms[i])
-	}
-	return true
+	return len(s.probeOrder) > 0
 }
 
-func (s *searcher) buildHits() ([]Hit, error) {
+func (s *searcher) buildHits() []Hit {
 	candidates := s.collector.heap
 	hits := make([]Hit, len(candidates))
 	for i := range candidates {
 		best, hit := &candidates[i], &hits[i]
-		err := best.source.segment.Read(func() error {
-			*hit = Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score}
-			if best.match.isFound {
-				s.layout.Reset(best.source.segment, best.document)
-				hit.ChunkStart, hit.ChunkEnd = s.layout.GetByteRange(best.match.chunk, best.match.position)
-			}
-			return nil
-		})
-		if err != nil {
-			return nil, err
+		*hit = Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score}
+		if best.match.isFound {
+			s.layout.Reset(best.source.segment, best.document)
+			hit.ChunkStart, hit.ChunkEnd = s.layout.GetByteRange(best.match.chunk, best.match.position)
 		}
 	}
 	slices.SortFunc(hits, compareHits)
-	return hits, nil
+	return hits
 }

@@ -90,7 +90,7 @@ func TestScoresAreFiniteForAnyStatistics(t *testing.T) {
 		for combination := range 27 {
 			unitCount, tokenCount, frequencies := values[combination%3], values[combination/3%3], []uint64{values[combination/9]}
 			statistics := Statistics{unitCount, tokenCount, unitCount, tokenCount, frequencies, frequencies}
-			hits, err := view.Search(t.Context(), query, Options{Statistics: statistics, Limit: 3})
+			hits, err := view.NewLookup(query).Search(t.Context(), Options{Statistics: statistics, Limit: 3})
 			requireNoError(t, err)
 			if len(hits) != 3 || slices.ContainsFunc(hits, func(hit Hit) bool { return !(hit.Score > 0) || math.IsInf(hit.Score, 0) }) {
 				t.Errorf("statistics=%+v: hits=%v, expected 3 finite positive scores", statistics, hits)
@@ -102,15 +102,15 @@ func TestScoresAreFiniteForAnyStatistics(t *testing.T) {
 func TestSearchErrors(t *testing.T) {
 	scheme := mustParseScheme(t, stopWordScheme)
 	index, query := buildIndex(scheme, exampleDocuments...), ParseQuery(scheme, "vpn", false)
-	if _, err := index.GetView().Search(t.Context(), query, Options{Limit: 1}); !errors.Is(err, ErrStatisticsMismatch) {
+	if _, err := index.GetView().NewLookup(query).Search(t.Context(), Options{Limit: 1}); !errors.Is(err, ErrStatisticsMismatch) {
 		t.Errorf("error=%v, expected ErrStatisticsMismatch", err)
 	}
-	statistics, err := index.GetView().CollectStatistics(query)
+	statistics, err := index.GetView().NewLookup(query).CollectStatistics()
 	requireNoError(t, err)
 	options := Options{Statistics: statistics, Limit: 1}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	if _, err := index.GetView().Search(ctx, query, options); !errors.Is(err, context.Canceled) {
+	if _, err := index.GetView().NewLookup(query).Search(ctx, options); !errors.Is(err, context.Canceled) {
 		t.Errorf("error=%v, expected context.Canceled", err)
 	}
 
@@ -121,8 +121,8 @@ func TestSearchErrors(t *testing.T) {
 	requireNoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), int64(mapped.GetSize()-30))
 	requireNoError(t, errors.Join(err, file.Close()))
-	_, statisticsError := index.GetView().CollectStatistics(query)
-	_, searchError := index.GetView().Search(t.Context(), query, options)
+	_, statisticsError := index.GetView().NewLookup(query).CollectStatistics()
+	_, searchError := index.GetView().NewLookup(query).Search(t.Context(), options)
 	for _, err := range []error{statisticsError, searchError} {
 		if corruption, isCorruption := errors.AsType[*segment.CorruptionError](err); !isCorruption || corruption.Segment != mapped {
 			t.Errorf("error=%v, expected a *segment.CorruptionError of the mapped segment", err)
@@ -130,6 +130,30 @@ func TestSearchErrors(t *testing.T) {
 	}
 	if lost := index.RemoveSegment(mapped); len(lost) != len(exampleDocuments) {
 		t.Errorf("lost=%v, expected all %d ordinals", lost, len(exampleDocuments))
+	}
+}
+
+func TestTruncatedFileDoesNotCrashTheIndex(t *testing.T) {
+	scheme := mustParseScheme(t, stopWordScheme)
+	index := buildIndex(scheme, exampleDocuments...)
+	original := slices.Collect(index.GetView().GetSegments())[0]
+	mapped := copyToFile(t, original)
+	index.ReplaceSegment(original, mapped)
+	requireNoError(t, os.Truncate(mapped.GetFile().GetPath(), 0))
+	if documents := slices.Collect(index.GetView().GetDocuments()); len(documents) != 0 {
+		t.Errorf("documents=%v, expected none", documents)
+	}
+	index.Remove(0)
+	if timestamp := index.GetTextTimestamp(1); timestamp != 0 {
+		t.Errorf("timestamp=%d, expected 0", timestamp)
+	}
+	NewIndex().Add(mapped, slices.Repeat([]Ordinal{NoOrdinal}, len(exampleDocuments)))
+	_, err := index.GetView().NewLookup(ParseQuery(scheme, "vpn", false)).CollectStatistics()
+	if corruption, isCorruption := errors.AsType[*segment.CorruptionError](err); !isCorruption || corruption.Segment != mapped {
+		t.Errorf("error=%v, expected a *segment.CorruptionError of the mapped segment", err)
+	}
+	if lost := index.RemoveSegment(mapped); len(lost) != len(exampleDocuments)-1 {
+		t.Errorf("lost=%v, expected %d ordinals", lost, len(exampleDocuments)-1)
 	}
 }
 
@@ -153,7 +177,7 @@ func TestLargestDocumentAndQuery(t *testing.T) {
 			if len(hits) != 1 || hits[0].ID != "large" || hits[0].ChunkEnd-hits[0].ChunkStart > 1000 {
 				t.Fatalf("query=%.20q: hits=%+v, expected the large document with a short range", text, hits)
 			}
-			if snippet, highlights := query.BuildSnippet(hits[0], []byte(body)); !strings.Contains(snippet, expectedSnippet) ||
+			if snippet, highlights := query.BuildSnippet(hits[0], []byte(body), 0); !strings.Contains(snippet, expectedSnippet) ||
 				len(highlights) == 0 || !utf8.ValidString(snippet) {
 				t.Errorf("query=%.20q: snippet=%q, highlights=%v, expected a highlight in %q", text, snippet, highlights, expectedSnippet)
 			}

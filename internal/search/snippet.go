@@ -1,11 +1,6 @@
 package search
 
-import (
-	"sync"
-	"unicode/utf8"
-
-	"github.com/genswitch/genswitch/internal/analysis"
-)
+import "unicode/utf8"
 
 const (
 	snippetBytes = 200
@@ -18,8 +13,6 @@ const (
 	// maxContextSearch is the distance over which analyzed text grows to end at whitespace, so that
 	// the tokens inside it equal those of the whole body.
 	maxContextSearch = 300
-	// maxCachedTerms bounds the stem cache of one snippetAnalyzer.
-	maxCachedTerms = 1 << 15
 )
 
 // byteRange is a half-open range of a body.
@@ -27,58 +20,38 @@ type byteRange struct {
 	start, end int
 }
 
-// snippetAnalyzer finds the tokens of a query's terms in short texts.
-type snippetAnalyzer struct {
-	analyzer *analysis.Analyzer
-	field    analysis.Field
-	matches  []byteRange
+// GetExcerptRange returns the part of the body that BuildSnippet reads. end may be past the body's end.
+func (h *Hit) GetExcerptRange() (start, end int) {
+	return max(int(h.ChunkStart)-snippetBytes-maxContextSearch, 0), int(max(h.ChunkStart, h.ChunkEnd)) + maxMatchBytes + maxContextSearch
 }
 
-// snippetAnalyzers maps a scheme's canonical JSON to a *sync.Pool of *snippetAnalyzer.
-var snippetAnalyzers sync.Map
-
-func (q *Query) getAnalyzerPool() *sync.Pool {
-	q.poolLookup.Do(func() {
-		key := string(q.scheme.EncodeJSON())
-		pool, exists := snippetAnalyzers.Load(key)
-		if !exists {
-			scheme := q.scheme
-			pool, _ = snippetAnalyzers.LoadOrStore(key, &sync.Pool{
-				New: func() any { return &snippetAnalyzer{analyzer: analysis.NewAnalyzer(scheme)} },
-			})
-		}
-		q.analyzerPool = pool.(*sync.Pool)
-	})
-	return q.analyzerPool
-}
-
-// BuildSnippet returns about 200 bytes of body around a match in the best chunk of hit, or the start
-// of body if only the title matches. highlights are the increasing, disjoint byte ranges of the
-// query's terms in snippet. Only the text around the match is analyzed.
-func (q *Query) BuildSnippet(hit Hit, body []byte) (snippet string, highlights [][2]int) {
-	target := byteRange{min(int(hit.ChunkStart), len(body)), min(int(hit.ChunkEnd), len(body))}
+// BuildSnippet returns about 200 bytes of the body around a match in the best chunk of hit, or the
+// start of the body if only the title matches. excerpt is the body from excerptStart on, and covers
+// hit.GetExcerptRange. highlights are the increasing, disjoint byte ranges of the query's terms in snippet.
+func (q *Query) BuildSnippet(hit Hit, excerpt []byte, excerptStart int) (snippet string, highlights [][2]int) {
+	target := byteRange{min(int(hit.ChunkStart)-excerptStart, len(excerpt)), min(int(hit.ChunkEnd)-excerptStart, len(excerpt))}
 	if target.start >= target.end {
-		cut := selectSnippet(body, byteRange{})
-		return string(body[cut.start:cut.end]), nil
+		cut := selectSnippet(excerpt, byteRange{})
+		return string(excerpt[cut.start:cut.end]), nil
 	}
-	pool := q.getAnalyzerPool()
-	a := pool.Get().(*snippetAnalyzer)
-	analyzed := expandToWhitespace(body, byteRange{target.start - leadingBytes, target.end + snippetBytes - leadingBytes})
-	matches := a.findMatches(q, body, analyzed)
-	cut := selectSnippet(body, selectMatch(matches, target, body))
+	a := q.analyzerPool.Get().(*textAnalyzer)
+	defer a.release()
+	analyzed := expandToWhitespace(excerpt, byteRange{target.start - leadingBytes, target.end + snippetBytes - leadingBytes})
+	matches := a.findMatches(q, excerpt, analyzed)
+	cut := selectSnippet(excerpt, selectMatch(matches, target, excerpt))
 	if cut.start < analyzed.start || cut.end > analyzed.end {
-		matches = a.findMatches(q, body, expandToWhitespace(body, cut))
+		matches = a.findMatches(q, excerpt, expandToWhitespace(excerpt, cut))
 	}
-	highlights = buildHighlights(matches, cut)
-	if a.analyzer.GetTermCount() <= maxCachedTerms {
-		pool.Put(a)
-	}
-	return string(body[cut.start:cut.end]), highlights
+	return string(excerpt[cut.start:cut.end]), buildHighlights(matches, cut)
 }
 
 // findMatches returns the tokens of scored terms in the given part of body, by increasing start.
-func (a *snippetAnalyzer) findMatches(q *Query, body []byte, part byteRange) []byteRange {
-	a.analyzer.AnalyzeField(body[part.start:part.end], &a.field)
+func (a *textAnalyzer) findMatches(q *Query, body []byte, part byteRange) []byteRange {
+	text := body[part.start:part.end]
+	if q.sourcePrefixes != nil {
+		text = a.selectWords(text, q.sourcePrefixes)
+	}
+	a.analyzer.AnalyzeField(text, &a.field)
 	a.matches = a.matches[:0]
 	for i, term := range a.field.Terms {
 		if index, exists := q.termIndexes[string(a.analyzer.GetTerm(term))]; exists && index < q.scoredCount {

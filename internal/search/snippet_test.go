@@ -14,7 +14,8 @@ import (
 // at least one highlight if body has such a token.
 func checkSnippet(t testing.TB, query *Query, hit Hit, body string) {
 	t.Helper()
-	snippet, highlights := query.BuildSnippet(hit, []byte(body))
+	excerptStart, excerptEnd := hit.GetExcerptRange()
+	snippet, highlights := query.BuildSnippet(hit, []byte(body[excerptStart:min(excerptEnd, len(body))]), excerptStart)
 	if !strings.Contains(body, snippet) || !utf8.ValidString(snippet) || len(snippet) > maxMatchBytes+utf8.UTFMax {
 		t.Fatalf("snippet=%q, expected a short part of body=%q", snippet, body)
 	}
@@ -60,7 +61,7 @@ func TestSnippetShowsMatchInBestChunk(t *testing.T) {
 			view := buildIndex(scheme, reference.Document{ID: "d", Title: test.title, Body: test.body}).GetView()
 			hit := searchView(t, view, query, Options{Limit: 1})[0]
 			checkSnippet(t, query, hit, test.body)
-			snippet, ranges := query.BuildSnippet(hit, []byte(test.body))
+			snippet, ranges := query.BuildSnippet(hit, []byte(test.body), 0)
 			var highlights []string
 			for _, highlight := range ranges {
 				highlights = append(highlights, snippet[highlight[0]:highlight[1]])
@@ -76,7 +77,7 @@ func TestSnippetAcceptsAnyRange(t *testing.T) {
 	query, body := ParseQuery(mustParseScheme(t, analysis.BenchmarkSchemeJSON), "é", false), strings.Repeat("日本 é ", 40)
 	for start := uint32(0); start < uint32(len(body))+10; start++ {
 		for _, end := range []uint32{0, start + 1, 1 << 31} {
-			if snippet, _ := query.BuildSnippet(Hit{ChunkStart: start, ChunkEnd: end}, []byte(body)); snippet == "" || !utf8.ValidString(snippet) {
+			if snippet, _ := query.BuildSnippet(Hit{ChunkStart: start, ChunkEnd: end}, []byte(body), 0); snippet == "" || !utf8.ValidString(snippet) {
 				t.Fatalf("start=%d, end=%d: snippet=%q, expected valid text", start, end, snippet)
 			}
 		}

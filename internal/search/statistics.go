@@ -21,7 +21,8 @@ var ErrStatisticsMismatch = errors.New("statistics belong to another query")
 
 // CollectStatistics returns the exact statistics of the view's live documents. A damaged segment
 // causes a *segment.CorruptionError.
-func (v *View) CollectStatistics(q *Query) (Statistics, error) {
+func (l *Lookup) CollectStatistics() (Statistics, error) {
+	v, q := l.view, l.query
 	frequencies := make([]uint64, 2*q.scoredCount)
 	statistics := Statistics{
 		DocumentCount: v.counts.Documents, TitleTokenCount: v.counts.TitleTokens,
@@ -30,23 +31,18 @@ func (v *View) CollectStatistics(q *Query) (Statistics, error) {
 	}
 	counter := deadCounterPool.Get().(*deadCounter)
 	defer counter.release()
-	for i := range v.segments {
-		s := &v.segments[i]
-		err := s.segment.Read(func() error {
-			for index, term := range q.terms[:q.scoredCount] {
-				if location, found := s.segment.FindTerm(term.text); found {
-					counts := counter.countLivePostings(s, location)
+	return statistics, l.readSegments(func() error {
+		for i := range v.segments {
+			for index, location := range l.getLocations(i)[:q.scoredCount] {
+				if location != segment.NoTerm {
+					counts := counter.countLivePostings(&v.segments[i], location)
 					statistics.TitleFrequencies[index] += counts.Titles
 					statistics.ChunkFrequencies[index] += counts.Chunks
 				}
 			}
-			return nil
-		})
-		if err != nil {
-			return Statistics{}, err
 		}
-	}
-	return statistics, nil
+		return nil
+	})
 }
 
 // postingsPerSeek is the number of postings that can be scanned for the cost of one seek.

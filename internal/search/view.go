@@ -2,7 +2,7 @@ package search
 
 import (
 	"iter"
-	"runtime"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/segment"
 )
@@ -10,35 +10,41 @@ import (
 // View is an immutable state of an Index, safe for concurrent use. It keeps its segments mapped.
 type View struct {
 	segments []snapshot
-	counts   segment.Counts // of live documents
+	sources  []*segment.Segment // parallel to segments
+	counts   segment.Counts     // of live documents
+	// locations is shared with the Index, which goes on changing it.
+	locations []uint64
+	// tableError, if set, means that counts is wrong.
+	tableError error
 }
 
 // Document identifies a live document.
 type Document struct {
 	Ordinal                Ordinal
-	ID                     []byte // read-only; valid while the View is reachable
+	ID                     []byte // valid until the iteration continues
 	KeyHash, TextTimestamp uint64
 }
 
 // GetSegments returns the view's segments.
-func (v *View) GetSegments() iter.Seq[*segment.Segment] {
-	return func(yield func(*segment.Segment) bool) {
-		for i := range v.segments {
-			if !yield(v.segments[i].segment) {
-				return
-			}
-		}
-	}
-}
+func (v *View) GetSegments() iter.Seq[*segment.Segment] { return slices.Values(v.sources) }
 
-// GetDocuments returns the live documents, as the segments' own tables name them.
+// GetDocuments returns the live documents, as the segments' own tables name them. It omits the rest
+// of a segment that turns out to be unreadable.
 func (v *View) GetDocuments() iter.Seq[Document] {
 	return func(yield func(Document) bool) {
-		defer runtime.KeepAlive(v)
+		var next Document
 		for _, s := range v.segments {
 			for i, ordinal := range s.ordinals {
-				if s.isLive(uint32(i)) &&
-					!yield(Document{ordinal, s.segment.GetID(i), s.segment.GetKeyHash(i), s.segment.GetTextTimestamp(i)}) {
+				if !s.isLive(uint32(i)) {
+					continue
+				}
+				err := s.segment.ReadTable(func() {
+					next = Document{ordinal, append(next.ID[:0], s.segment.GetID(i)...), s.segment.GetKeyHash(i), s.segment.GetTextTimestamp(i)}
+				})
+				if err != nil {
+					break
+				}
+				if !yield(next) {
 					return
 				}
 			}

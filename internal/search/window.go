@@ -13,46 +13,15 @@ import (
 // documents whose bound can still reach the threshold.
 const windowSize = 2048
 
-// maxSeedCount limits the number of documents that are evaluated out of order.
-const maxSeedCount = 64
-
 // window accumulates the bounds of the driving terms. Its arrays are zero between windows.
 type window struct {
-	start, end  uint32 // documents
-	driverCount int
-	bounds      [windowSize]float64
-	candidates  [windowSize / 64]uint64
-}
-
-// getCandidateWords returns the part of w.candidates that the window uses.
-func (w *window) getCandidateWords() []uint64 { return w.candidates[:(w.end-w.start+63)/64] }
-
-// selectBound returns the bound with the given rank from the highest, which is rank 1, or 0 if there
-// are fewer candidates. rank must not exceed maxSeedCount.
-func (w *window) selectBound(rank int) float64 {
-	var buffer [maxSeedCount]float64
-	highest := buffer[:rank] // increasing
-	for wordIndex, word := range w.getCandidateWords() {
-		for ; word != 0; word &= word - 1 {
-			bound := w.bounds[uint(64*wordIndex+bits.TrailingZeros64(word))%windowSize]
-			if bound <= highest[0] {
-				continue
-			}
-			i := 1
-			for ; i < len(highest) && highest[i] < bound; i++ {
-				highest[i-1] = highest[i]
-			}
-			highest[i-1] = bound
-		}
-	}
-	return highest[0]
+	start, end uint32 // documents
+	bounds     [windowSize]float64
+	candidates [windowSize / 64]uint64
 }
 
 // searchSegment offers the competitive documents of s.source to the collector.
 func (s *searcher) searchSegment() error {
-	if !s.prepareSegment() {
-		return nil
-	}
 	w, documentCount := &s.window, uint32(s.source.segment.GetDocumentCount())
 	for w.start = 0; w.start < documentCount; w.start = w.end {
 		if err := s.ctx.Err(); err != nil {
@@ -67,23 +36,17 @@ func (s *searcher) searchSegment() error {
 }
 
 func (s *searcher) searchWindow() error {
-	w := &s.window
-	if w.driverCount = s.selectDrivers(); w.driverCount == 0 {
+	driverCount := s.selectDrivers()
+	if driverCount == 0 {
 		return nil
 	}
 	precedingBound := 0.0
-	for _, term := range s.probeOrder[:w.driverCount] {
+	for _, term := range s.probeOrder[:driverCount] {
 		s.accumulateTerm(term, precedingBound+term.followingBound)
 		precedingBound += term.windowBound
 	}
-	// In document order, many documents would enter the page only to be displaced. Seeding it with
-	// the highest bounds raises the threshold close to its final value.
-	if !s.collector.isFull() && w.driverCount == len(s.probeOrder) {
-		if err := s.evaluateCandidates(w.selectBound(min(s.collector.limit, maxSeedCount))); err != nil {
-			return err
-		}
-	}
-	return s.evaluateCandidates(0)
+	s.drainWindow(s.collector.threshold - s.probeOrder[driverCount-1].followingBound)
+	return s.evaluatePending(driverCount)
 }
 
 // selectDrivers bounds each term in the window, and returns the number of driving terms, which is 0
@@ -91,7 +54,7 @@ func (s *searcher) searchWindow() error {
 func (s *searcher) selectDrivers() (driverCount int) {
 	totalBound := 0.0
 	for i, term := range slices.Backward(s.probeOrder) {
-		term.followingBound, term.windowBound = totalBound, term.computeWindowBound(s.window.start, s.window.end)
+		term.followingBound, term.windowBound = totalBound, s.computeWindowBound(term)
 		totalBound += term.windowBound
 		if driverCount == 0 && totalBound >= s.collector.threshold {
 			driverCount = i + 1
@@ -103,33 +66,31 @@ func (s *searcher) selectDrivers() (driverCount int) {
 	return driverCount
 }
 
-// evaluateCandidates removes the candidates whose bound is at least minBound from the window, and
-// evaluates those that can compete.
-func (s *searcher) evaluateCandidates(minBound float64) error {
-	w := &s.window
-	probedBound := s.probeOrder[w.driverCount-1].followingBound
-	for wordIndex, word := range w.getCandidateWords() {
+// drainWindow empties the window, and makes its live candidates whose bound is at least minBound pending.
+func (s *searcher) drainWindow(minBound float64) {
+	w, pending := &s.window, s.pending[:0]
+	for wordIndex, word := range w.candidates[:(w.end-w.start+63)/64] {
+		w.candidates[wordIndex] = 0
 		for ; word != 0; word &= word - 1 {
 			offset := uint32(64*wordIndex+bits.TrailingZeros64(word)) % windowSize
-			bound := w.bounds[offset]
-			if bound < minBound {
-				continue
+			if bound := w.bounds[offset]; bound >= minBound && s.source.isLive(w.start+offset) {
+				pending = append(pending, pendingDocument{w.start + offset, bound})
 			}
 			w.bounds[offset] = 0
-			w.candidates[offset/64] &^= word & -word
-			if bound+probedBound >= s.collector.threshold {
-				if err := s.evaluateDocument(w.start+offset, w.driverCount, bound); err != nil {
-					return err
-				}
-			}
 		}
 	}
-	return nil
+	s.pending = pending
 }
 
-func (t *termScorer) getBlockBound(block int) float64 {
+func (s *searcher) getBlockBound(t *termScorer, block int) float64 {
 	if block != t.boundedBlock {
-		title, chunk := t.cursor.GetBlockBounds(block)
+		// Computing a bound costs as much as accumulating the block, so it pays only over several windows.
+		var title, chunk segment.Bound
+		if s.source.segment.GetDocumentCount() <= windowSize {
+			title, chunk = t.cursor.EstimateBlockBounds(block)
+		} else {
+			title, chunk = t.cursor.GetBlockBounds(block)
+		}
 		t.boundedBlock, t.blockBound = block, t.title.computeBlockBound(title)+t.chunk.computeBlockBound(chunk)
 	}
 	return t.blockBound
@@ -140,15 +101,16 @@ func (t *termScorer) findBlocks(start, end uint32) (first, limit int) {
 	return t.cursor.FindBlock(start), min(t.cursor.FindBlock(end-1)+1, t.cursor.GetBlockCount())
 }
 
-// computeWindowBound bounds the term's contribution to the documents in [start, end).
-func (t *termScorer) computeWindowBound(start, end uint32) float64 {
+// computeWindowBound bounds the term's contribution to the documents of the window.
+func (s *searcher) computeWindowBound(t *termScorer) float64 {
+	start, end := s.window.start, s.window.end
 	first, limit := t.findBlocks(start, end)
 	if limit == first+1 && t.cursor.GetBlockCount() == 1 && t.cursor.Seek(start) >= end {
 		return 0
 	}
 	bound := 0.0
 	for block := first; block < limit; block++ {
-		bound = max(bound, t.getBlockBound(block))
+		bound = max(bound, s.getBlockBound(t, block))
 	}
 	return bound
 }
@@ -158,7 +120,7 @@ func (t *termScorer) computeWindowBound(start, end uint32) float64 {
 func (s *searcher) accumulateTerm(term *termScorer, otherBound float64) {
 	w := &s.window
 	for block, limit := term.findBlocks(w.start, w.end); block < limit; block++ {
-		if term.getBlockBound(block)+otherBound >= s.collector.threshold {
+		if s.getBlockBound(term, block)+otherBound >= s.collector.threshold {
 			postings := term.cursor.LoadPostings(block)
 			w.addPostings(&postings, &term.termWeight, s.source.segment)
 		}

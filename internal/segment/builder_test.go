@@ -84,12 +84,12 @@ func checkSegment(t *testing.T, s *Segment, scheme *analysis.Scheme, documents [
 	var cursor Cursor
 	for _, term := range slices.Sorted(maps.Keys(index)) {
 		for _, probe := range []string{term, term + "\x00", term + "b", term[:len(term)-1], term[:len(term)-1] + "f"} {
-			if _, found := s.FindTerm([]byte(probe)); found != (index[probe] != nil) {
-				t.Fatalf("FindTerm(%q)=%t, expected the opposite", probe, found)
+			if _, found := findTerm(s, []byte(probe)); found != (index[probe] != nil) {
+				t.Fatalf("findTerm(%q)=%t, expected the opposite", probe, found)
 			}
 		}
 		postings := index[term]
-		location, _ := s.FindTerm([]byte(term))
+		location, _ := findTerm(s, []byte(term))
 		cursor.Reset(s, location)
 		var expectedCounts TermCounts
 		for _, i := range random.Perm(len(postings)) {

@@ -96,13 +96,23 @@ func (c *Cursor) GetBlockLastDocument(block int) uint32 {
 }
 
 // GetBlockBounds returns the bounds of block in titles and in chunks. They are stored for a term of
-// several blocks, and computed otherwise.
+// several blocks, and otherwise computed from every posting.
 func (c *Cursor) GetBlockBounds(block int) (title, chunk Bound) {
 	if c.blockCount == 1 {
 		postings := c.LoadPostings(0)
 		return postings.computeBounds(&c.segment.documents)
 	}
 	return decodeBound(c.getSkipField(block, skipTitleBound)), decodeBound(c.getSkipField(block, skipChunkBound))
+}
+
+// EstimateBlockBounds is GetBlockBounds, but for a term of one block it reads no posting, and
+// returns the looser bounds that the widths of the columns imply.
+func (c *Cursor) EstimateBlockBounds(block int) (title, chunk Bound) {
+	if c.blockCount > 1 {
+		return c.GetBlockBounds(block)
+	}
+	titleFrequency := uint64(1)<<c.columns[titleFrequencyColumn].width - 1
+	return Bound{float32(titleFrequency), 1}, Bound{float32(uint64(1) << c.columns[frequencyColumn].width), 1}
 }
 
 func (c *Cursor) loadBlock(block int) {

@@ -59,17 +59,17 @@ func (d *dictionary) readEntry(offset int) (sharedLength int, suffix []byte, pos
 	return sharedLength, d.entries[offset : offset+suffixLength], Term(delta), next
 }
 
-// findBlock returns the last block whose first term is at most term, or -1.
-func (d *dictionary) findBlock(term []byte) int {
+// findBlock returns the last block whose first term is at most term, or else block 0. It is not
+// before block first, and no later block has a lower sort prefix than term.
+func (d *dictionary) findBlock(term []byte, first int) int {
 	prefix := getSortPrefix(term)
-	low, high := 0, d.blockCount
-	for low < high {
-		middle := int(uint(low+high) >> 1)
-		blockPrefix := getUint64(d.prefixes, middle)
-		isAtMost := blockPrefix < prefix
-		if blockPrefix == prefix {
-			_, first, _, _ := d.readEntry(int(getUint32(d.blockOffsets, middle)))
-			isAtMost = bytes.Compare(first, term) <= 0
+	// Usually the next block has a higher prefix, so that one is compared first.
+	low, high := first+1, d.blockCount
+	for middle := low; low < high; middle = int(uint(low+high) >> 1) {
+		isAtMost := false
+		if getUint64(d.prefixes, middle) == prefix {
+			_, firstTerm, _, _ := d.readEntry(int(getUint32(d.blockOffsets, middle)))
+			isAtMost = bytes.Compare(firstTerm, term) <= 0
 		}
 		if isAtMost {
 			low = middle + 1
@@ -80,13 +80,12 @@ func (d *dictionary) findBlock(term []byte) int {
 	return low - 1
 }
 
-// FindTerm looks up term.
-func (s *Segment) FindTerm(term []byte) (location Term, found bool) {
-	d := &s.dictionary
-	block := d.findBlock(term)
-	if block < 0 {
-		return 0, false
+// findTerm returns the location of term, or NoTerm. firstBlock is as for findBlock.
+func (d *dictionary) findTerm(term []byte, firstBlock int) (location Term) {
+	if d.blockCount == 0 {
+		return NoTerm
 	}
+	block := d.findBlock(term, firstBlock)
 	// Every entry so far is below term, and the last one shares matchedLength bytes with it.
 	matchedLength, offset := 0, int(getUint32(d.blockOffsets, block))
 	for i := 0; i < termsPerBlock && offset < len(d.entries); i++ {
@@ -100,14 +99,14 @@ func (s *Segment) FindTerm(term []byte) (location Term, found bool) {
 		}
 		common := countCommonBytes(suffix, term[matchedLength:])
 		matchedLength += common
-		if matchedLength == len(term) {
-			return location, common == len(suffix)
+		if matchedLength == len(term) && common == len(suffix) {
+			return location
 		}
-		if common < len(suffix) && suffix[common] > term[matchedLength] {
+		if matchedLength == len(term) || common < len(suffix) && suffix[common] > term[matchedLength] {
 			break
 		}
 	}
-	return 0, false
+	return NoTerm
 }
 
 func countCommonBytes(left, right []byte) int {

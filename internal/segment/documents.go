@@ -84,7 +84,6 @@ type record struct {
 	layoutOffset                int // into data
 }
 
-// getRecord tolerates any bytes, because its callers run outside Segment.Read.
 func (t *documentTable) getRecord(document int) record {
 	r := record{data: t.records[min(int(getUint32(t.recordOffsets, document)), len(t.records)):]}
 	idLength, offset := readUvarint(r.data, 0)

@@ -139,7 +139,7 @@ func TestTruncationOfMappedFileDoesNotCrash(t *testing.T) {
 	requireNoError(t, decodeSegment(s))
 	requireNoError(t, os.Truncate(path, 0))
 	requireCorruption(t, s.Read(func() error {
-		s.FindTerm([]byte("term"))
+		findTerm(s, []byte("term"))
 		return nil
 	}), s, "invalid memory address")
 }

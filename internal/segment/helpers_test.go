@@ -91,7 +91,7 @@ func decodeSegment(s *Segment) error {
 		var cursor Cursor
 		var layout Layout
 		for terms := (termIterator{dictionary: &s.dictionary}); terms.advance(); {
-			s.FindTerm(terms.getTerm())
+			findTerm(s, terms.getTerm())
 			cursor.Reset(s, terms.location)
 			for document := cursor.Seek(0); document != NoDocument; document = cursor.Seek(document + 1) {
 				cursor.GetBlockBounds(cursor.FindBlock(document))
@@ -100,4 +100,9 @@ func decodeSegment(s *Segment) error {
 		}
 		return nil
 	})
+}
+
+func findTerm(s *Segment, term []byte) (location Term, found bool) {
+	location = new(TermFinder).FindTerms(nil, []*Segment{s}, [][]byte{term})[0]
+	return location, location != NoTerm
 }

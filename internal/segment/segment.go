@@ -41,11 +41,12 @@ const (
 
 // Segment is an immutable index, safe for concurrent use. Documents are numbered from 0.
 //
-// The document accessors read only what OpenFile has checked. Terms, cursors and layouts must be
-// read inside Read.
+// A mapped file can become unreadable at any time. So documents must be read inside ReadTable or
+// Read, and terms, cursors and layouts inside Read.
 type Segment struct {
 	data       []byte
 	file       *File // keeps data mapped; nil if data is on the heap
+	totals     Counts
 	documents  documentTable
 	dictionary dictionary
 	postings   []byte // extends to the end of data
@@ -85,8 +86,14 @@ func parseSegment(data []byte, file *File) (*Segment, error) {
 		return nil, err
 	}
 	return &Segment{
-		data:       data,
-		file:       file,
+		data: data,
+		file: file,
+		totals: Counts{
+			Documents:   uint64(documentCount),
+			TitleTokens: binary.LittleEndian.Uint64(data[headerTitleTokenCount:]),
+			Chunks:      binary.LittleEndian.Uint64(data[headerChunkCount:]),
+			ChunkTokens: binary.LittleEndian.Uint64(data[headerChunkTokenCount:]),
+		},
 		documents:  parseDocumentTable(data[headerSize:], documentCount, uint32(readField(headerChunkStride))),
 		dictionary: parseDictionary(data[terms:termIndex], data[termIndex:end]),
 		postings:   data[postings:],
@@ -107,15 +114,7 @@ func (s *Segment) GetSize() int { return len(s.data) }
 func (s *Segment) GetFile() *File { return s.file }
 
 // GetTotals returns the sum of GetCounts over all documents.
-func (s *Segment) GetTotals() Counts {
-	defer runtime.KeepAlive(s)
-	return Counts{
-		Documents:   uint64(s.documents.count),
-		TitleTokens: binary.LittleEndian.Uint64(s.data[headerTitleTokenCount:]),
-		Chunks:      binary.LittleEndian.Uint64(s.data[headerChunkCount:]),
-		ChunkTokens: binary.LittleEndian.Uint64(s.data[headerChunkTokenCount:]),
-	}
-}
+func (s *Segment) GetTotals() Counts { return s.totals }
 
 // Verify recomputes the checksum of the whole segment, and returns a *CorruptionError if it differs.
 func (s *Segment) Verify() error {
@@ -135,14 +134,28 @@ func (s *Segment) Verify() error {
 // a file-backed segment. Decoders do not validate their input, so bytes that are damaged later can
 // cause a runtime error or a memory fault in read: Read returns it as a *CorruptionError if the
 // checksum confirms the damage, and as a plain error otherwise.
-func (s *Segment) Read(read func() error) error {
-	if s.file != nil {
-		s.verification.Do(func() { s.verificationError = s.Verify() })
-		if s.verificationError != nil {
-			return s.verificationError
+func (s *Segment) Read(read func() error) error { return ReadAll([]*Segment{s}, read) }
+
+// ReadAll is Read for several segments at once.
+func ReadAll(segments []*Segment, read func() error) error {
+	for _, s := range segments {
+		if s.file != nil {
+			s.verification.Do(func() { s.verificationError = s.Verify() })
+			if s.verificationError != nil {
+				return s.verificationError
+			}
 		}
 	}
-	return explainFault(recoverFaults(read), s)
+	return explainFault(recoverFaults(read), segments...)
+}
+
+// ReadTable is Read for the document accessors only. OpenFile has checked what they read, so it
+// does not verify the whole segment.
+func (s *Segment) ReadTable(read func()) error {
+	return explainFault(recoverFaults(func() error {
+		read()
+		return nil
+	}), s)
 }
 
 // faultError is a recovered runtime error.

@@ -1,0 +1,159 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/keyspace"
+)
+
+const (
+	// minIndexedDocuments is the size below which checking every match costs less than an index.
+	minIndexedDocuments = 128
+	// A principal is common, and has no list, if more than one document in commonShare allows it.
+	commonShare = 16
+	// The index is built again after one grant for every documentsPerRecentGrant documents, and
+	// dropped after abandonFactor times as many.
+	documentsPerRecentGrant = 32
+	minRecentGrants         = 512
+	abandonFactor           = 4
+)
+
+// grant says that a document's ACL allowed a principal at some time.
+type grant struct {
+	principal principalID
+	ordinal   Ordinal
+}
+
+// grantLists is the documents that allow each uncommon principal at one revision. It is immutable.
+type grantLists struct {
+	revision keyspace.Timestamp
+	// The list of principal i is ordinals[starts[i]:starts[i+1]].
+	starts   []uint32
+	ordinals []Ordinal
+	// common is sorted.
+	common []principalID
+}
+
+// grantIndex finds the documents of a user who reads few. Nothing is ever removed from it between
+// builds, so it names a superset of the readable documents of every view from lists.revision on.
+// An organization has one only while it is searched. Org.mutex guards it.
+type grantIndex struct {
+	// lists is nil during the first build.
+	lists *grantLists
+	// recent holds the grants since lists.revision. It is append-only.
+	recent     []grant
+	isBuilding bool
+}
+
+func (o *Org) getRecentGrantLimitLocked() int {
+	return max(int(o.size.DocumentCount)/documentsPerRecentGrant, minRecentGrants)
+}
+
+// recordGrantsLocked must be called whenever a document is created or gets another ACL.
+func (o *Org) recordGrantsLocked(ordinal Ordinal, allow []byte) {
+	if o.grants == nil {
+		return
+	}
+	for encoded := range slices.Chunk(allow, principalIDBytes) {
+		o.grants.recent = append(o.grants.recent, grant{decodePrincipalID(encoded), ordinal})
+	}
+	if len(o.grants.recent) > abandonFactor*o.getRecentGrantLimitLocked() {
+		o.grants = nil
+	}
+}
+
+// getGrants returns the state of the index, and starts a build in the background if one is due.
+func (o *Org) getGrants() (*grantLists, []grant) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.grants == nil {
+		o.grants = &grantIndex{}
+	}
+	index := o.grants
+	if !index.isBuilding && (index.lists == nil || len(index.recent) > o.getRecentGrantLimitLocked()) {
+		index.isBuilding = true
+		view, coveredCount := o.getViewLocked(), len(index.recent)
+		go func() {
+			lists := view.buildGrantLists()
+			o.mutex.Lock()
+			defer o.mutex.Unlock()
+			*index = grantIndex{lists: lists, recent: slices.Clone(index.recent[coveredCount:])}
+		}()
+	}
+	return index.lists, index.recent
+}
+
+func (v *View) visitGrants(visit func(grant)) {
+	for ordinal := range v.GetEntries() {
+		document := v.GetDocument(ordinal)
+		allow, _ := document.getACL()
+		for encoded := range slices.Chunk(allow, principalIDBytes) {
+			visit(grant{decodePrincipalID(encoded), ordinal})
+		}
+	}
+}
+
+// buildGrantLists is a counting sort by principal.
+func (v *View) buildGrantLists() *grantLists {
+	var counts []uint32
+	v.visitGrants(func(next grant) {
+		if missing := int(next.principal) + 1 - len(counts); missing > 0 {
+			counts = append(counts, make([]uint32, missing)...)
+		}
+		counts[next.principal]++
+	})
+	lists := &grantLists{revision: v.Revision, starts: make([]uint32, len(counts)+1)}
+	for id, count := range counts {
+		if int64(count) > v.Size.DocumentCount/commonShare {
+			lists.common, counts[id] = append(lists.common, principalID(id)), 0
+		}
+		lists.starts[id+1] = lists.starts[id] + counts[id]
+	}
+	lists.ordinals = make([]Ordinal, lists.starts[len(counts)])
+	v.visitGrants(func(next grant) {
+		if counts[next.principal] > 0 {
+			lists.ordinals[lists.starts[next.principal+1]-counts[next.principal]] = next.ordinal
+			counts[next.principal]--
+		}
+	})
+	return lists
+}
+
+func (l *grantLists) getList(id principalID) []Ordinal {
+	if int(id)+1 >= len(l.starts) {
+		return nil
+	}
+	return l.ordinals[l.starts[id]:l.starts[id+1]]
+}
+
+// ListReadable returns every document that subject can read, possibly repeated. isComplete is false,
+// and the list empty, if that would mean checking more than maxCount documents or the index is not ready.
+func (v *View) ListReadable(subject *Subject, maxCount int) (ordinals []Ordinal, isComplete bool) {
+	if v.Size.DocumentCount < minIndexedDocuments {
+		return nil, false
+	}
+	lists, recent := v.org.getGrants()
+	if lists == nil || lists.revision > v.Revision {
+		return nil, false
+	}
+	for _, id := range subject.ids {
+		maxCount -= len(lists.getList(id))
+		if _, isCommon := slices.BinarySearch(lists.common, id); isCommon || maxCount < 0 {
+			return nil, false
+		}
+	}
+	for _, next := range recent {
+		if subject.holdsID(next.principal) {
+			if ordinals = append(ordinals, next.ordinal); len(ordinals) > maxCount {
+				return nil, false
+			}
+		}
+	}
+	for _, id := range subject.ids {
+		ordinals = append(ordinals, lists.getList(id)...)
+	}
+	return slices.DeleteFunc(ordinals, func(ordinal Ordinal) bool {
+		document := v.GetDocument(ordinal)
+		return !subject.CanRead(&document)
+	}), true
+}

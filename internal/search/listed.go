@@ -1,0 +1,96 @@
+package search
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+const (
+	// postingsPerListedDocument is the number of postings that can be searched for the cost of
+	// listing one document, locating it and probing the terms in it.
+	postingsPerListedDocument = 6
+	minListedDocuments        = 8
+)
+
+// estimatePostingCount returns the number of postings that drive a search which nothing prunes.
+func (l *Lookup) estimatePostingCount() (total int) {
+	for i, source := range l.view.sources {
+		sum, rarestRequired := 0, math.MaxInt
+		for index, location := range l.getLocations(i)[:l.query.scoredCount] {
+			count := 0
+			if location != segment.NoTerm {
+				count, _ = source.GetTermCounts(location)
+			}
+			if sum += count; l.query.terms[index].isRequired {
+				rarestRequired = min(rarestRequired, count)
+			}
+		}
+		total += min(sum, rarestRequired)
+	}
+	return total
+}
+
+// locateListed returns the sorted addresses, as segment index and document, of the documents that
+// listAccepted names. isComplete is false if the search has to be driven by postings instead.
+func (l *Lookup) locateListed(listAccepted func(int) ([]Ordinal, bool)) (addresses []uint64, isComplete bool) {
+	if listAccepted == nil {
+		return nil, false
+	}
+	maxCount := l.estimatePostingCount() / postingsPerListedDocument
+	if maxCount < minListedDocuments {
+		return nil, false
+	}
+	ordinals, isComplete := listAccepted(maxCount)
+	if !isComplete {
+		return nil, false
+	}
+	addresses = make([]uint64, len(ordinals))
+	for i, ordinal := range ordinals {
+		if addresses[i], isComplete = l.view.locateDocument(ordinal); !isComplete {
+			return nil, false
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses), true
+}
+
+// locateDocument uses the index's current location of ordinal, and so fails for a document that has
+// been changed or merged since the view was taken.
+func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
+	if int(ordinal) >= len(v.locations) {
+		return 0, false
+	}
+	slot, document := decodeLocation(atomic.LoadUint64(&v.locations[ordinal]))
+	index, found := slices.BinarySearchFunc(v.segments, slot, func(s snapshot, slot uint32) int { return cmp.Compare(s.slot, slot) })
+	if !found {
+		return 0, false
+	}
+	s := &v.segments[index]
+	return uint64(index)<<32 | uint64(document), int(document) < len(s.ordinals) && s.ordinals[document] == ordinal && s.isLive(document)
+}
+
+// searchListed offers the matches among the documents at addresses to the collector.
+func (s *searcher) searchListed(l *Lookup, addresses []uint64) error {
+	for len(addresses) > 0 {
+		index := int(addresses[0] >> 32)
+		s.pending = s.pending[:0]
+		for ; len(addresses) > 0 && int(addresses[0]>>32) == index && len(s.pending) < windowSize; addresses = addresses[1:] {
+			s.pending = append(s.pending, pendingDocument{document: uint32(addresses[0])})
+		}
+		if !s.prepareSegment(l, index) {
+			continue
+		}
+		totalBound := 0.0
+		for _, term := range slices.Backward(s.probeOrder) {
+			term.followingBound, totalBound = totalBound, totalBound+term.title.factor+term.chunk.factor
+		}
+		if err := s.evaluatePending(0); err != nil {
+			return err
+		}
+	}
+	return nil
+}

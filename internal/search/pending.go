@@ -1,0 +1,96 @@
+package search
+
+import "math"
+
+const (
+	// A band is the pending documents with the highest bounds. The first has as many as the page
+	// lacks, and each later one is bandGrowth times larger.
+	bandGrowth  = 4
+	minBandSize = 8
+	bucketCount = 64
+)
+
+// pendingDocument is a live document that may enter the page.
+type pendingDocument struct {
+	document uint32
+	// bound bounds the contribution of the terms that have been accumulated or probed.
+	bound float64
+}
+
+// evaluatePending completes the bounds of s.pending with the terms after the first driverCount, and
+// offers the competitive documents to the collector.
+//
+// In document order, many documents would have their positions read only to be displaced. In the
+// order of their bounds, the cursors would jump between blocks. So it takes bands by descending
+// bound, and each band in document order.
+func (s *searcher) evaluatePending(driverCount int) error {
+	for _, term := range s.probeOrder[driverCount:] {
+		if err := s.ctx.Err(); err != nil || len(s.pending) == 0 {
+			return err
+		}
+		s.pending = s.probePending(term)
+	}
+	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
+		minBound, threshold := selectBound(s.pending, bandSize), s.collector.threshold
+		band, rest := s.band[:0], s.pending[:0]
+		for _, next := range s.pending {
+			if next.bound >= minBound {
+				band = append(band, next)
+			} else if next.bound >= threshold {
+				rest = append(rest, next)
+			}
+		}
+		s.band, s.pending = band, rest
+		for _, next := range band {
+			if next.bound >= s.collector.threshold {
+				if err := s.evaluateDocument(next.document); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// probePending adds the term to the bounds, and returns the documents that can still compete.
+func (s *searcher) probePending(term *termScorer) []pendingDocument {
+	kept, minBound := s.pending[:0], s.collector.threshold-term.followingBound
+	for _, next := range s.pending {
+		if s.probeTerm(term, next.document) {
+			next.bound += term.titleWeight + term.chunkBound
+		} else if term.isRequired {
+			continue
+		}
+		if next.bound >= minBound {
+			kept = append(kept, next)
+		}
+	}
+	return kept
+}
+
+// selectBound returns a bound that count or somewhat more of documents reach, or all if there are few.
+func selectBound(documents []pendingDocument, count int) float64 {
+	if len(documents) < count+count/2 {
+		return 0
+	}
+	// Non-negative floats are ordered like their bits.
+	lowestBits, highestBits := uint64(math.MaxUint64), uint64(0)
+	for _, next := range documents {
+		lowestBits, highestBits = min(lowestBits, math.Float64bits(next.bound)), max(highestBits, math.Float64bits(next.bound))
+	}
+	lowest, highest := math.Float64frombits(lowestBits), math.Float64frombits(highestBits)
+	if highest-lowest <= boundTolerance*highest {
+		return 0
+	}
+	var counts [bucketCount]int32
+	scale := (bucketCount - 1) / (highest - lowest)
+	for _, next := range documents {
+		counts[uint(int((next.bound-lowest)*scale))%bucketCount]++
+	}
+	for bucket := bucketCount - 1; bucket > 0; bucket-- {
+		if count -= int(counts[bucket]); count <= 0 {
+			return min(lowest+float64(bucket)/scale, highest)
+		}
+	}
+	return min(lowest+1/scale, highest)
+}
