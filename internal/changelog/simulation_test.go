@@ -53,8 +53,11 @@ func (h *groupHistory) recordValues(expectedLength, length int, values []uint64)
 	}
 }
 
-func (h *groupHistory) runClient(ctx context.Context, c *testCluster, groupID GroupID, random *rand.Rand) {
+func (h *groupHistory) runClient(ctx context.Context, c *testCluster, groupID GroupID, random *rand.Rand, maxIdleTime time.Duration) {
 	for ; ctx.Err() == nil && !h.t.Failed(); time.Sleep(time.Millisecond) {
+		if maxIdleTime > 0 {
+			time.Sleep(time.Duration(random.Int64N(int64(maxIdleTime))))
+		}
 		nodeIndex, expectedLength := random.IntN(len(c.nodes)), h.getLength()
 		if random.IntN(4) == 0 {
 			if values, isServed := c.readValues(nodeIndex, groupID); isServed {
@@ -156,7 +159,7 @@ func (s *simulation) restoreOldDisk() {
 	}
 }
 
-func runSimulation(t *testing.T, seed uint64) {
+func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration) {
 	s := &simulation{testCluster: startCluster(t, seed, 4, 3, 2, nil), placedNodes: []int{0, 1, 2}, oldDisks: map[int]*vfs.MemFS{}}
 	s.setPlacement(s.placedNodes...)
 	s.network.setFaultPercent(s.random.IntN(8))
@@ -170,7 +173,7 @@ func runSimulation(t *testing.T, seed uint64) {
 		histories[groupID] = history
 		for range 3 {
 			random := rand.New(rand.NewPCG(seed, s.random.Uint64()))
-			clients.Go(func() { history.runClient(ctx, s.testCluster, groupID, random) })
+			clients.Go(func() { history.runClient(ctx, s.testCluster, groupID, random, maxIdleTime) })
 		}
 	}
 	for range 12 {
@@ -198,7 +201,12 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runSimulation(t, seed)
+			runSimulation(t, seed, 0)
+		})
+		// Between the requests of these clients, groups quiesce.
+		t.Run(fmt.Sprint("idle/seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSimulation(t, seed, 8*electionTicks*testTickInterval)
 		})
 	}
 }

@@ -32,7 +32,9 @@ type nodeObservation struct {
 	isUp bool
 	// downDuration is for how long this controller has found the node unreachable.
 	downDuration time.Duration
-	freeBytes    uint64
+	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
+	freeBytes  uint64
+	isDiskFull bool
 }
 
 type groupObservation struct {
@@ -85,7 +87,8 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			result.nodes[uint64(node.ID)] = nodeObservation{downDuration: now.Sub(downSince[node.ID])}
 			continue
 		}
-		result.nodes[uint64(node.ID)] = nodeObservation{isUp: true, freeBytes: s.nodes[node.ID].GetDiskBuildBytes()}
+		status := s.nodes[node.ID]
+		result.nodes[uint64(node.ID)] = nodeObservation{isUp: true, freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0}
 		for id, info := range descriptions[node.ID] {
 			if clustermap.NodeID(info.LeaderNodeId) == node.ID && info.Term >= leaders[id].GetTerm() {
 				leaders[id] = info

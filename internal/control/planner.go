@@ -172,8 +172,10 @@ func (p *planner) recordChange(group *plannedGroup, message string, nodeID, sour
 	p.events = append(p.events, placementEvent{message, group, nodeID, sourceNodeID})
 }
 
+// isLearnerLost includes a full disk, which would make the leader refuse writes.
 func (p *planner) isLearnerLost(nodeID uint64) bool {
-	return p.nodesByID[nodeID].isLeaving || p.nodesByID[nodeID].downDuration >= learnerTimeout
+	node := p.nodesByID[nodeID]
+	return node.isLeaving || node.isDiskFull || node.downDuration >= learnerTimeout
 }
 
 // advanceMoves completes the moves whose target can answer. The group's leader then promotes the
@@ -188,6 +190,11 @@ func (p *planner) advanceMoves() {
 			group.Move = nil
 			p.recordChange(group, "canceled a move", move.TargetNodeId, move.SourceNodeId)
 			continue
+		}
+		// A group has one move at a time, so the replacement of a dead voter takes over any other.
+		if dead := p.findLeavingVoter(group); dead != nil && !dead.isUp && (move.SourceNodeId == 0 || p.nodesByID[move.SourceNodeId].isUp) {
+			move.SourceNodeId, move.IsReader = dead.Id, false
+			p.recordChange(group, "redirected a move to replace a node that is down", move.TargetNodeId, dead.Id)
 		}
 		if !group.isTargetReady || p.observed.holdsMoves {
 			continue

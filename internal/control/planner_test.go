@@ -66,7 +66,7 @@ func (model *plannerModel) buildObservation() *observation {
 	for _, node := range model.m.Nodes {
 		downDuration, isDown := model.downDurations[node.Id]
 		if observed.nodes[node.Id] = (nodeObservation{downDuration: downDuration}); !isDown {
-			observed.nodes[node.Id] = nodeObservation{isUp: true, freeBytes: map[bool]uint64{false: 1 << 50}[model.fullNodes[node.Id]]}
+			observed.nodes[node.Id] = nodeObservation{isUp: true, freeBytes: map[bool]uint64{false: 1 << 50}[model.fullNodes[node.Id]], isDiskFull: model.fullNodes[node.Id]}
 		}
 	}
 	for i, placement := range getPlacements(model.m) {
@@ -262,12 +262,29 @@ func TestSourceStaysUntilTargetIsReadyAndLostTargetIsDropped(t *testing.T) {
 	}
 }
 
+func TestMoveInProgressReplacesDeadVoterInstead(t *testing.T) {
+	model := newPlannerModel(t, 3, 0, Layout{PartitionCount: 2})
+	model.addNodes(1)
+	model.isCopyStalled = true
+	model.runUntilStable()
+	index := slices.IndexFunc(getPlacements(model.m), func(placement *pb.Placement) bool { return placement.Move != nil })
+	deadID := getPlacement(model.m, index).Move.SourceNodeId%3 + 1
+	model.downDurations[deadID] = DefaultDeadNodeTimeout
+	if model.runUntilStable(); getPlacement(model.m, index).Move.GetSourceNodeId() != deadID {
+		t.Errorf("the placement is %v, expected a move from node %d", getPlacement(model.m, index), deadID)
+	}
+}
+
 func TestFullDiskReceivesNoReplica(t *testing.T) {
 	model := newPlannerModel(t, 3, 0, Layout{})
 	model.addNodes(1)
+	model.runRound()
 	model.fullNodes[4] = true
-	if moveCount := model.runUntilStable(); moveCount != 0 {
-		t.Errorf("%d moves, expected none", moveCount)
+	model.runUntilStable()
+	for _, placement := range getPlacements(model.m) {
+		if slices.Contains(clustermap.ListPlacedNodes(placement), 4) {
+			t.Errorf("the placement %v names the full node", placement)
+		}
 	}
 }
 

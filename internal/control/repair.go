@@ -20,17 +20,22 @@ func (p *planner) isMovable(group *plannedGroup) bool {
 	return group.isSettled && group.Move == nil && !slices.ContainsFunc(group.NodeIds, func(id uint64) bool { return !p.nodesByID[id].isUp })
 }
 
-// repairGroup takes one step toward the right number of voters, on nodes that stay, in distinct zones.
-func (p *planner) repairGroup(group *plannedGroup) {
-	if !group.hasLeader || group.Move != nil {
-		return
-	}
-	var leaving *plannedNode
+// findLeavingVoter prefers a node that is down. It returns nil if all voters stay.
+func (p *planner) findLeavingVoter(group *plannedGroup) (leaving *plannedNode) {
 	for _, id := range group.NodeIds {
 		if node := p.nodesByID[id]; node.isLeaving && (leaving == nil || !node.isUp) {
 			leaving = node
 		}
 	}
+	return leaving
+}
+
+// repairGroup takes one step toward the right number of voters, on nodes that stay, in distinct zones.
+func (p *planner) repairGroup(group *plannedGroup) {
+	if !group.hasLeader || group.Move != nil {
+		return
+	}
+	leaving := p.findLeavingVoter(group)
 	switch voterCount := p.getVoterCount(group); {
 	case len(group.NodeIds) > voterCount:
 		p.removeVoter(group, leaving)

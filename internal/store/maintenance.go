@@ -8,6 +8,8 @@ import (
 
 const (
 	writebackInterval = 20 * time.Millisecond
+	// While nothing is appended, the interval doubles up to idleWritebackInterval.
+	idleWritebackInterval = 320 * time.Millisecond
 	// maxUnsyncedBytes of texts start a flush, which bounds the log that a restart replays.
 	maxUnsyncedBytes = 128 << 20
 
@@ -38,8 +40,16 @@ func repeatUntilCanceled(ctx context.Context, interval time.Duration, step func(
 // runWriteback spreads the writing of texts over time. A sync of hundreds of megabytes at once would
 // delay the change log's syncs on the same disk.
 func (s *Store) runWriteback(ctx context.Context) {
-	repeatUntilCanceled(ctx, writebackInterval, func(time.Time) {
+	for interval := writebackInterval; ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(interval):
+		}
 		unsyncedBytes, err := s.texts.StartWriteback()
+		if interval = min(2*interval, idleWritebackInterval); unsyncedBytes > 0 {
+			interval = writebackInterval
+		}
 		if err == nil && unsyncedBytes > maxUnsyncedBytes && s.isFlushRequested.CompareAndSwap(false, true) {
 			s.background.Go(func() {
 				defer s.isFlushRequested.Store(false)
@@ -47,7 +57,7 @@ func (s *Store) runWriteback(ctx context.Context) {
 			})
 		}
 		s.logBackgroundError(ctx, err)
-	})
+	}
 }
 
 func (s *Store) runCollector(ctx context.Context) {

@@ -1,0 +1,41 @@
+package control
+
+import (
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+func TestTargetOfMoveMustHaveEveryGenerationThatAnswers(t *testing.T) {
+	built := &pb.GenerationStatus{Built: true, BytesDone: 100, BytesTotal: 100}
+	buildStatus := func(doneBytes uint64) *pb.GenerationStatus {
+		return &pb.GenerationStatus{BytesDone: doneBytes, BytesTotal: 100}
+	}
+	for name, test := range map[string]struct {
+		generation    *pb.Generation
+		voter, target *pb.GenerationStatus
+		canAnswer     bool
+	}{
+		"built":                      {&pb.Generation{Ready: true}, built, built, true},
+		"lagging":                    {&pb.Generation{Ready: true}, built, &pb.GenerationStatus{Built: true, LagSeconds: 3}, false},
+		"copying a ready generation": {&pb.Generation{Ready: true}, buildStatus(99), buildStatus(99), false},
+		"unknown generation":         {&pb.Generation{}, buildStatus(0), nil, false},
+		"near a running build":       {&pb.Generation{}, buildStatus(50), buildStatus(40), true},
+		"behind a running build":     {&pb.Generation{}, buildStatus(50), buildStatus(39), false},
+		"behind a finished build":    {&pb.Generation{}, built, buildStatus(95), false},
+		"paused":                     {&pb.Generation{Paused: true}, built, buildStatus(0), true},
+	} {
+		partition := &clustermap.Partition{ID: 1, Replicas: []clustermap.Node{{ID: 1}}, MoveTarget: &clustermap.Node{ID: 2}}
+		s := &survey{replicas: map[replicaKey]*pb.ReplicaStatus{}}
+		for nodeID, status := range map[clustermap.NodeID]*pb.GenerationStatus{1: test.voter, 2: test.target} {
+			replica := &pb.ReplicaStatus{Range: partition.Range.Encode()}
+			if s.replicas[replicaKey{nodeID, 1}] = replica; status != nil {
+				replica.Generations = []*pb.GenerationStatus{status}
+			}
+		}
+		if actual := s.canTargetAnswer(partition, &pb.Configuration{Generations: []*pb.Generation{test.generation}}); actual != test.canAnswer {
+			t.Errorf("%s: canTargetAnswer is %t, expected %t", name, actual, test.canAnswer)
+		}
+	}
+}
