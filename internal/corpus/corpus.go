@@ -19,6 +19,11 @@ type Org struct {
 	DocumentCount int
 }
 
+// HasDocument reports whether the organization owns the document at index.
+func (o Org) HasDocument(index int) bool {
+	return o.FirstDocument <= index && index < o.FirstDocument+o.DocumentCount
+}
+
 // Source is a deterministic, random-access collection of documents. It is safe for concurrent use.
 type Source interface {
 	GetDocumentCount() int
@@ -30,6 +35,10 @@ type Source interface {
 	GetDocument(index int, revision int) Document
 	// GetID returns the ID of the document at index without producing its text.
 	GetID(index int) string
+	// GetTitle returns the title of the first revision without producing the body.
+	GetTitle(index int) string
+	// FindDocument returns the index of the document of org that has id.
+	FindDocument(org Org, id string) (index int, found bool)
 }
 
 // FindOrg returns the index in orgs of the organization that owns documentIndex.

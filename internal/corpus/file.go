@@ -13,6 +13,7 @@ import (
 type fileSource struct {
 	documents []Document // grouped by organization, in the order of orgs
 	orgs      []Org
+	indexes   map[[2]string]int // by organization and ID
 }
 
 // OpenFile reads an NDJSON file with the fields of Document into memory. A later revision of a
@@ -28,10 +29,13 @@ func OpenFile(path string) (Source, error) {
 		return nil, fmt.Errorf("read corpus %s: %w", path, err)
 	}
 	slices.SortStableFunc(groups, func(a, b []Document) int { return len(b) - len(a) })
-	source := new(fileSource)
+	source := &fileSource{indexes: map[[2]string]int{}}
 	for _, group := range groups {
 		source.orgs = append(source.orgs, Org{Name: group[0].Org, FirstDocument: len(source.documents), DocumentCount: len(group)})
 		source.documents = append(source.documents, group...)
+	}
+	for index, document := range source.documents {
+		source.indexes[[2]string{document.Org, document.ID}] = index
 	}
 	return source, nil
 }
@@ -74,6 +78,13 @@ func (s *fileSource) GetDocumentCount() int { return len(s.documents) }
 func (s *fileSource) GetOrgs() []Org { return s.orgs }
 
 func (s *fileSource) GetID(index int) string { return s.documents[index].ID }
+
+func (s *fileSource) GetTitle(index int) string { return s.documents[index].Title }
+
+func (s *fileSource) FindDocument(org Org, id string) (int, bool) {
+	index, found := s.indexes[[2]string{org.Name, id}]
+	return index, found
+}
 
 func (s *fileSource) GetDocument(index int, revision int) Document {
 	document := s.documents[index]

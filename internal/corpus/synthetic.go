@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"strconv"
+	"strings"
 )
 
 // Defaults of Config, which match the real-text corpus under benchmarks/realtext.
@@ -31,6 +32,8 @@ type Config struct {
 	MinBytes  int
 	MaxBytes  int
 }
+
+const idPrefix = "t-"
 
 type syntheticSource struct {
 	config Config
@@ -77,14 +80,32 @@ func (s *syntheticSource) GetDocumentCount() int { return s.config.DocumentCount
 
 func (s *syntheticSource) GetOrgs() []Org { return s.orgs }
 
-func (s *syntheticSource) GetID(index int) string { return "t-" + strconv.Itoa(index) }
+func (s *syntheticSource) GetID(index int) string { return idPrefix + strconv.Itoa(index) }
+
+func (s *syntheticSource) FindDocument(org Org, id string) (int, bool) {
+	index, err := strconv.Atoi(strings.TrimPrefix(id, idPrefix))
+	return index, err == nil && org.HasDocument(index) && id == s.GetID(index)
+}
+
+// startDocument returns a writer that holds the title, and the size of the body.
+func (s *syntheticSource) startDocument(index, revision int) (writer *textWriter, bodyBytes int) {
+	writer = acquireTextWriter(mixBits(s.config.Seed)+uint64(index), uint64(revision))
+	sigma := s.config.SizeSigma
+	size := float64(s.config.MeanBytes) * math.Exp(sigma*writer.random.NormFloat64()-sigma*sigma/2)
+	writer.writeSentence(3 + writer.random.IntN(5))
+	return writer, min(max(int(size), s.config.MinBytes), s.config.MaxBytes)
+}
+
+func (s *syntheticSource) GetTitle(index int) string {
+	writer, _ := s.startDocument(index, 0)
+	defer writer.release()
+	return string(writer.text)
+}
 
 func (s *syntheticSource) GetDocument(index int, revision int) Document {
-	writer := acquireTextWriter(mixBits(s.config.Seed)+uint64(index), uint64(revision))
+	writer, bodyBytes := s.startDocument(index, revision)
 	defer writer.release()
-	sigma := s.config.SizeSigma
-	bodyBytes := float64(s.config.MeanBytes) * math.Exp(sigma*writer.random.NormFloat64()-sigma*sigma/2)
-	title, body := writer.writeDocument(min(max(int(bodyBytes), s.config.MinBytes), s.config.MaxBytes))
+	title, body := writer.finishDocument(bodyBytes)
 	return Document{Org: s.orgs[FindOrg(s.orgs, index)].Name, ID: s.GetID(index), Title: title, Body: body}
 }
 

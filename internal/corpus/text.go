@@ -49,9 +49,8 @@ func acquireTextWriter(documentSeed, revision uint64) *textWriter {
 
 func (w *textWriter) release() { textWriters.Put(w) }
 
-// writeDocument returns a title, and a body of bodyBytes bytes or up to 3 fewer.
-func (w *textWriter) writeDocument(bodyBytes int) (title, body string) {
-	w.writeSentence(3 + w.random.IntN(5))
+// finishDocument returns the text so far as the title, and a body of bodyBytes bytes or up to 3 fewer.
+func (w *textWriter) finishDocument(bodyBytes int) (title, body string) {
 	titleEnd := len(w.text)
 	bodyEnd := titleEnd + bodyBytes
 	var previousParagraph span

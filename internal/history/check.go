@@ -3,32 +3,37 @@ package history
 import (
 	"fmt"
 	"sync"
-
-	"github.com/genswitch/genswitch/internal/corpus"
 )
 
 // checker holds what the checks of all records share.
 type checker struct {
 	*model
 	timeline *timeline
-	// getSource opens the corpus on first use: most rules need no text.
-	getSource func() (corpus.Source, error)
 }
 
 // CheckFile checks the history at path. It fails only if the file or its corpus is unreadable;
 // violations are in the report.
 //
 // It reads the file twice, first to build the model and then to check each answer against it, so
-// memory grows with the number of writes but not with the number of hits.
+// memory grows with the number of writes after the load, but not with that of documents or hits.
 func CheckFile(path string) (*Report, error) {
-	report, err := checkFile(path)
+	share, err := CheckShare(path)
+	if err != nil {
+		return nil, err
+	}
+	return MergeShares([]*Share{share}), nil
+}
+
+// CheckShare is CheckFile for the history of one of several generators.
+func CheckShare(path string) (*Share, error) {
+	share, err := checkFile(path)
 	if err != nil {
 		return nil, fmt.Errorf("check history %s: %w", path, err)
 	}
-	return report, nil
+	return share, nil
 }
 
-func checkFile(path string) (*Report, error) {
+func checkFile(path string) (*Share, error) {
 	m, samples, err := loadModel(path)
 	if err != nil {
 		return nil, err
@@ -37,9 +42,11 @@ func checkFile(path string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &checker{m, timeline, sync.OnceValues(m.header.Corpus.Open)}
+	c := &checker{m, timeline}
 	total := newTally()
-	c.checkAdmins(total)
+	if !m.header.IsFollower {
+		c.checkAdmins(total)
+	}
 	comparisons, err := c.checkAnswers(path, total)
 	if err != nil {
 		return nil, err
@@ -47,9 +54,7 @@ func checkFile(path string) (*Report, error) {
 	if err := c.compareWithReference(comparisons, total); err != nil {
 		return nil, err
 	}
-	report := &Report{Rules: total.buildRuleReports()}
-	report.Figures, report.Phases = samples.computeFigures()
-	return report, nil
+	return &Share{total.buildRuleReports(), m.computeCoverage(), *samples}, nil
 }
 
 func loadModel(path string) (m *model, samples *sampleSet, err error) {
@@ -89,6 +94,8 @@ func (c *checker) checkAnswers(path string, total tally) (comparisons []*Search,
 			switch {
 			case record.Write != nil && record.Write.Outcome == OutcomeOK:
 				c.checkWrite(record.Write, counts)
+			case record.Load != nil:
+				c.checkLoad(record.Load, counts)
 			case record.Read != nil && record.Read.Outcome == OutcomeOK:
 				c.checkRead(record.Read, counts)
 			case record.Feed != nil && record.Feed.Outcome == OutcomeOK:

@@ -36,8 +36,8 @@ func (s *Search) getSpanStart() Time {
 func (c *checker) findChangingPeriods(org OrgIndex) intervalSet {
 	bounds := c.header.Orgs[org]
 	var periods []interval
-	for _, document := range c.documents[bounds.FirstDocument:][:bounds.DocumentCount] {
-		for _, content := range document.content {
+	for offset := range bounds.DocumentCount {
+		for _, content := range c.getDocument(DocumentIndex(bounds.FirstDocument + offset)).content {
 			if content.sent != never && content.sent <= content.settled {
 				periods = append(periods, interval{content.sent, content.settled})
 			}
@@ -86,7 +86,7 @@ func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searche
 	indexes := map[string]DocumentIndex{}
 	for offset := range bounds.DocumentCount {
 		index := DocumentIndex(bounds.FirstDocument + offset)
-		if content := c.documents[index].content.getFloor(searches[0].Start); content.rank.hasValue() {
+		if content := c.getDocument(index).content.getFloor(searches[0].Start); content.rank.hasValue() {
 			text := GetDocumentText(source, index, content.value.revision)
 			documents = append(documents, reference.Document{ID: text.ID, Title: text.Title, Body: text.Body})
 			indexes[text.ID] = index
@@ -102,7 +102,7 @@ func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searche
 		var actual []reference.Hit
 		for _, hit := range search.Hits {
 			id := ""
-			if c.findDocument(search.Org, hit.Document) != nil {
+			if c.hasDocument(search.Org, hit.Document) {
 				id = source.GetID(int(hit.Document))
 			}
 			actual = append(actual, reference.Hit{ID: id, Score: hit.Score})
@@ -118,7 +118,7 @@ func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searche
 // isExpected reports whether a document that matches the query's text belongs in its ranking.
 // While permissions change, either answer is right, so the answer decides; RuleNoLeak covers it.
 func (c *checker) isExpected(search *Search, user *access, index DocumentIndex) bool {
-	document := &c.documents[index]
+	document := c.getDocument(index)
 	if !search.Filter.matchAttributes(document.content.getFloor(search.Start).value.Attributes) ||
 		search.FirstPage != nil && slices.Contains(search.FirstPage.Documents, index) {
 		return false

@@ -55,13 +55,13 @@ func findListProblem(search *Search) string {
 }
 
 func (c *checker) checkHit(s subject, search *Search, user *access, hit Hit) error {
-	document := c.findDocument(search.Org, hit.Document)
-	if document == nil || hit.Version <= 0 {
+	if !c.hasDocument(search.Org, hit.Document) || hit.Version <= 0 {
 		s.checkRule(RuleNoRefusedWrite, false, func() string {
 			return fmt.Sprintf("the organization has no document %d with version %d", hit.Document, hit.Version)
 		})
 		return nil
 	}
+	document := c.getDocument(hit.Document)
 	getName, shown := nameDocument(hit.Document), makeRank(hit.Version, false)
 	content, isSent := checkSent(s, getName, document.content, shown)
 	if !isSent {
@@ -112,7 +112,7 @@ func (p *Probe) matchRevision(revision int32) bool {
 // checkProbe checks that the probed document is present if it has to be.
 func (c *checker) checkProbe(s subject, search *Search, user *access) {
 	index := search.Probe.Document
-	document := &c.documents[index]
+	document := c.getDocument(index)
 	isShown := slices.ContainsFunc(search.Hits, func(hit Hit) bool { return hit.Document == index })
 	floor := document.content.getFloor(search.Start)
 	if !isShown && floor.rank.isTombstone() {

@@ -49,7 +49,7 @@ func (c *checker) checkWrite(w *Write, counts tally) {
 		checkReply(s, nameMembership(w.Group, w.Principal), states, w.getRank(), w.Result, w.ResultVersion)
 		return
 	}
-	document := &c.documents[w.Document]
+	document := c.getDocument(w.Document)
 	if w.Op == client.OpSetACL {
 		checkReply(s, nameACL(w.Document), document.acl, makeRank(w.ACL.Version, false), w.Result, w.ResultVersion)
 		return
@@ -96,7 +96,7 @@ func (c *checker) checkRead(r *Read, counts tally) {
 	s := subject{&r.Call, counts, func() string {
 		return fmt.Sprintf("GET in %s as user %q", c.header.Orgs[r.Org].Name, r.User)
 	}}
-	document := &c.documents[r.Document]
+	document := c.getDocument(r.Document)
 	var user *access
 	if r.User != "" {
 		user = c.resolveAccess(r.Org, r.User, r.Start, r.End)
@@ -110,16 +110,19 @@ func (c *checker) checkRead(r *Read, counts tally) {
 		})
 		return
 	}
-	content, isPossible := checkContent(s, document, r.Document, makeRank(r.Version, false), r.Content)
+	content, isPossible := c.checkContent(s, document, r.Document, makeRank(r.Version, false), r.Content)
 	checkACL(s, document, r.Document, r.ACL)
 	if isPossible && user != nil {
 		checkReadable(s, user, document, r.Document, content)
 	}
 }
 
-func checkContent(s subject, document *documentModel, index DocumentIndex, shown rank, content *Content) (state[contentValue], bool) {
+func (c *checker) checkContent(s subject, document *documentModel, index DocumentIndex, shown rank, content *Content) (state[contentValue], bool) {
 	found, isPossible := checkStored(s, nameDocument(index), document.content, shown)
 	if isPossible && content != nil {
+		if found.value.lacksBodyHash {
+			found.value.BodyHash = HashText(GetDocumentText(c.loadedSource, index, 0).Body)
+		}
 		s.checkRule(RuleHitMatchesVersion, *content == found.value.Content, func() string {
 			return fmt.Sprintf("document %d at %v has content %+v, expected %+v", index, shown, *content, found.value.Content)
 		})
@@ -157,7 +160,7 @@ func (c *checker) checkFeed(f *Feed, counts tally) {
 	memberships := map[*membership]rank{}
 	for _, change := range f.Changes {
 		edge := c.findMembership(f.Org, change.Group, change.Principal)
-		isKnown := edge != nil || !isMembershipOp(change.Op) && c.findDocument(f.Org, change.Document) != nil
+		isKnown := edge != nil || !isMembershipOp(change.Op) && c.hasDocument(f.Org, change.Document)
 		if !s.checkRule(RuleNoRefusedWrite, isKnown, func() string { return fmt.Sprintf("nobody sent %+v", change) }) {
 			continue
 		}
@@ -174,9 +177,9 @@ func (c *checker) checkFeed(f *Feed, counts tally) {
 	}
 	for offset := range org.DocumentCount {
 		index := DocumentIndex(org.FirstDocument + offset)
-		change := contents[index]
-		checkContent(s, &c.documents[index], index, change.getRank(), change.Content)
-		checkACL(s, &c.documents[index], index, acls[index])
+		change, document := contents[index], c.getDocument(index)
+		c.checkContent(s, document, index, change.getRank(), change.Content)
+		checkACL(s, document, index, acls[index])
 	}
 	for principal, edges := range c.orgs[f.Org] {
 		for _, edge := range edges {

@@ -94,24 +94,24 @@ const (
 )
 
 type sample struct {
-	time                                               Time
-	duration                                           time.Duration
-	kind                                               sampleKind
-	isStale, isRefused, isFailed, isDropped, isRetried bool
+	Time                                               Time
+	Duration                                           time.Duration
+	Kind                                               sampleKind
+	IsStale, IsRefused, IsFailed, IsDropped, IsRetried bool
 }
 
-// sampleSet collects the measurements of a history.
+// sampleSet collects the measurements of a history. Its fields are exported for package gob.
 type sampleSet struct {
-	samples []sample
-	phases  []*Phase
+	Samples []sample
+	Phases  []*Phase
 }
 
 func (s *sampleSet) addRecord(record Record) {
 	switch search, write := record.Search, record.Write; {
 	case record.Phase != nil:
-		s.phases = append(s.phases, record.Phase)
+		s.Phases = append(s.Phases, record.Phase)
 	case search != nil && search.Probe != nil && search.Probe.VisibleAfter != nil:
-		s.samples = append(s.samples, sample{time: search.Start, duration: *search.Probe.VisibleAfter, kind: kindVisibility})
+		s.Samples = append(s.Samples, sample{Time: search.Start, Duration: *search.Probe.VisibleAfter, Kind: kindVisibility})
 	case search != nil && search.Org == 0:
 		s.addCall(&search.Call, kindLargestOrgQuery, search.Stale)
 	case search != nil:
@@ -125,31 +125,31 @@ func (s *sampleSet) addRecord(record Record) {
 
 func (s *sampleSet) addCall(call *Call, kind sampleKind, isStale bool) {
 	if call.Scheduled != 0 {
-		s.samples = append(s.samples, sample{
-			time: call.Scheduled, duration: call.End - call.Scheduled, kind: kind, isStale: isStale, isRetried: call.RetryCount > 0,
-			isRefused: call.Outcome == OutcomeRefused, isFailed: call.Outcome == OutcomeUnknown, isDropped: call.Outcome == OutcomeDropped,
+		s.Samples = append(s.Samples, sample{
+			Time: call.Scheduled, Duration: call.End - call.Scheduled, Kind: kind, IsStale: isStale, IsRetried: call.RetryCount > 0,
+			IsRefused: call.Outcome == OutcomeRefused, IsFailed: call.Outcome == OutcomeUnknown, IsDropped: call.Outcome == OutcomeDropped,
 		})
 	}
 }
 
 func (s *sampleSet) computeFigures() (Figures, []PhaseFigures) {
-	slices.SortFunc(s.samples, func(a, b sample) int { return cmp.Compare(a.time, b.time) })
-	slices.SortFunc(s.phases, func(a, b *Phase) int { return cmp.Compare(a.Start, b.Start) })
+	slices.SortFunc(s.Samples, func(a, b sample) int { return cmp.Compare(a.Time, b.Time) })
+	slices.SortFunc(s.Phases, func(a, b *Phase) int { return cmp.Compare(a.Start, b.Start) })
 	var phases []PhaseFigures
-	for i, phase := range s.phases {
+	for i, phase := range s.Phases {
 		end := never
-		if i+1 < len(s.phases) {
-			end = s.phases[i+1].Start
+		if i+1 < len(s.Phases) {
+			end = s.Phases[i+1].Start
 		}
-		phases = append(phases, PhaseFigures{phase.Name, summarizeSamples(selectSamples(s.samples, phase.Start, end))})
+		phases = append(phases, PhaseFigures{phase.Name, summarizeSamples(selectSamples(s.Samples, phase.Start, end))})
 	}
-	return summarizeSamples(s.samples), phases
+	return summarizeSamples(s.Samples), phases
 }
 
 // selectSamples returns those of the sorted samples that lie in [from, to).
 func selectSamples(samples []sample, from, to Time) []sample {
 	findIndex := func(t Time) int {
-		index, _ := slices.BinarySearchFunc(samples, t, func(s sample, t Time) int { return cmp.Compare(s.time, t) })
+		index, _ := slices.BinarySearchFunc(samples, t, func(s sample, t Time) int { return cmp.Compare(s.Time, t) })
 		return index
 	}
 	return samples[findIndex(from):findIndex(to)]
@@ -168,20 +168,20 @@ func summarizeSamples(samples []sample) Figures {
 	}
 	for _, s := range samples {
 		switch {
-		case s.kind == kindVisibility:
+		case s.Kind == kindVisibility:
 			continue
-		case s.isStale:
+		case s.IsStale:
 			f.StaleCount++
-		case s.isRefused:
+		case s.IsRefused:
 			f.RefusedCount++
-		case s.isFailed || s.isDropped:
+		case s.IsFailed || s.IsDropped:
 			f.FailedCount++
-		case s.isRetried:
+		case s.IsRetried:
 			f.RetriedCount++
 		}
 		f.RequestCount++
 	}
-	first, end := samples[0].time, samples[len(samples)-1].time+1
+	first, end := samples[0].Time, samples[len(samples)-1].Time+1
 	for next := first; next < end; next += windowLength {
 		start := max(first, min(next, end-windowLength))
 		selected := selectSamples(samples, start, start+windowLength)
@@ -196,8 +196,8 @@ func summarizeSamples(samples []sample) Figures {
 func computeLatency(samples []sample, kinds ...sampleKind) Latency {
 	var durations []time.Duration
 	for _, s := range samples {
-		if !s.isDropped && slices.Contains(kinds, s.kind) {
-			durations = append(durations, s.duration)
+		if !s.IsDropped && slices.Contains(kinds, s.Kind) {
+			durations = append(durations, s.Duration)
 		}
 	}
 	return SummarizeDurations(durations)

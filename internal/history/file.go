@@ -20,7 +20,7 @@ import (
 
 const (
 	formatName    = "genswitch-history"
-	formatVersion = 1
+	formatVersion = 2
 	// endLine completes a history. Without it, writes may be missing, and any verdict is unsound.
 	endLine = `{"end":true}` + "\n"
 

@@ -2,8 +2,10 @@ package history
 
 import (
 	"fmt"
+	"sync"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/corpus"
 )
 
 // contentValue is what a put wrote.
@@ -13,6 +15,8 @@ type contentValue struct {
 	// minACLVersion is the lowest ACL version that came with any put of this content. A put is
 	// atomic, so this content is never visible under an older ACL.
 	minACLVersion int64
+	// lacksBodyHash marks the content of a Load, whose body is generated only if an answer shows it.
+	lacksBodyHash bool
 }
 
 // accessList is an ACL without its version.
@@ -36,17 +40,30 @@ type orgModel map[string][]*membership
 // model is what the whole history says about the possible states of the cluster over time. It is
 // built from the records in any order, and is read-only after computeBounds.
 type model struct {
-	header    *Header
-	documents []documentModel
+	header *Header
+	// documents holds only those that a call other than their Load wrote, or showed in another state.
+	documents map[DocumentIndex]*documentModel
+	loads     loadSet
+	// loadedSource is the corpus, if loads is not empty.
+	loadedSource corpus.Source
+	// getSource opens the corpus on first use: a history without Load records seldom needs text.
+	getSource func() (corpus.Source, error)
 	orgs      []orgModel
 	// principals lets all ACLs share one copy of each name.
 	principals map[string]string
 	admins     []*Admin
-	faults     []*Fault
+	// readOrgs and readDocuments are what has been read back.
+	readOrgs      map[OrgIndex]bool
+	readDocuments map[DocumentIndex]OrgIndex
+	faults        []*Fault
 }
 
 func newModel(header *Header) (*model, error) {
-	m := &model{header: header, principals: map[string]string{}}
+	m := &model{
+		header: header, documents: map[DocumentIndex]*documentModel{}, loads: loadSet{},
+		getSource: sync.OnceValues(header.Corpus.Open), principals: map[string]string{},
+		readOrgs: map[OrgIndex]bool{}, readDocuments: map[DocumentIndex]OrgIndex{},
+	}
 	documentCount := 0
 	for _, org := range header.Orgs {
 		if org.FirstDocument != documentCount || org.DocumentCount < 0 {
@@ -56,17 +73,66 @@ func newModel(header *Header) (*model, error) {
 		documentCount += org.DocumentCount
 		m.orgs = append(m.orgs, orgModel{})
 	}
-	m.documents = make([]documentModel, documentCount)
 	return m, nil
 }
 
-// findDocument returns nil unless document belongs to org.
-func (m *model) findDocument(org OrgIndex, document DocumentIndex) *documentModel {
-	bounds := m.header.Orgs[org]
-	if offset := int(document) - bounds.FirstDocument; offset < 0 || offset >= bounds.DocumentCount {
-		return nil
+func (m *model) hasDocument(org OrgIndex, document DocumentIndex) bool {
+	return m.header.Orgs[org].HasDocument(int(document))
+}
+
+// ensureDocument returns the model of a document for additions.
+func (m *model) ensureDocument(index DocumentIndex) *documentModel {
+	if m.documents[index] == nil {
+		m.documents[index] = &documentModel{}
 	}
-	return &m.documents[document]
+	return m.documents[index]
+}
+
+// getDocument returns the model of a document of the corpus. It requires computeBounds.
+func (m *model) getDocument(index DocumentIndex) *documentModel {
+	document := m.documents[index]
+	if document == nil {
+		document = &documentModel{}
+		m.completeDocument(index, document)
+	}
+	return document
+}
+
+// completeDocument adds the document's Load, if it has one, and computes its bounds.
+func (m *model) completeDocument(index DocumentIndex, document *documentModel) {
+	if call := m.loads.findCall(index); call != nil {
+		write := m.buildLoadWrite(index, call)
+		document.addPut(write, true)
+		document.addACL(write.ACL.Version, call, accessList{write.ACL.Allow, write.ACL.Deny})
+	}
+	document.content.computeBounds()
+	document.acl.computeBounds()
+}
+
+func (d *documentModel) addPut(w *Write, lacksBodyHash bool) {
+	value := contentValue{Content: *w.Content, revision: w.Revision, lacksBodyHash: lacksBodyHash}
+	if w.ACL != nil {
+		value.minACLVersion = w.ACL.Version
+	}
+	if earlier, found := d.content.findSent(w.getRank(), never-1); found {
+		value.minACLVersion = min(value.minACLVersion, earlier.value.minACLVersion)
+	}
+	if s := d.content.addWrite(w.getRank(), &w.Call); s != nil {
+		s.value = value
+	}
+	d.content.addObservation(w.ResultVersion, w.End)
+}
+
+func (d *documentModel) addACL(version int64, call *Call, value accessList) {
+	if s := d.acl.addWrite(makeRank(version, false), call); s != nil {
+		s.value = value
+	}
+}
+
+// isNews reports whether an answer that showed version at end can change the model of a document.
+func (m *model) isNews(index DocumentIndex, version int64, end Time) bool {
+	call := m.loads.findCall(index)
+	return version != InitialVersion || call == nil || end < call.End
 }
 
 func (m *model) findMembership(org OrgIndex, group, principal string) *membership {
@@ -84,7 +150,7 @@ func (m *model) validateTarget(org OrgIndex, documents ...DocumentIndex) error {
 		return fmt.Errorf("organization %d is not in the header", org)
 	}
 	for _, document := range documents {
-		if m.findDocument(org, document) == nil {
+		if !m.hasDocument(org, document) {
 			return fmt.Errorf("document %d is not in organization %d", document, org)
 		}
 	}
@@ -96,11 +162,16 @@ func (m *model) addRecord(record Record) error {
 	switch {
 	case record.Write != nil:
 		return m.addWrite(record.Write)
+	case record.Load != nil:
+		return m.addLoad(record.Load)
 	case record.Search != nil:
 		return m.addSearch(record.Search)
 	case record.Read != nil:
 		return m.addRead(record.Read)
 	case record.Feed != nil:
+		if record.Feed.Outcome == OutcomeOK {
+			m.readOrgs[record.Feed.Org] = true
+		}
 		return m.validateTarget(record.Feed.Org)
 	case record.Admin != nil:
 		m.admins = append(m.admins, record.Admin)
@@ -129,20 +200,10 @@ func (m *model) addWrite(w *Write) error {
 	if err := m.validateTarget(w.Org, w.Document); err != nil {
 		return err
 	}
-	document := &m.documents[w.Document]
+	document := m.ensureDocument(w.Document)
 	switch {
 	case w.Op == client.OpPut && w.Content != nil:
-		value := contentValue{Content: *w.Content, revision: w.Revision}
-		if w.ACL != nil {
-			value.minACLVersion = w.ACL.Version
-		}
-		if earlier, found := document.content.findSent(w.getRank(), never-1); found {
-			value.minACLVersion = min(value.minACLVersion, earlier.value.minACLVersion)
-		}
-		if s := document.content.addWrite(w.getRank(), &w.Call); s != nil {
-			s.value = value
-		}
-		document.content.addObservation(w.ResultVersion, w.End)
+		document.addPut(w, false)
 	case w.Op == client.OpDelete:
 		document.content.addWrite(w.getRank(), &w.Call)
 		document.content.addObservation(w.ResultVersion, w.End)
@@ -152,9 +213,7 @@ func (m *model) addWrite(w *Write) error {
 		return fmt.Errorf("write of document %d has op %q without the fields of that op", w.Document, w.Op)
 	}
 	if w.ACL != nil {
-		if s := document.acl.addWrite(makeRank(w.ACL.Version, false), &w.Call); s != nil {
-			s.value = accessList{m.internPrincipals(w.ACL.Allow), m.internPrincipals(w.ACL.Deny)}
-		}
+		document.addACL(w.ACL.Version, &w.Call, accessList{m.internPrincipals(w.ACL.Allow), m.internPrincipals(w.ACL.Deny)})
 	}
 	return nil
 }
@@ -192,8 +251,8 @@ func (m *model) addSearch(s *Search) error {
 		return err
 	}
 	for _, hit := range s.Hits {
-		if document := m.findDocument(s.Org, hit.Document); document != nil {
-			document.content.addObservation(hit.Version, s.End)
+		if m.hasDocument(s.Org, hit.Document) && m.isNews(hit.Document, hit.Version, s.End) {
+			m.ensureDocument(hit.Document).content.addObservation(hit.Version, s.End)
 		}
 	}
 	return nil
@@ -203,18 +262,36 @@ func (m *model) addRead(r *Read) error {
 	if err := m.validateTarget(r.Org, r.Document); err != nil {
 		return err
 	}
-	m.documents[r.Document].content.addObservation(r.Version, r.End)
+	if r.Outcome == OutcomeOK && r.User == "" {
+		m.readDocuments[r.Document] = r.Org
+	}
+	document := m.ensureDocument(r.Document)
+	document.content.addObservation(r.Version, r.End)
 	if r.ACL != nil {
-		m.documents[r.Document].acl.addObservation(r.ACL.Version, r.End)
+		document.acl.addObservation(r.ACL.Version, r.End)
 	}
 	return nil
 }
 
+func (m *model) computeCoverage() (coverage Coverage) {
+	for index, org := range m.header.Orgs {
+		coverage.DocumentCount += org.DocumentCount
+		if m.readOrgs[OrgIndex(index)] {
+			coverage.ReadBackCount += org.DocumentCount
+		}
+	}
+	for _, org := range m.readDocuments {
+		if !m.readOrgs[org] {
+			coverage.ReadBackCount++
+		}
+	}
+	return coverage
+}
+
 func (m *model) computeBounds() {
 	m.principals = nil
-	for i := range m.documents {
-		m.documents[i].content.computeBounds()
-		m.documents[i].acl.computeBounds()
+	for index, document := range m.documents {
+		m.completeDocument(index, document)
 	}
 	for _, org := range m.orgs {
 		for _, memberships := range org {

@@ -27,16 +27,22 @@ const UnknownDocument DocumentIndex = -1
 
 // Header describes the cluster and the corpus at time 0, when none of Orgs has had a write.
 type Header struct {
-	Corpus  Corpus                     `json:"corpus"`
-	Orgs    []corpus.Org               `json:"orgs"`
-	Routers []string                   `json:"routers"`
-	Route   Route                      `json:"route"`
-	Schemes map[string]json.RawMessage `json:"schemes"`
+	Corpus Corpus `json:"corpus"`
+	// Seed determines the attributes and ACLs of the documents in Load records.
+	Seed uint64 `json:"seed"`
+	// IsFollower means that another generator made the administrative calls, and checks them. Here
+	// each is recorded with an interval that contains the real one.
+	IsFollower bool                       `json:"follower,omitempty"`
+	Orgs       []corpus.Org               `json:"orgs"`
+	Routers    []string                   `json:"routers"`
+	Route      Route                      `json:"route"`
+	Schemes    map[string]json.RawMessage `json:"schemes"`
 }
 
 // Record is one event. Exactly one field is set. The order of records has no meaning.
 type Record struct {
 	Write  *Write  `json:"write,omitempty"`
+	Load   *Load   `json:"load,omitempty"`
 	Search *Search `json:"search,omitempty"`
 	Read   *Read   `json:"read,omitempty"`
 	Feed   *Feed   `json:"feed,omitempty"`

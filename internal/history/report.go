@@ -54,11 +54,18 @@ type RuleReport struct {
 	Examples []string `json:"examples,omitempty"`
 }
 
+// Coverage says how many of the corpus's documents a feed or a GET without a user has read.
+type Coverage struct {
+	DocumentCount int `json:"documents"`
+	ReadBackCount int `json:"read_back"`
+}
+
 // Report is the verdict on a history.
 type Report struct {
-	Rules   []RuleReport   `json:"rules"`
-	Figures Figures        `json:"figures"`
-	Phases  []PhaseFigures `json:"phases,omitempty"`
+	Rules    []RuleReport   `json:"rules"`
+	Coverage Coverage       `json:"coverage"`
+	Figures  Figures        `json:"figures"`
+	Phases   []PhaseFigures `json:"phases,omitempty"`
 }
 
 // GetRule returns the verdict on rule.
@@ -96,6 +103,9 @@ func (r *Report) WriteText(w io.Writer) error {
 	text := "Promise\tRule\tChecks\tViolations\n"
 	for _, report := range r.Rules {
 		text += fmt.Sprintf("%s\t%s\t%d\t%d\n", report.Promise, report.Rule, report.CheckCount, report.ViolationCount)
+	}
+	if r.Coverage.ReadBackCount < r.Coverage.DocumentCount {
+		text += fmt.Sprintf("The audit is a sample: it read back %d of %d documents.\n", r.Coverage.ReadBackCount, r.Coverage.DocumentCount)
 	}
 	for _, report := range r.Rules {
 		if len(report.Examples) > 0 {

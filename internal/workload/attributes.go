@@ -11,26 +11,9 @@ import (
 )
 
 var (
-	statusNames = []string{"new", "open", "pending", "solved", "closed"}
+	statusNames = (&[history.StatusCount]string{"new", "open", "pending", "solved", "closed"})[:]
 	tagNames    = []string{"vpn", "billing", "login", "mobile", "outage", "refund", "hardware", "urgent"}
 )
-
-const (
-	// The attribute "updated" lies within a year from minUpdated, in Unix seconds.
-	minUpdated  = 1767225600
-	updatedSpan = 365 * 24 * 3600
-)
-
-// drawAttributes is a function of its arguments, so that a version always has the same attributes.
-func drawAttributes(seed uint64, document history.DocumentIndex, version int64) history.Attributes {
-	random := rand.New(rand.NewPCG(^seed+uint64(version), uint64(document)))
-	bits := random.Uint32()
-	return history.Attributes{
-		Status:  uint8(random.IntN(len(statusNames))),
-		Tags:    uint8(bits & (bits >> 8)),
-		Updated: minUpdated + random.Uint32N(updatedSpan),
-	}
-}
 
 func drawFilter(random *rand.Rand) history.Filter {
 	var filter history.Filter
@@ -42,7 +25,7 @@ func drawFilter(random *rand.Rand) history.Filter {
 		filter.Tags = 1 << random.IntN(len(tagNames))
 	}
 	if choices&4 != 0 {
-		filter.MinUpdated = minUpdated + random.Uint32N(updatedSpan)
+		filter.MinUpdated = history.MinUpdated + random.Uint32N(history.UpdatedSpan)
 	}
 	return filter
 }

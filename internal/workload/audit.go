@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,8 +18,8 @@ const (
 	feedDocumentBudget = 50_000
 	// changedReadBudget bounds the GETs of documents that traffic changed.
 	changedReadBudget = 200_000
-	// unchangedReadCount is the expected number of GETs of other documents.
-	unchangedReadCount = 1000
+	// sampleReadCount is the number of GETs of documents that are drawn uniformly.
+	sampleReadCount = 1000
 
 	auditParallelism = 32
 	feedPageSize     = 500
@@ -26,32 +28,31 @@ const (
 // Audit reads the final state back, so that the checker can find lost writes. It reads whole
 // organizations, with ACLs and memberships, through the feed: all of them if the corpus has at most
 // 50,000 documents, and otherwise a random selection of that size. It reads changed documents (up to
-// 200,000) and a sample of the others with GET. It retries until ctx ends.
+// 200,000) and a sample of all with GET. It retries until ctx ends.
+// With several generators, each does so for its own organizations.
 func (w *Workload) Audit(ctx context.Context) error {
 	readers, ctx := errgroup.WithContext(ctx)
 	readers.SetLimit(auditParallelism)
+	readers.Go(func() error {
+		_, err := callFollowers[Empty](ctx, &w.followers, "Audit", Empty{})
+		return err
+	})
 	events := w.events
 	budget := feedDocumentBudget
-	for _, index := range events.random.Perm(len(events.orgs)) {
-		if org := &events.orgs[index]; org.DocumentCount <= budget {
+	for _, index := range events.random.Perm(len(events.ownOrgs)) {
+		if org := events.ownOrgs[index]; org.DocumentCount <= budget {
 			budget -= org.DocumentCount
 			readers.Go(func() error { return w.auditFeed(ctx, org) })
 		}
 	}
-	changedCount := 0
-	for _, state := range events.documents {
-		if state != (documentState{}) {
-			changedCount++
+	for _, document := range slices.Sorted(maps.Keys(events.documents)) {
+		if drawChance(events.random, changedReadBudget/float64(len(events.documents))) {
+			readers.Go(func() error { return w.auditDocument(ctx, document) })
 		}
 	}
-	for index, state := range events.documents {
-		share := unchangedReadCount / float64(len(events.documents))
-		if state != (documentState{}) {
-			share = changedReadBudget / float64(changedCount)
-		}
-		if drawChance(events.random, share) {
-			readers.Go(func() error { return w.auditDocument(ctx, history.DocumentIndex(index)) })
-		}
+	for range min(sampleReadCount, events.getOwnDocumentCount()) {
+		document := events.drawOrg().DrawDocument(events.random)
+		readers.Go(func() error { return w.auditDocument(ctx, document) })
 	}
 	return readers.Wait()
 }
@@ -69,7 +70,7 @@ func (w *Workload) auditDocument(ctx context.Context, document history.DocumentI
 }
 
 func (w *Workload) auditFeed(ctx context.Context, org *orgLayout) error {
-	feed := &history.Feed{Call: history.Call{Start: w.recorder.GetTime(), Outcome: history.OutcomeOK}, Org: org.index}
+	feed := &history.Feed{Call: history.Call{Start: w.recorder.GetTime(), Outcome: history.OutcomeOK}, Org: org.Index}
 	request := client.ChangesRequest{Limit: feedPageSize, Org: org.Name}
 	for page := new(client.ChangesResponse); !page.CaughtUp; request.After = page.Next {
 		err := w.retryUntilDone(ctx, "read the feed of "+org.Name, isTransient, func() error {
@@ -94,7 +95,7 @@ func (w *Workload) auditFeed(ctx context.Context, org *orgLayout) error {
 func (w *Workload) summarizeChange(org *orgLayout, o *client.Operation) history.Change {
 	change := history.Change{Op: o.Op, Version: o.Version, Group: o.Group, Principal: o.Principal}
 	if o.ID != "" {
-		change.Document = w.findDocument(org.index, o.ID)
+		change.Document = w.findDocument(org.Index, o.ID)
 	}
 	switch o.Op {
 	case client.OpPut:

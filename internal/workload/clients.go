@@ -12,8 +12,7 @@ import (
 // the event source.
 func (r *trafficRun) runQueryClient(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
-		org := r.events.findOrg(history.DocumentIndex(random.IntN(r.source.GetDocumentCount())))
-		r.runScheduledQuery(random, org, r.recorder.GetTime())
+		r.runScheduledQuery(random, r.events.drawOwnOrg(random), r.recorder.GetTime())
 	}
 }
 

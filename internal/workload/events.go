@@ -9,8 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/history"
 )
 
-// initialVersion is the version of every register that the load writes.
-const initialVersion = 1
+type orgLayout = history.OrgLayout
 
 // The mix of writes. Edits that are neither deletes nor tag edits replace the text, and an edit of
 // a deleted document restores it.
@@ -41,44 +40,58 @@ type documentState struct {
 	isDeleted                           bool
 }
 
-func (d documentState) getVersion() int64    { return initialVersion + int64(d.editCount) }
-func (d documentState) getACLVersion() int64 { return initialVersion + int64(d.aclChangeCount) }
+func (d documentState) getVersion() int64    { return history.InitialVersion + int64(d.editCount) }
+func (d documentState) getACLVersion() int64 { return history.InitialVersion + int64(d.aclChangeCount) }
 
 // eventSource plays the source system, which assigns versions whether or not the cluster accepts
-// its writes. seed and orgs are immutable; the rest belongs to one goroutine at a time.
+// its writes. It produces events for one shard's organizations.
 type eventSource struct {
 	seed       uint64
 	orgs       []orgLayout
 	corpusOrgs []corpus.Org
+	shardOrgs
 
+	// The fields below belong to one goroutine at a time. The maps hold only what traffic has changed.
 	random      *rand.Rand
-	documents   []documentState
-	memberships [][]membershipSlot
+	documents   map[history.DocumentIndex]*documentState
+	memberships map[history.OrgIndex][]history.MembershipSlot
 }
 
-func newEventSource(seed uint64, source corpus.Source) *eventSource {
+func newEventSource(seed uint64, source corpus.Source, shard Shard) *eventSource {
 	s := &eventSource{
-		seed:       seed,
-		corpusOrgs: source.GetOrgs(),
-		random:     rand.New(rand.NewPCG(seed, 0)),
-		documents:  make([]documentState, source.GetDocumentCount()),
+		seed:        seed,
+		corpusOrgs:  source.GetOrgs(),
+		random:      rand.New(rand.NewPCG(seed, uint64(shard.Index))),
+		documents:   map[history.DocumentIndex]*documentState{},
+		memberships: map[history.OrgIndex][]history.MembershipSlot{},
 	}
 	for index, org := range s.corpusOrgs {
-		layout := newOrgLayout(history.OrgIndex(index), org)
-		s.orgs = append(s.orgs, layout)
-		s.memberships = append(s.memberships, layout.buildMemberships())
+		s.orgs = append(s.orgs, history.NewOrgLayout(history.OrgIndex(index), org))
 	}
+	s.shardOrgs = selectOrgs(s.orgs, shard)
 	return s
+}
+
+// ensureState returns the state of a document that is about to change.
+func (s *eventSource) ensureState(document history.DocumentIndex) *documentState {
+	if s.documents[document] == nil {
+		s.documents[document] = &documentState{}
+	}
+	return s.documents[document]
+}
+
+func (s *eventSource) getACLVersion(document history.DocumentIndex) int64 {
+	if state := s.documents[document]; state != nil {
+		return state.getACLVersion()
+	}
+	return history.InitialVersion
 }
 
 func (s *eventSource) findOrg(document history.DocumentIndex) *orgLayout {
 	return &s.orgs[corpus.FindOrg(s.corpusOrgs, int(document))]
 }
 
-// drawOrg weights organizations by their size, which follows Zipf's law.
-func (s *eventSource) drawOrg() *orgLayout {
-	return s.findOrg(history.DocumentIndex(s.random.IntN(len(s.documents))))
-}
+func (s *eventSource) drawOrg() *orgLayout { return s.drawOwnOrg(s.random) }
 
 // drawPopularDocument draws the document of rank r with a probability close to proportional to 1/r.
 func (s *eventSource) drawPopularDocument(org *orgLayout) history.DocumentIndex {
@@ -89,32 +102,33 @@ func (s *eventSource) drawPopularDocument(org *orgLayout) history.DocumentIndex 
 func (s *eventSource) buildPut(org *orgLayout, document history.DocumentIndex, state documentState, hasACL bool) event {
 	change := history.Change{
 		Op: client.OpPut, Document: document, Version: state.getVersion(),
-		Content: &history.Content{Attributes: drawAttributes(s.seed, document, state.getVersion())},
+		Content: &history.Content{Attributes: history.DrawAttributes(s.seed, document, state.getVersion())},
 	}
 	if hasACL {
-		change.ACL = org.buildACL(document, org.planACL(s.seed, document, state.getACLVersion()))
+		change.ACL = org.BuildACL(document, org.PlanACL(s.seed, document, state.getACLVersion()))
 	}
-	return event{org, change, state.revision, getAdminName(0), document}
+	return event{org, change, state.revision, history.GetAdminName(0), document}
 }
 
 // buildInitialPut returns the write that loads document. It is safe for concurrent use.
 func (s *eventSource) buildInitialPut(document history.DocumentIndex) event {
-	return s.buildPut(s.findOrg(document), document, documentState{}, true)
+	org := s.findOrg(document)
+	return event{org, org.BuildInitialPut(s.seed, document), 0, history.GetAdminName(0), document}
 }
 
-func buildMembershipEvent(org *orgLayout, slot membershipSlot) event {
-	change := history.Change{Op: client.OpRemoveMember, Version: slot.version, Group: slot.group, Principal: slot.principal}
-	if slot.isPresent {
+func buildMembershipEvent(org *orgLayout, slot history.MembershipSlot) event {
+	change := history.Change{Op: client.OpRemoveMember, Version: slot.Version, Group: slot.Group, Principal: slot.Principal}
+	if slot.IsPresent {
 		change.Op = client.OpAddMember
 	}
-	return event{org: org, change: change, witness: slot.witness}
+	return event{org: org, change: change, witness: slot.Witness}
 }
 
 // drawEdit returns the next edit in org. late, if not nil, is an older event of the same document
 // that the caller delivers afterwards.
 func (s *eventSource) drawEdit(org *orgLayout) (next event, late *event) {
 	document := s.drawPopularDocument(org)
-	state := &s.documents[document]
+	state := s.ensureState(document)
 	if !drawChance(s.random, lateShare) {
 		return s.advanceContent(org, document, !state.isDeleted && drawChance(s.random, deleteShare)), nil
 	}
@@ -133,12 +147,12 @@ func (s *eventSource) drawEdit(org *orgLayout) (next event, late *event) {
 }
 
 func (s *eventSource) advanceContent(org *orgLayout, document history.DocumentIndex, isDelete bool) event {
-	state := &s.documents[document]
+	state := s.ensureState(document)
 	state.editCount++
 	state.isDeleted = isDelete
 	if isDelete {
 		change := history.Change{Op: client.OpDelete, Document: document, Version: state.getVersion()}
-		return event{org, change, state.revision, getAdminName(0), document}
+		return event{org, change, state.revision, history.GetAdminName(0), document}
 	}
 	if !drawChance(s.random, tagEditShare) {
 		state.revision++
@@ -154,7 +168,10 @@ func (s *eventSource) advanceContent(org *orgLayout, document history.DocumentIn
 func (s *eventSource) drawPermissionChange(org *orgLayout) (next event, late *event) {
 	var advance func() event
 	if drawChance(s.random, membershipShare) {
-		slots := s.memberships[org.index][adminCount:]
+		if s.memberships[org.Index] == nil {
+			s.memberships[org.Index] = org.BuildMemberships()
+		}
+		slots := s.memberships[org.Index][history.AdminCount:]
 		slot := &slots[s.random.IntN(len(slots))]
 		advance = func() event { return s.advanceMembership(org, slot) }
 	} else {
@@ -169,26 +186,26 @@ func (s *eventSource) drawPermissionChange(org *orgLayout) (next event, late *ev
 }
 
 func (s *eventSource) advanceACL(org *orgLayout, document history.DocumentIndex) event {
-	state := &s.documents[document]
-	before := org.planACL(s.seed, document, state.getACLVersion())
+	state := s.ensureState(document)
+	before := org.PlanACL(s.seed, document, state.getACLVersion())
 	state.aclChangeCount++
-	after := org.planACL(s.seed, document, state.getACLVersion())
-	witness := org.getTeamAgent(before.team)
-	if before.allowsRequester != after.allowsRequester {
-		witness = org.getRequester(document)
+	after := org.PlanACL(s.seed, document, state.getACLVersion())
+	witness := org.GetTeamAgent(before.Team)
+	if before.AllowsRequester != after.AllowsRequester {
+		witness = org.GetRequester(document)
 	}
-	change := history.Change{Op: client.OpSetACL, Document: document, ACL: org.buildACL(document, after)}
+	change := history.Change{Op: client.OpSetACL, Document: document, ACL: org.BuildACL(document, after)}
 	return event{org: org, change: change, witness: witness, witnessDocument: document}
 }
 
-func (s *eventSource) advanceMembership(org *orgLayout, slot *membershipSlot) event {
+func (s *eventSource) advanceMembership(org *orgLayout, slot *history.MembershipSlot) event {
 	const maxDrawCount = 200
-	slot.version++
-	slot.isPresent = !slot.isPresent
+	slot.Version++
+	slot.IsPresent = !slot.IsPresent
 	e := buildMembershipEvent(org, *slot)
 	for range maxDrawCount {
-		e.witnessDocument = org.drawDocument(s.random)
-		if org.planACL(s.seed, e.witnessDocument, s.documents[e.witnessDocument].getACLVersion()).dependsOnGroup(slot.group) {
+		e.witnessDocument = org.DrawDocument(s.random)
+		if org.PlanACL(s.seed, e.witnessDocument, s.getACLVersion(e.witnessDocument)).DependsOnGroup(slot.Group) {
 			break
 		}
 	}

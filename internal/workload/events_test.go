@@ -15,7 +15,7 @@ import (
 
 // A cluster refuses two values at one version, and the checker assumes that there are none.
 func TestEachVersionOfARegisterHasOneValue(t *testing.T) {
-	source := newEventSource(1, corpus.NewSynthetic(corpus.Config{DocumentCount: 300, OrgCount: 3}))
+	source := newEventSource(1, corpus.NewSynthetic(corpus.Config{DocumentCount: 300, OrgCount: 3}), Shard{Count: 1})
 	values := map[string]any{}
 	opCounts := map[string]int{}
 	addValue := func(key string, value any) {
@@ -60,7 +60,7 @@ func TestEachVersionOfARegisterHasOneValue(t *testing.T) {
 func TestAttributesSurviveJSON(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	for document := range history.DocumentIndex(200) {
-		expected := drawAttributes(1, document, 1)
+		expected := history.DrawAttributes(1, document, 1)
 		encoded, err := json.Marshal(encodeAttributes(expected))
 		if err != nil {
 			t.Fatal(err)

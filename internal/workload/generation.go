@@ -38,6 +38,12 @@ func (s *generationSet) setLive(name string, isLive bool) {
 	}
 }
 
+// setLive includes a generation in the traffic of all generators, or excludes it.
+func (w *Workload) setLive(name string, isLive bool) {
+	w.generations.setLive(name, isLive)
+	notifyFollowers[Empty](&w.followers, "SetLive", Liveness{name, isLive})
+}
+
 // listTargets returns a value of the request field "generation" for each live generation: first
 // "" for the active one, then the names of the others.
 func (s *generationSet) listTargets() []string {
@@ -70,6 +76,9 @@ func (w *Workload) sendAdmin(ctx context.Context, call *history.Admin, attempt a
 		timeout = longAttemptTimeout
 	}
 	call.Router = w.chooseRouter()
+	if call.Op != history.AdminGetRoute {
+		defer w.followers.endInterval(w.followers.beginInterval(), history.Record{Admin: call})
+	}
 	err := w.runAttempt(ctx, &call.Call, timeout, attempt)
 	w.recorder.AddRecord(history.Record{Admin: call})
 	return err
@@ -99,7 +108,7 @@ func (w *Workload) CreateGeneration(ctx context.Context, name, schemeJSON string
 
 // PauseGeneration stops the indexing of a generation, and the queries that name it.
 func (w *Workload) PauseGeneration(ctx context.Context, name string) error {
-	w.generations.setLive(name, false)
+	w.setLive(name, false)
 	return w.retryAdmin(ctx, history.Admin{Op: history.AdminPause, Generation: name},
 		func(ctx context.Context, router *client.Client) error {
 			_, err := router.PauseGeneration(ctx, name)
@@ -118,7 +127,7 @@ func (w *Workload) ResumeGeneration(ctx context.Context, name string) error {
 
 // DropGeneration drops a generation, even the rollback target. It succeeds if there is none.
 func (w *Workload) DropGeneration(ctx context.Context, name string) error {
-	w.generations.setLive(name, false)
+	w.setLive(name, false)
 	err := w.retryAdmin(ctx, history.Admin{Op: history.AdminDrop, Generation: name},
 		func(ctx context.Context, router *client.Client) error { return router.DropGeneration(ctx, name, true) })
 	if client.HasCode(err, client.CodeNotFound) {
@@ -157,7 +166,7 @@ func (w *Workload) WaitUntilReady(ctx context.Context, name string, onProgress f
 			onProgress(*generation)
 		}
 		if isLive(generation) {
-			w.generations.setLive(name, true)
+			w.setLive(name, true)
 			return *generation, nil
 		}
 		if err := sleepFor(ctx, pollInterval); err != nil {
@@ -196,6 +205,7 @@ func (w *Workload) attemptSwitch(ctx context.Context, call history.Admin) error 
 		return errSwitchPending
 	}
 	w.generations.setActive(call.Route.Active)
+	notifyFollowers[Empty](&w.followers, "SetActive", call.Route.Active)
 	return nil
 }
 

@@ -26,7 +26,7 @@ const (
 
 // LoadOptions tunes Load.
 type LoadOptions struct {
-	// Parallelism is the number of bulk requests in flight. The default is 8.
+	// Parallelism is the number of bulk requests in flight, from all generators. The default is 8.
 	Parallelism int
 	// QueriesPerSecond, if positive, is the rate of checked queries during the load.
 	QueriesPerSecond float64
@@ -48,19 +48,22 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 	start := time.Now()
 	var mutex sync.Mutex
 	progress := LoadProgress{DocumentsTotal: w.source.GetDocumentCount()}
+	addProgress := func(added LoadProgress) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		progress.DocumentsDone += added.DocumentsDone
+		progress.TextBytes += added.TextBytes
+		progress.Elapsed = time.Since(start)
+		if options.OnProgress != nil {
+			options.OnProgress(progress)
+		}
+	}
 	var loaded loadedSample
 	reportBatch := func(b *batch) {
 		if b.documentCount > 0 {
 			loaded.addDocument(b.lastDocument)
 		}
-		mutex.Lock()
-		defer mutex.Unlock()
-		progress.DocumentsDone += b.documentCount
-		progress.TextBytes += b.textBytes
-		progress.Elapsed = time.Since(start)
-		if options.OnProgress != nil {
-			options.OnProgress(progress)
-		}
+		addProgress(LoadProgress{DocumentsDone: b.documentCount, TextBytes: b.textBytes})
 	}
 
 	if options.QueriesPerSecond > 0 {
@@ -68,7 +71,9 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	blocks := make(chan []event)
-	for range cmp.Or(options.Parallelism, defaultLoadParallelism) {
+	parallelism := cmp.Or(options.Parallelism, defaultLoadParallelism)
+	workers.Go(func() error { return w.followers.loadShards(ctx, parallelism, addProgress) })
+	for range max(1, int(float64(parallelism)*w.events.ownShare)) {
 		workers.Go(func() error { return w.loadBlocks(ctx, blocks, reportBatch) })
 	}
 	workers.Go(func() error {
@@ -89,21 +94,27 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 // listInitialBlocks yields the events of the load.
 func (s *eventSource) listInitialBlocks() iter.Seq[[]event] {
 	return func(yield func([]event) bool) {
-		for index := range s.orgs {
+		var ranges []history.DocumentRange
+		for _, org := range s.ownOrgs {
 			var block []event
-			for _, slot := range s.orgs[index].buildMemberships() {
-				if slot.isPresent {
-					block = append(block, buildMembershipEvent(&s.orgs[index], slot))
+			for _, slot := range org.BuildMemberships() {
+				if slot.IsPresent {
+					block = append(block, buildMembershipEvent(org, slot))
 				}
 			}
 			if !yield(block) {
 				return
 			}
+			for offset := 0; offset < org.DocumentCount; offset += blockDocumentCount {
+				ranges = append(ranges, history.DocumentRange{
+					First: history.DocumentIndex(org.FirstDocument + offset), Count: int32(min(blockDocumentCount, org.DocumentCount-offset)),
+				})
+			}
 		}
-		for _, number := range s.random.Perm((len(s.documents) + blockDocumentCount - 1) / blockDocumentCount) {
-			block := make([]event, 0, blockDocumentCount)
-			for index := number * blockDocumentCount; index < min((number+1)*blockDocumentCount, len(s.documents)); index++ {
-				block = append(block, s.buildInitialPut(history.DocumentIndex(index)))
+		for _, index := range s.random.Perm(len(ranges)) {
+			block := make([]event, ranges[index].Count)
+			for offset := range block {
+				block[offset] = s.buildInitialPut(ranges[index].First + history.DocumentIndex(offset))
 			}
 			if !yield(block) {
 				return
@@ -165,6 +176,7 @@ func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
 	})
 	var failure error
 	keptCount := 0
+	load := history.Load{Call: call}
 	for i, write := range b.writes {
 		write.Call = call
 		err := requestErr
@@ -173,7 +185,9 @@ func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
 			setOutcome(&write.Call, err)
 			setResult(write, &response.Items[i].WriteResult)
 		}
-		w.recorder.AddRecord(history.Record{Write: write})
+		if !load.AddWrite(write) {
+			w.recorder.AddRecord(history.Record{Write: write})
+		}
 		if err != nil {
 			b.operations[keptCount], b.writes[keptCount] = b.operations[i], write
 			keptCount++
@@ -181,6 +195,9 @@ func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
 				failure = err
 			}
 		}
+	}
+	if len(load.Documents) > 0 {
+		w.recorder.AddRecord(history.Record{Load: &load})
 	}
 	b.operations, b.writes = b.operations[:keptCount], b.writes[:keptCount]
 	return failure

@@ -54,7 +54,7 @@ func (w *Workload) startLoadQueries(ctx context.Context, queriesPerSecond float6
 				org := w.events.findOrg(document)
 				r.startQuery(forkRandom(random), org, scheduled)
 				r.startTask(r.probeSlots, func() {
-					w.runProbe(ctx, newProbe(org, document, history.AnyRevision, getAdminName(0), "", w.chooseRouter()))
+					w.runProbe(ctx, newProbe(org, document, history.AnyRevision, history.GetAdminName(0), "", w.chooseRouter()))
 				})
 			}
 		}

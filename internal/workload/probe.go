@@ -2,8 +2,11 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/history"
@@ -21,7 +24,7 @@ const (
 // newProbe returns a query for a marker, whose matches the checker knows without any text.
 func newProbe(org *orgLayout, document history.DocumentIndex, revision int32, user, generation string, router int) *history.Search {
 	return &history.Search{
-		Call: history.Call{Router: router}, Org: org.index, User: user, Limit: defaultLimit, RequestedGeneration: generation,
+		Call: history.Call{Router: router}, Org: org.Index, User: user, Limit: defaultLimit, RequestedGeneration: generation,
 		Query: history.GetMarker(document, revision), Probe: &history.Probe{Document: document, Revision: revision},
 	}
 }
@@ -29,6 +32,30 @@ func newProbe(org *orgLayout, document history.DocumentIndex, revision int32, us
 func (w *Workload) runProbe(ctx context.Context, probe *history.Search) {
 	w.sendSearch(ctx, probe, "", true)
 	w.recordSearch(probe)
+}
+
+// ProbeAllRouters sends a checked query through every router at once, repeats those that fail, and
+// returns the time until each has answered. The checker requires the answers to use the latest route.
+func (w *Workload) ProbeAllRouters(ctx context.Context) (time.Duration, error) {
+	start := time.Now()
+	var probes errgroup.Group
+	for router := range w.routers {
+		org := w.events.ownOrgs[router%len(w.events.ownOrgs)]
+		probes.Go(func() error {
+			for attemptCount := 1; ; attemptCount++ {
+				probe := newProbe(org, history.DocumentIndex(org.FirstDocument), history.AnyRevision, history.GetAdminName(0), "", router)
+				w.runProbe(ctx, probe)
+				if probe.Outcome == history.OutcomeOK && probe.Router == router {
+					return nil
+				}
+				if attemptCount == maxAttempts || sleepFor(ctx, getBackoff(attemptCount)) != nil {
+					return fmt.Errorf("router %d answered none of %d queries", router, attemptCount)
+				}
+			}
+		})
+	}
+	err := probes.Wait()
+	return time.Since(start), err
 }
 
 // probeDuringWrite queries the document of e through two routers in turn while e is in flight. The
@@ -59,7 +86,7 @@ func (w *Workload) probeAfterWrite(ctx context.Context, random *rand.Rand, e *ev
 		w.runProbe(ctx, newProbe(e.org, e.witnessDocument, e.revision-1, e.witness, generation, router))
 	}
 	if drawChance(random, unchangedProbeShare) {
-		w.runProbe(ctx, newProbe(e.org, e.org.drawDocument(random), history.AnyRevision, getAdminName(0), generation, router))
+		w.runProbe(ctx, newProbe(e.org, e.org.DrawDocument(random), history.AnyRevision, history.GetAdminName(0), generation, router))
 	}
 	if generation == "" && drawChance(random, readBackShare) {
 		w.readDocument(ctx, e.org, e.witnessDocument, e.witness, router)

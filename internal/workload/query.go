@@ -31,17 +31,17 @@ const (
 
 // drawSearch returns a query without its call. It is safe for concurrent use with distinct random.
 func (w *Workload) drawSearch(random *rand.Rand, org *orgLayout) history.Search {
-	search := history.Search{Org: org.index, Limit: defaultLimit}
+	search := history.Search{Org: org.Index, Limit: defaultLimit}
 	topic := org.Org
 	switch draw := random.Float64(); {
 	case draw < adminShare:
-		search.User = getAdminName(random.IntN(adminCount))
+		search.User = history.GetAdminName(random.IntN(history.AdminCount))
 	case draw < adminShare+endUserShare:
-		ticket := org.drawDocument(random)
-		search.User = org.getRequester(ticket)
+		ticket := org.DrawDocument(random)
+		search.User = org.GetRequester(ticket)
 		topic.FirstDocument, topic.DocumentCount = int(ticket), 1
 	default:
-		search.User = getAgentName(random.IntN(org.agentCount))
+		search.User = history.GetAgentName(random.IntN(org.AgentCount))
 	}
 	search.Query = corpus.NewQueryText(w.source, random, topic)
 	search.MatchAny = drawChance(random, matchAnyShare) || strings.Count(search.Query, " ") >= pastedWordCount
@@ -130,7 +130,7 @@ func (w *Workload) runQuery(ctx context.Context, search history.Search, readsNex
 
 // readDocument sends and records a GET, as user unless that is empty.
 func (w *Workload) readDocument(ctx context.Context, org *orgLayout, document history.DocumentIndex, user string, router int) *history.Read {
-	read := &history.Read{Call: history.Call{Router: router}, Org: org.index, Document: document, User: user}
+	read := &history.Read{Call: history.Call{Router: router}, Org: org.Index, Document: document, User: user}
 	id := w.source.GetID(int(document))
 	w.runDataCall(ctx, &read.Call, false, func(ctx context.Context, router *client.Client) (err error) {
 		var found *client.Document

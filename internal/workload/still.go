@@ -20,15 +20,15 @@ const (
 // comparison with the reference, until ctx ends. Its permissions keep changing. The checker finds
 // out by itself whether an earlier edit was still in flight.
 func (r *trafficRun) holdOrgsStill(ctx context.Context, random *rand.Rand) {
-	orgs := r.events.orgs
-	first := slices.IndexFunc(orgs, func(org orgLayout) bool { return org.DocumentCount <= maxStillDocumentCount })
+	orgs := r.events.ownOrgs
+	first := slices.IndexFunc(orgs, func(org *orgLayout) bool { return org.DocumentCount <= maxStillDocumentCount })
 	if first < 0 {
 		return
 	}
 	for period := 0; ; period++ {
-		org := &orgs[first+random.IntN(len(orgs)-first)]
+		org := orgs[first+random.IntN(len(orgs)-first)]
 		if first == 0 && period%largestOrgStride == 0 {
-			org = &orgs[0]
+			org = orgs[0]
 		}
 		r.stillOrg.Store(org)
 		for range comparisonsPerPeriod {

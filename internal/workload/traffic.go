@@ -24,6 +24,7 @@ const (
 )
 
 // Traffic describes an open-loop load: arrivals are a Poisson process, whatever the cluster does.
+// Generators divide the rates by their numbers of documents. The other fields apply to each.
 type Traffic struct {
 	QueriesPerSecond, EditsPerSecond, PermissionChangesPerSecond float64
 	// QueryClientCount closed-loop clients each send one query after another, in addition.
@@ -102,6 +103,10 @@ type trafficRun struct {
 // StartTraffic starts traffic in the background. stop ends the arrivals and waits for the requests
 // in flight, which it cancels after one attempt timeout. It may be called more than once.
 func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
+	notifyFollowers[Empty](&w.followers, "StartTraffic", traffic)
+	for _, rate := range []*float64{&traffic.QueriesPerSecond, &traffic.EditsPerSecond, &traffic.PermissionChangesPerSecond} {
+		*rate *= w.events.ownShare
+	}
 	traffic.StillPeriod = cmp.Or(traffic.StillPeriod, defaultStillPeriod)
 	newSlots := func() chan struct{} { return make(chan struct{}, cmp.Or(traffic.MaxInFlight, defaultMaxInFlight)) }
 	arrivalCtx, stopArrivals := context.WithCancel(context.Background())
@@ -125,6 +130,7 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 		stopArrivals()
 		defer cancelRequests()
 		defer time.AfterFunc(attemptTimeout, cancelRequests).Stop()
+		notifyFollowers[Empty](&w.followers, "StopTraffic", Empty{})
 		r.tasks.Wait()
 	})
 }
@@ -172,7 +178,7 @@ func newDroppedCall(scheduled history.Time) history.Call {
 
 func (r *trafficRun) startQuery(random *rand.Rand, org *orgLayout, scheduled history.Time) {
 	if !r.startTask(r.querySlots, func() { r.runScheduledQuery(random, org, scheduled) }) {
-		r.recordSearch(&history.Search{Call: newDroppedCall(scheduled), Org: org.index})
+		r.recordSearch(&history.Search{Call: newDroppedCall(scheduled), Org: org.Index})
 	}
 }
 
@@ -201,7 +207,7 @@ func (s *writeStream) takeEvent(now history.Time) *event {
 func (r *trafficRun) startWrite(random *rand.Rand, stream *writeStream, scheduled history.Time) {
 	e := stream.takeEvent(scheduled)
 	if !r.startTask(stream.slots, func() { r.runWrite(random, stream, e, scheduled) }) {
-		r.recordWrite(e, &history.Write{Call: newDroppedCall(scheduled), Org: e.org.index, Change: e.change})
+		r.recordWrite(e, &history.Write{Call: newDroppedCall(scheduled), Org: e.org.Index, Change: e.change})
 	}
 }
 

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/corpus"
 	"github.com/genswitch/genswitch/internal/history"
@@ -35,6 +33,10 @@ type Config struct {
 	HistoryPath string
 	// WaitsForDiskSpace retries the creation of a generation that is refused for a full disk.
 	WaitsForDiskSpace bool
+	// GeneratorAddresses lists further processes, each in ServeGenerator, that share the organizations
+	// with this one. They take part in every method but MeasureTraffic, and CloseAndCheck merges
+	// their verdicts and figures.
+	GeneratorAddresses []string
 	// Logger defaults to one that discards.
 	Logger *slog.Logger
 }
@@ -47,14 +49,13 @@ type Counters struct {
 
 // Workload is the client side of one run.
 type Workload struct {
-	logger   *slog.Logger
-	source   corpus.Source
-	orgs     []corpus.Org
-	routers  []*client.Client
-	recorder *history.Recorder
-	// documentIndexes maps hashDocumentID to the document. It holds no pointers, so the garbage
-	// collector does not scan it.
-	documentIndexes   map[uint64]history.DocumentIndex
+	logger            *slog.Logger
+	source            corpus.Source
+	orgs              []corpus.Org
+	routers           []*client.Client
+	recorder          *history.Recorder
+	historyPath       string
+	followers         followerSet
 	events            *eventSource
 	generations       generationSet
 	nextRouter        atomic.Uint64
@@ -64,11 +65,22 @@ type Workload struct {
 	mutex      sync.Mutex
 	counters   Counters
 	samples    *sampleSet // nil outside MeasureTraffic
-	openFaults map[*history.Fault]bool
+	openFaults map[*history.Fault]IntervalID
 }
 
 // New opens the corpus, reads the cluster's generations and route, and starts the history.
 func New(ctx context.Context, config Config) (*Workload, error) {
+	w, err := openShard(ctx, config, Shard{Count: 1 + len(config.GeneratorAddresses)})
+	if err != nil {
+		return nil, err
+	}
+	if err := w.connectFollowers(ctx, config); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+func openShard(ctx context.Context, config Config, shard Shard) (*Workload, error) {
 	if len(config.RouterURLs) == 0 || config.HistoryPath == "" {
 		return nil, errors.New("a workload needs RouterURLs and HistoryPath")
 	}
@@ -79,14 +91,17 @@ func New(ctx context.Context, config Config) (*Workload, error) {
 	if source.GetDocumentCount() == 0 {
 		return nil, errors.New("the corpus has no document")
 	}
+	if orgCount := len(source.GetOrgs()); orgCount < shard.Count {
+		return nil, fmt.Errorf("the corpus has %d organizations, expected at least one for each of %d generators", orgCount, shard.Count)
+	}
 	w := &Workload{
+		historyPath:       config.HistoryPath,
 		logger:            config.Logger,
 		source:            source,
-		waitsForDiskSpace: config.WaitsForDiskSpace,
 		orgs:              source.GetOrgs(),
-		documentIndexes:   make(map[uint64]history.DocumentIndex, source.GetDocumentCount()),
-		events:            newEventSource(config.Seed, source),
-		openFaults:        map[*history.Fault]bool{},
+		events:            newEventSource(config.Seed, source, shard),
+		openFaults:        map[*history.Fault]IntervalID{},
+		waitsForDiskSpace: config.WaitsForDiskSpace,
 	}
 	if w.logger == nil {
 		w.logger = slog.New(slog.DiscardHandler)
@@ -96,15 +111,11 @@ func New(ctx context.Context, config Config) (*Workload, error) {
 		w.routers = append(w.routers, client.New([]string{url}, config.Token,
 			client.WithoutRetries(), client.WithAttemptTimeout(longAttemptTimeout)))
 	}
-	for orgIndex, org := range w.orgs {
-		for index := org.FirstDocument; index < org.FirstDocument+org.DocumentCount; index++ {
-			w.documentIndexes[hashDocumentID(history.OrgIndex(orgIndex), source.GetID(index))] = history.DocumentIndex(index)
-		}
-	}
 	header, err := w.readHeader(ctx, config)
 	if err != nil {
 		return nil, err
 	}
+	header.IsFollower = shard.Index > 0
 	if w.recorder, err = history.NewRecorder(config.HistoryPath, header); err != nil {
 		return nil, err
 	}
@@ -112,7 +123,7 @@ func New(ctx context.Context, config Config) (*Workload, error) {
 }
 
 func (w *Workload) readHeader(ctx context.Context, config Config) (history.Header, error) {
-	header := history.Header{Corpus: config.Corpus, Orgs: w.orgs, Routers: config.RouterURLs, Schemes: map[string]json.RawMessage{}}
+	header := history.Header{Corpus: config.Corpus, Seed: config.Seed, Orgs: w.orgs, Routers: config.RouterURLs, Schemes: map[string]json.RawMessage{}}
 	cluster := client.New(config.RouterURLs, config.Token)
 	defer cluster.Close()
 	route, err := cluster.GetRoute(ctx)
@@ -135,15 +146,9 @@ func (w *Workload) readHeader(ctx context.Context, config Config) (history.Heade
 	return header, nil
 }
 
-// hashDocumentID does not use org as a seed: for short inputs, XXH3 combines the seed with the
-// input by XOR, so neighboring IDs of neighboring organizations would collide.
-func hashDocumentID(org history.OrgIndex, id string) uint64 {
-	return xxh3.HashString(id) + uint64(org)
-}
-
 func (w *Workload) findDocument(org history.OrgIndex, id string) history.DocumentIndex {
-	if index, found := w.documentIndexes[hashDocumentID(org, id)]; found {
-		return index
+	if index, found := w.source.FindDocument(w.orgs[org], id); found {
+		return history.DocumentIndex(index)
 	}
 	return history.UnknownDocument
 }
@@ -153,9 +158,17 @@ func (w *Workload) GetSource() corpus.Source { return w.source }
 
 // GetCounters returns the totals so far.
 func (w *Workload) GetCounters() Counters {
+	others := notifyFollowers[Counters](&w.followers, "GetCounters", Empty{})
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.counters
+	total := w.counters
+	w.mutex.Unlock()
+	for _, c := range others {
+		total = Counters{
+			total.Queries + c.Queries, total.Edits + c.Edits, total.PermissionChanges + c.PermissionChanges,
+			total.Stale + c.Stale, total.Refused + c.Refused, total.Failed + c.Failed,
+		}
+	}
+	return total
 }
 
 // countCall adds a completed call to *total, a field of w.counters, if it was scheduled.
@@ -186,19 +199,21 @@ func (w *Workload) MarkPhase(name string) {
 // a fault or overload, and call end once that is over. Close ends the periods that are still open.
 func (w *Workload) BeginFault(description string) (end func()) {
 	fault := &history.Fault{Start: w.recorder.GetTime(), Description: description}
+	id := w.followers.beginInterval()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.openFaults[fault] = true
+	w.openFaults[fault] = id
 	return func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		if w.openFaults[fault] {
+		if _, isOpen := w.openFaults[fault]; isOpen {
 			w.endFaultLocked(fault)
 		}
 	}
 }
 
 func (w *Workload) endFaultLocked(fault *history.Fault) {
+	w.followers.endInterval(w.openFaults[fault], history.Record{Fault: fault})
 	delete(w.openFaults, fault)
 	fault.End = w.recorder.GetTime()
 	w.recorder.AddRecord(history.Record{Fault: fault})
@@ -206,6 +221,38 @@ func (w *Workload) endFaultLocked(fault *history.Fault) {
 
 // Close completes the history file. Traffic must have been stopped.
 func (w *Workload) Close() error {
+	return errors.Join(w.closeHistory(), w.followers.disconnect())
+}
+
+// CloseAndCheck is Close, followed by a check of each generator's history on its own machine.
+func (w *Workload) CloseAndCheck(ctx context.Context) (*history.Report, error) {
+	var shares []*history.Share
+	err := w.closeHistory()
+	if err == nil {
+		// CheckShare cannot be cancelled, and an interrupt must not wait for it.
+		checked := make(chan error, 1)
+		var own *history.Share
+		go func() {
+			var err error
+			own, err = history.CheckShare(w.historyPath)
+			checked <- err
+		}()
+		var others []*history.Share
+		others, err = w.followers.checkHistories(ctx)
+		select {
+		case ownErr := <-checked:
+			shares, err = append([]*history.Share{own}, others...), errors.Join(err, ownErr)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if err = errors.Join(err, w.followers.disconnect()); err != nil {
+		return nil, err
+	}
+	return history.MergeShares(shares), nil
+}
+
+func (w *Workload) closeHistory() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for fault := range w.openFaults {

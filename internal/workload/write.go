@@ -9,7 +9,7 @@ import (
 
 // prepareWrite produces the text of e, and returns the request with its incomplete record.
 func (w *Workload) prepareWrite(e *event) (client.Operation, *history.Write) {
-	write := &history.Write{Org: e.org.index, Change: e.change}
+	write := &history.Write{Org: e.org.Index, Change: e.change}
 	operation := client.Operation{Op: write.Op, Org: e.org.Name, Version: write.Version, Group: write.Group, Principal: write.Principal}
 	if write.Group == "" {
 		operation.ID = w.source.GetID(int(write.Document))
