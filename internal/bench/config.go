@@ -8,6 +8,8 @@ import (
 	"fmt"
 	"io"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/workload"
 )
 
 // Profile is a corpus size and a cluster shape.
@@ -15,10 +17,14 @@ type Profile struct {
 	Name          string `json:"name"`
 	DocumentCount int    `json:"documents"`
 	OrgCount      int    `json:"organizations"`
-	NodeCount     int    `json:"nodes"`
-	RouterCount   int    `json:"routers"`
+	// HasShortDocuments selects documents of 60 to 200 bytes in place of a mean of 6.7 KB.
+	HasShortDocuments bool `json:"short_documents,omitempty"`
+	NodeCount         int  `json:"nodes"`
+	RouterCount       int  `json:"routers"`
 	// CoreCount is the number of cores of the whole cluster. It also sets the live load.
 	CoreCount int `json:"cores"`
+	// TrafficCoreCount, if not 0, selects the live load of that many cores in place of CoreCount.
+	TrafficCoreCount int `json:"traffic_cores,omitempty"`
 	// PartitionCount is passed to `init`. Zero selects the binary's default.
 	PartitionCount int `json:"partitions,omitempty"`
 	// LargestOrgPartitionCount is the number of partitions that the largest organization spans.
@@ -41,6 +47,11 @@ var profiles = []Profile{
 	// The load generator needs more cores than the cluster to saturate it.
 	{Name: "serving", DocumentCount: 100_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 5 * time.Second, ServeDuration: 4 * time.Second},
+	{Name: "wide", DocumentCount: 50_000_000, OrgCount: 40_000, HasShortDocuments: true, NodeCount: 24, RouterCount: 300, CoreCount: 24,
+		LargestOrgPartitionCount: 8, WarmUpDuration: 20 * time.Second, ServeDuration: 15 * time.Second},
+	// This one needs an existing cluster on separate machines, and several generators.
+	{Name: "large", DocumentCount: 50_000_000, OrgCount: 2200, NodeCount: 64, RouterCount: 16, CoreCount: 256,
+		LargestOrgPartitionCount: 32, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 }
 
 // FindProfile returns the profile with a name.
@@ -60,6 +71,8 @@ func FindProfile(name string) (Profile, error) {
 func (p Profile) ApplyOverrides(overrides Profile) Profile {
 	original := p
 	p.DocumentCount = cmp.Or(overrides.DocumentCount, p.DocumentCount)
+	p.OrgCount = cmp.Or(overrides.OrgCount, p.OrgCount)
+	p.TrafficCoreCount = cmp.Or(overrides.TrafficCoreCount, p.TrafficCoreCount)
 	p.NodeCount = cmp.Or(overrides.NodeCount, p.NodeCount)
 	p.RouterCount = cmp.Or(overrides.RouterCount, p.RouterCount)
 	p.CoreCount = cmp.Or(overrides.CoreCount, p.CoreCount)
@@ -73,6 +86,11 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 		p.Name += " (modified)"
 	}
 	return p
+}
+
+// getLiveTraffic returns the load that the cluster carries during a run.
+func (p Profile) getLiveTraffic() workload.Traffic {
+	return workload.GetLiveTraffic(cmp.Or(p.TrafficCoreCount, p.CoreCount))
 }
 
 // Config describes one run.
@@ -97,11 +115,13 @@ type Config struct {
 	// processes these are. Their CPU time and memory are measured. The product has no change feed,
 	// so nothing is read back, and the report's rules describe promises that it does not make.
 	PeerProcessIDs []int
+	// GeneratorAddresses lists processes of `bench generator` that share the load and the traffic.
+	GeneratorAddresses []string
 	// NodeArguments are extra flags for every node.
 	NodeArguments []string
 	// NoTraffic rebuilds an otherwise idle cluster, to measure the cost per CPU-second.
 	NoTraffic bool
-	// EnableProfiling serves pprof from each process and prints the addresses.
+	// EnableProfiling prints the address at which each process serves pprof.
 	EnableProfiling bool
 	// TemporaryDirectory is the parent of the run's directory. The default is os.TempDir.
 	TemporaryDirectory string

@@ -87,6 +87,7 @@ func (e *environment) start(ctx context.Context, cores coreAssignment, fail cont
 	logger := slog.New(slog.NewTextHandler(e.config.Progress, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	e.workload, err = workload.New(ctx, workload.Config{
 		RouterURLs: urls, Token: token, Corpus: descriptor, Seed: e.config.Seed, HistoryPath: e.getHistoryPath(), Logger: logger,
+		GeneratorAddresses: e.config.GeneratorAddresses,
 	})
 	return err
 }
@@ -97,9 +98,12 @@ func (e *environment) describeCorpus() (history.Corpus, error) {
 		return history.Corpus{File: path}, err
 	}
 	profile := e.config.Profile
-	return history.Corpus{Synthetic: &corpus.Config{
-		Seed: e.config.Seed, DocumentCount: profile.DocumentCount, OrgCount: profile.OrgCount, MeanBytes: e.config.MeanDocumentBytes,
-	}}, nil
+	config := &corpus.Config{Seed: e.config.Seed, DocumentCount: profile.DocumentCount, OrgCount: profile.OrgCount, MeanBytes: e.config.MeanDocumentBytes}
+	if profile.HasShortDocuments {
+		// The title and the workload's markers add about 55 bytes to the body.
+		config.MeanBytes, config.SizeSigma, config.MinBytes, config.MaxBytes = 70, 0.5, 20, 120
+	}
+	return history.Corpus{Synthetic: config}, nil
 }
 
 func (e *environment) startCluster(ctx context.Context, largestOrg string, cores coreAssignment, fail context.CancelCauseFunc) (err error) {
@@ -117,7 +121,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		SpareNodeCount:  e.config.spareNodeCount,
 		CPUs:            cores.clusterCPUs,
 		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
-		EnableProfiling: e.config.EnableProfiling,
+		EnableProfiling: true,
 		OnExit: func(process *localcluster.Process, err error) {
 			fail(fmt.Errorf("%s exited: %v; its log ends with:\n%s", process.Name, err, process.ReadLogTail(exitLogTailBytes)))
 		},
@@ -127,7 +131,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 	}
 	for _, process := range e.cluster.GetProcesses() {
 		line := fmt.Sprintf("  %-8s %s  pid %d", process.Name, process.Address, process.GetPID())
-		if process.ProfileAddress != "" {
+		if e.config.EnableProfiling {
 			line += "  http://" + process.ProfileAddress + "/debug/pprof/"
 		}
 		e.progress.printStep("%s", line)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/client"
@@ -53,7 +54,7 @@ type rebuildRun struct {
 }
 
 func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
-	traffic := workload.GetLiveTraffic(r.result.Profile.CoreCount)
+	traffic := r.result.Profile.getLiveTraffic()
 	if err := r.measureLoad(ctx, traffic.PermissionChangesPerSecond); err != nil {
 		return err
 	}
@@ -62,6 +63,11 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	}
 	if r.result.Resources, err = r.monitor.collectResources(r.loadCPU, r.rebuildCPU); err != nil {
 		return fmt.Errorf("measure resources: %w", err)
+	}
+	if r.cluster != nil {
+		if r.result.LiveHeapBytes, err = measureLiveHeap(ctx, r.cluster.Nodes); err != nil {
+			return err
+		}
 	}
 	r.result.Report, err = r.checkHistory(ctx)
 	return err
@@ -101,13 +107,22 @@ func (r *rebuildRun) waitUntilIdle(ctx context.Context, step string) {
 }
 
 func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffic) error {
-	var replicaErr error
+	var replicaErr, routerErr error
+	probeRouters := func() {
+		duration, err := r.workload.ProbeAllRouters(ctx)
+		r.result.Job.RouterWaits, routerErr = append(r.result.Job.RouterWaits, duration), cmp.Or(routerErr, err)
+	}
 	job := workload.Job{OnPhase: func(phase workload.Phase) {
 		switch phase {
 		case workload.PhaseBuild:
 			r.buildStartCPU = r.monitor.readCPUUsage()
+		case workload.PhaseServePrevious, workload.PhaseServeAgain:
+			probeRouters()
 		case workload.PhaseServe:
+			var probe sync.WaitGroup
+			probe.Go(probeRouters)
 			r.result.Job.ReplicaWait, replicaErr = r.waitUntilReplicasAnswer(ctx)
+			probe.Wait()
 			if r.config.NoTraffic {
 				r.waitUntilIdle(ctx, "cutover")
 			}
@@ -124,7 +139,7 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 	figures := &r.result.Job
 	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
 	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
-	return cmp.Or(err, replicaErr)
+	return cmp.Or(err, replicaErr, routerErr)
 }
 
 // waitUntilReplicasAnswer returns how long after the call every replica could answer. The gate has

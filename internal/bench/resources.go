@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -172,7 +173,7 @@ func addDiskUsage(diskBytes map[string]int64, directory string) error {
 
 var (
 	generationPathPattern = regexp.MustCompile(`/segments/\d+/(\d+)/`)
-	componentPathPattern  = regexp.MustCompile(`/(store|log|wal)/`)
+	componentPathPattern  = regexp.MustCompile(`/(texts|log|wal)/`)
 )
 
 // classifyFile returns the category of a path in a data directory. This is the benchmark's only
@@ -183,6 +184,9 @@ func classifyFile(path string) string {
 	}
 	if match := componentPathPattern.FindStringSubmatch(path); match != nil {
 		return match[1]
+	}
+	if strings.Contains(path, "/store/") {
+		return "store"
 	}
 	return "other"
 }

@@ -39,6 +39,9 @@ type JobFigures struct {
 	Cutover       time.Duration `json:"cutover_ns"`
 	Rollback      time.Duration `json:"rollback_ns"`
 	SecondCutover time.Duration `json:"second_cutover_ns"`
+	// RouterWaits has, for each of the three switches, the time from its acknowledgement until every
+	// router had answered a query, which the checker requires to use the new route.
+	RouterWaits []time.Duration `json:"router_waits_ns"`
 }
 
 // Result is the outcome of RunRebuild. A megabyte is 1,000,000 bytes.
@@ -64,8 +67,10 @@ type Result struct {
 	Load LoadFigures `json:"load"`
 	Job  JobFigures  `json:"job"`
 	// Resources is nil for an existing cluster, and without procfs.
-	Resources *Resources      `json:"resources,omitempty"`
-	Report    *history.Report `json:"report"`
+	Resources *Resources `json:"resources,omitempty"`
+	// LiveHeapBytes is the live heap of all nodes after the main job, by package. It is nil for an existing cluster.
+	LiveHeapBytes map[string]int64 `json:"live_heap_bytes,omitempty"`
+	Report        *history.Report  `json:"report"`
 }
 
 // GetReport returns the verdict on each promise.
@@ -102,6 +107,12 @@ func (r *Result) computeVerdict() {
 		r.Job.LatencyWait = getLatencyWait(findPhase(r.Report, string(workload.PhaseServe)).Windows, r.Profile.ServeDuration)
 	} else {
 		r.NoRateReasons = append(r.NoRateReasons, "there was no live traffic")
+	}
+	if count := r.Profile.TrafficCoreCount; count != 0 && count < r.Profile.CoreCount {
+		r.NoRateReasons = append(r.NoRateReasons, fmt.Sprintf("the live load was that of %d cores", count))
+	}
+	if r.Profile.HasShortDocuments {
+		r.NoRateReasons = append(r.NoRateReasons, "short documents measure counts and coordination, not bytes")
 	}
 	if ratio := float64(r.Job.SnapshotBytes) / float64(r.Load.TextBytes); math.Abs(ratio-1) > snapshotTolerance {
 		r.NoRateReasons = append(r.NoRateReasons, fmt.Sprintf("the cluster reported a snapshot of %.2f times the loaded text", ratio))

@@ -110,24 +110,8 @@ func (e *environment) checkHistory(ctx context.Context) (*history.Report, error)
 	}
 	finished := e.workload
 	e.workload = nil
-	if err := finished.Close(); err != nil {
-		return nil, err
-	}
 	e.progress.printStep("Checking every answer against the promises")
-	// CheckFile cannot be cancelled, and an interrupt must not wait for it.
-	var report *history.Report
-	checked := make(chan error, 1)
-	go func() {
-		var err error
-		report, err = history.CheckFile(e.getHistoryPath())
-		checked <- err
-	}()
-	select {
-	case err := <-checked:
-		return report, err
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
+	return finished.CloseAndCheck(ctx)
 }
 
 func sleepFor(ctx context.Context, duration time.Duration) error {

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/history"
-	"github.com/genswitch/genswitch/internal/workload"
 )
 
 const (
@@ -45,7 +44,7 @@ func (r *StressResult) runUnderTraffic(ctx context.Context, config Config, probe
 		if _, err := e.loadCorpus(ctx); err != nil {
 			return err
 		}
-		traffic := workload.GetLiveTraffic(config.Profile.CoreCount)
+		traffic := config.Profile.getLiveTraffic()
 		traffic.ProbeShare = probeShare
 		stopTraffic := e.startTraffic(ctx, traffic)
 		err := stress(ctx, e)

@@ -19,7 +19,8 @@ func (r *Result) WriteText(w io.Writer) error {
 	if err := writeReport(w, r.Report); err != nil {
 		return err
 	}
-	sections := []string{r.formatPhases(), r.formatSetup(), r.formatResources(), formatGuards(r.Guards), r.formatRates()}
+	sections := []string{r.formatPhases(), r.formatSetup(), r.formatResources(),
+		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatGuards(r.Guards), r.formatRates()}
 	sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	if _, err := io.WriteString(table, "\n"+strings.Join(sections, "\n")); err != nil {
@@ -81,6 +82,11 @@ func (r *Result) formatSetup() string {
 			formatMegabytes(job.SnapshotBytes), formatDuration(job.Rebuild), formatDuration(job.Build), formatDuration(job.Cutover),
 			formatDuration(job.Rebuild-job.CreateToCutover)) +
 		fmt.Sprintf("Switches\trollback %s, second cutover %s\n", formatDuration(job.Rollback), formatDuration(job.SecondCutover))
+	var waits []string
+	for _, wait := range job.RouterWaits {
+		waits = append(waits, formatDuration(wait))
+	}
+	text += fmt.Sprintf("All routers\thad answered %s after the three switches\n", strings.Join(waits, ", "))
 	for _, note := range r.Notes {
 		text += "Note\t" + note + "\n"
 	}
@@ -102,10 +108,12 @@ func (r *Result) formatResources() string {
 		formatCPU("Load", used.LoadCPU) + formatCPU("Rebuild", used.RebuildCPU) + formatCPU("Whole run", used.TotalCPU) +
 		"\nPeak memory\tResident\tWithout mapped files\n" +
 		formatMemory("Largest node", used.NodeMemory) + formatMemory("Largest router", used.RouterMemory) +
-		"\nDisk\tAll replicas\tPer replica and text byte\n"
+		"\nDisk\tAll replicas\tPer replica and text byte\tBytes per document replica\n"
 	for _, category := range slices.Sorted(maps.Keys(used.DiskBytes)) {
 		byteCount := used.DiskBytes[category]
-		text += fmt.Sprintf("%s\t%s\t%.3f\n", category, formatMegabytes(byteCount), float64(byteCount)/float64(r.ReplicaCount)/float64(r.Job.SnapshotBytes))
+		replicaBytes := float64(byteCount) / float64(r.ReplicaCount)
+		text += fmt.Sprintf("%s\t%s\t%.3f\t%.0f\n", category, formatMegabytes(byteCount),
+			replicaBytes/float64(r.Job.SnapshotBytes), replicaBytes/float64(r.Profile.DocumentCount))
 	}
 	return text
 }

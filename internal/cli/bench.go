@@ -14,7 +14,8 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
-		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchResizeCommand(), newBenchCoordinationCommand())
+		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
+		newBenchGeneratorCommand())
 }
 
 // registerRunFlags adds the flags that bench and demo share.
@@ -60,7 +61,14 @@ which must be new, and leaves its data there.`,
 	var f benchFlags
 	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) { return bench.RunRebuild(ctx, f.config) })
 	command.Flags().BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
+	f.registerScaleFlags(command)
 	return command
+}
+
+// registerScaleFlags adds the flags of the benchmarks that can span several machines.
+func (f *benchFlags) registerScaleFlags(command *cobra.Command) {
+	command.Flags().Var((*addressListFlag)(&f.config.GeneratorAddresses), "generators", `processes of "bench generator" that share the load and the traffic`)
+	command.Flags().IntVar(&f.overrides.TrafficCoreCount, "traffic-cores", 0, "send the live load of this many cores (default --cores)")
 }
 
 // attachRun gives command the flags that all benchmarks share, and makes it print the result of run.
@@ -90,12 +98,14 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	f.connection.registerFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&f.profileName, "profile", defaultProfile,
-		"small (20,000 documents, 3 nodes, 4 cores), serving (100,000, 3 nodes, 12 cores) or standard (1.5 million, 6 nodes, 24 cores)")
+		"small (20,000 documents, 3 nodes, 4 cores), serving (100,000, 3 nodes, 12 cores), standard (1.5 million, 6 nodes, 24 cores), "+
+			"wide (50 million short ones, 24 nodes, 300 routers) or large (50 million, an existing cluster)")
 	flags.StringVar(&f.config.CorpusPath, "corpus", "", "NDJSON `FILE` with org, id, title and body, in place of synthetic text")
-	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "serve pprof from each process and print the addresses")
+	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "print the address at which each process serves pprof")
 	flags.StringArrayVar(&f.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node, such as --node-flag=--result-cache-mib=0 (repeatable)")
 	flags.BoolVar(&output.usesJSON, "json", false, "print the result as JSON")
 	flags.IntVar(&f.overrides.DocumentCount, "documents", 0, "number of synthetic documents (default the profile's)")
+	flags.IntVar(&f.overrides.OrgCount, "organizations", 0, "number of synthetic organizations (default the profile's)")
 	flags.IntVar(&f.overrides.NodeCount, "nodes", 0, "number of data nodes (default the profile's)")
 	flags.IntVar(&f.overrides.RouterCount, "routers", 0, "number of routers (default the profile's)")
 	flags.IntVar(&f.overrides.PartitionCount, "partitions", 0, "number of partitions (default that of init)")
@@ -103,6 +113,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags.DurationVar(&f.overrides.WarmUpDuration, "warm-up", 0, "time under traffic before the rebuild or the first measurement (default the profile's)")
 	flags.DurationVar(&f.overrides.ServeDuration, "serve", 0, "time under traffic after each switch, or of each measurement (default the profile's)")
 	command.MarkFlagsMutuallyExclusive("corpus", "documents")
+	command.MarkFlagsMutuallyExclusive("corpus", "organizations")
 	for _, name := range []string{"binary", "nodes", "routers", "partitions", "pprof", "node-flag"} {
 		command.MarkFlagsMutuallyExclusive("url", name)
 		command.MarkFlagsMutuallyExclusive("data-dir", name)
@@ -110,8 +121,11 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 }
 
 func (f *benchFlags) completeConfig(command *cobra.Command) error {
-	if err := checkPositiveFlags(command, "documents", "nodes", "routers", "partitions", "cores"); err != nil {
+	if err := checkPositiveFlags(command, "documents", "organizations", "nodes", "routers", "partitions", "cores"); err != nil {
 		return err
+	}
+	if f.overrides.TrafficCoreCount < 0 {
+		return newUsageError("--traffic-cores %d: expected at least 1", f.overrides.TrafficCoreCount)
 	}
 	if f.overrides.WarmUpDuration < 0 || f.overrides.ServeDuration < 0 {
 		return newUsageError("--warm-up %s, --serve %s: expected positive durations", f.overrides.WarmUpDuration, f.overrides.ServeDuration)
@@ -124,6 +138,9 @@ func (f *benchFlags) completeConfig(command *cobra.Command) error {
 	// Only a flag selects an existing cluster: a variable left in the environment must not send a
 	// benchmark's writes to a cluster in use.
 	if f.connection == (connectionFlags{}) {
+		if len(f.config.GeneratorAddresses) > 0 {
+			return newUsageError("--generators requires --url or --data-dir")
+		}
 		return nil
 	}
 	if f.connection.urls == "" && f.connection.dataDirectory == "" {

@@ -86,6 +86,7 @@ count from the start of this command:
 		return bench.RunFaults(ctx, f.config, schedule)
 	})
 	command.Flags().StringVar(&schedulePath, "schedule", "", "`FILE` with the times of faults and switches")
+	f.registerScaleFlags(command)
 	markFlagsRequired(command, "schedule")
 	return command
 }

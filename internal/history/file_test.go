@@ -33,7 +33,7 @@ func TestDamagedFilesAreRejected(t *testing.T) {
 		{"truncated stream", "unexpected EOF", compressed[:len(compressed)-10]},
 		{"wrong checksum", "CRC", wrongChecksum},
 		{"no end record", "end record is missing", replaceText(endLine, "")},
-		{"later version", "version 2, expected", replaceText(`"version":1`, `"version":2`)},
+		{"later version", "version 3, expected", replaceText(`"version":2`, `"version":3`)},
 		{"unknown record", "no known type", replaceText(`{"search"`, `{"other"`)},
 		{"unknown organization", "organization 7", replaceText(`"org":0`, `"org":7`)},
 		{"unknown document", "document 99", replaceText(`"op":"put"`, `"op":"put","document":99`)},
