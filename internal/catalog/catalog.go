@@ -7,31 +7,38 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/attribute"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/store"
 )
 
 // Catalog holds the organizations of one partition replica. It has one writer and many readers.
 type Catalog struct {
+	dictionary *attribute.Dictionary
+
 	mutex sync.RWMutex
 	orgs  map[string]*Org
+
+	sizeMutex sync.Mutex
+	size      Size
 }
 
 // New returns an empty catalog.
-func New() *Catalog { return &Catalog{orgs: map[string]*Org{}} }
+func New() *Catalog { return &Catalog{dictionary: new(attribute.Dictionary), orgs: map[string]*Org{}} }
 
 // Load builds the catalog of the registers in keys.
 func Load(reader store.Reader, keys keyspace.Range) (*Catalog, error) {
 	c := New()
-	err := reader.ScanDocuments(keys, func(document store.Document) error {
-		c.ApplyUpdate(store.Update{Document: document, Timestamp: document.GetLastTimestamp()})
-		return nil
+	// Members come first: they get the shortest principal IDs, and the membership table stays dense.
+	err := reader.ScanMemberships(keys, func(membership store.Membership) {
+		c.ApplyUpdate(store.Update{Membership: membership, Timestamp: keyspace.Timestamp(membership.Timestamp)})
 	})
 	if err != nil {
 		return nil, err
 	}
-	return c, reader.ScanMemberships(keys, func(membership store.Membership) {
-		c.ApplyUpdate(store.Update{Membership: membership, Timestamp: keyspace.Timestamp(membership.Timestamp)})
+	return c, reader.ScanDocuments(keys, func(document store.Document) error {
+		c.ApplyUpdate(store.Update{Document: document, Timestamp: document.GetLastTimestamp()})
+		return nil
 	})
 }
 
@@ -58,20 +65,23 @@ func (c *Catalog) GetView(name string) *View {
 }
 
 // GetSize returns the number of live documents and their text bytes.
-func (c *Catalog) GetSize() (size Size) {
-	for _, org := range c.GetOrgs() {
-		org.mutex.Lock()
-		size.Add(org.size)
-		org.mutex.Unlock()
-	}
-	return size
+func (c *Catalog) GetSize() Size {
+	c.sizeMutex.Lock()
+	defer c.sizeMutex.Unlock()
+	return c.size
+}
+
+func (c *Catalog) addSize(added Size) {
+	c.sizeMutex.Lock()
+	defer c.sizeMutex.Unlock()
+	c.size.Add(added)
 }
 
 func (c *Catalog) getOrCreateOrg(name string) *Org {
 	if org := c.GetOrg(name); org != nil {
 		return org
 	}
-	org := newOrg(name)
+	org := newOrg(name, c.dictionary)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.orgs[name] = org
@@ -84,7 +94,10 @@ func (c *Catalog) ApplyUpdate(update store.Update) (changedText *Org) {
 		c.getOrCreateOrg(update.Membership.Org).setMembership(update.Membership)
 		return nil
 	}
-	if org := c.getOrCreateOrg(update.Document.Org); org.setDocument(update) {
+	org := c.getOrCreateOrg(update.Document.Org)
+	added, hasNewText := org.setDocument(update)
+	c.addSize(added)
+	if hasNewText {
 		return org
 	}
 	return nil

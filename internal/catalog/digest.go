@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/store"
@@ -69,14 +68,14 @@ func (v *View) DigestACL(ordinal Ordinal) Digest {
 	return v.digestACL(ordinal, v.org.principals.getNames())
 }
 
-func (v *View) digestACL(ordinal Ordinal, names []string) (digest Digest) {
+func (v *View) digestACL(ordinal Ordinal, names *nameView) (digest Digest) {
 	document := v.GetDocument(ordinal)
 	allow, deny := document.getACL()
-	for encoded := range slices.Chunk(allow, principalIDBytes) {
-		digest += digestRule(document.DocumentHash, names[decodePrincipalID(encoded)], false)
+	for id := range allow.listIDs {
+		digest += digestRule(document.DocumentHash, string(names.getName(id)), false)
 	}
-	for encoded := range slices.Chunk(deny, principalIDBytes) {
-		digest += digestRule(document.DocumentHash, names[decodePrincipalID(encoded)], true)
+	for id := range deny.listIDs {
+		digest += digestRule(document.DocumentHash, string(names.getName(id)), true)
 	}
 	return digest
 }
@@ -90,8 +89,8 @@ func (v *View) ComputeDigests() (digests Digests) {
 	}
 	for member := range v.memberships.length {
 		_, groups := v.memberships.getSlot(member)
-		for encoded := range slices.Chunk(groups, principalIDBytes) {
-			digests.Memberships += digestMembership(v.org.Hash, names[member], names[decodePrincipalID(encoded)])
+		for id := range principalList(groups).listIDs {
+			digests.Memberships += digestMembership(v.org.Hash, string(names.getName(principalID(member))), string(names.getName(id)))
 		}
 	}
 	return digests

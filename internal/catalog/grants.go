@@ -50,12 +50,12 @@ func (o *Org) getRecentGrantLimitLocked() int {
 }
 
 // recordGrantsLocked must be called whenever a document is created or gets another ACL.
-func (o *Org) recordGrantsLocked(ordinal Ordinal, allow []byte) {
+func (o *Org) recordGrantsLocked(ordinal Ordinal, allow principalList) {
 	if o.grants == nil {
 		return
 	}
-	for encoded := range slices.Chunk(allow, principalIDBytes) {
-		o.grants.recent = append(o.grants.recent, grant{decodePrincipalID(encoded), ordinal})
+	for id := range allow.listIDs {
+		o.grants.recent = append(o.grants.recent, grant{id, ordinal})
 	}
 	if len(o.grants.recent) > abandonFactor*o.getRecentGrantLimitLocked() {
 		o.grants = nil
@@ -84,11 +84,11 @@ func (o *Org) getGrants() (*grantLists, []grant) {
 }
 
 func (v *View) visitGrants(visit func(grant)) {
-	for ordinal := range v.GetEntries() {
-		document := v.GetDocument(ordinal)
-		allow, _ := document.getACL()
-		for encoded := range slices.Chunk(allow, principalIDBytes) {
-			visit(grant{decodePrincipalID(encoded), ordinal})
+	for ordinal := range Ordinal(v.documents.length) {
+		_, encoded := v.documents.getSlot(uint32(ordinal))
+		allow, _, _ := payload(encoded).cutACL()
+		for id := range allow.listIDs {
+			visit(grant{id, ordinal})
 		}
 	}
 }

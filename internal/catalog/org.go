@@ -1,30 +1,14 @@
 package catalog
 
 import (
-	"encoding/binary"
-	"slices"
+	"hash/maphash"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/attribute"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/store"
 )
-
-// Ordinal numbers the live documents of one organization on one replica. It is reused after a
-// delete and is never stored.
-type Ordinal uint32
-
-// Entry describes one live document. The zero value marks an unused ordinal.
-type Entry struct {
-	DocumentHash uint64
-	// TextTimestamp is unique within the partition.
-	TextTimestamp keyspace.Timestamp
-	Version       int64
-	ACLVersion    int64
-	TextBytes     uint32
-	// The entry's payload is allowCount and denyCount principal IDs, then the attributes.
-	allowCount, denyCount uint16
-}
 
 // Org is the mutable state of one organization in one partition.
 type Org struct {
@@ -32,15 +16,18 @@ type Org struct {
 	Hash uint64
 
 	principals principalNames
+	// dictionary is shared by the organizations of the catalog.
+	dictionary *attribute.Dictionary
 
 	// mutex guards the fields below. It is never held for longer than one update.
-	mutex        sync.Mutex
-	documents    table[Entry]
-	ordinals     map[keyspace.Timestamp]Ordinal
+	mutex     sync.Mutex
+	documents table[identity]
+	// ordinals indexes the live documents by text timestamp.
+	ordinals     hashIndex
 	freeOrdinals []Ordinal
 	// memberships maps a principal ID to the timestamp of its last membership write, with the IDs
 	// of its groups as the payload.
-	memberships   table[keyspace.Timestamp]
+	memberships   table[halves]
 	size          Size
 	revision      keyspace.Timestamp
 	textRevision  keyspace.Timestamp
@@ -51,8 +38,8 @@ type Org struct {
 	view *View
 }
 
-func newOrg(name string) *Org {
-	return &Org{Name: name, Hash: keyspace.HashName(name), ordinals: map[keyspace.Timestamp]Ordinal{}}
+func newOrg(name string, dictionary *attribute.Dictionary) *Org {
+	return &Org{Name: name, Hash: keyspace.HashName(name), dictionary: dictionary}
 }
 
 // GetView returns the current state.
@@ -76,66 +63,84 @@ func (o *Org) getViewLocked() *View {
 func (o *Org) FindDocument(documentHash uint64, textTimestamp keyspace.Timestamp) (Ordinal, Entry, bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	ordinal, found := o.ordinals[textTimestamp]
-	entry, _ := o.documents.getSlot(uint32(ordinal))
+	ordinal, found := o.findOrdinalLocked(textTimestamp)
+	entry := decodeEntry(o.documents.getSlot(uint32(ordinal)))
 	return ordinal, entry, found && entry.DocumentHash == documentHash
 }
 
-// setDocument reports whether the document's text changed.
-func (o *Org) setDocument(update store.Update) bool {
-	document := update.Document
-	var entry Entry
+func (o *Org) findOrdinalLocked(textTimestamp keyspace.Timestamp) (Ordinal, bool) {
+	if textTimestamp == 0 {
+		return 0, false
+	}
+	ordinal, found := o.ordinals.findEntry(maphash.Comparable(hashSeed, textTimestamp), func(ordinal uint32) bool {
+		return o.documents.getValue(ordinal).getTextTimestamp() == textTimestamp
+	})
+	return Ordinal(ordinal), found
+}
+
+func (o *Org) hashDocumentLocked(ordinal uint32) uint64 {
+	return maphash.Comparable(hashSeed, o.documents.getValue(ordinal).getTextTimestamp())
+}
+
+// replaceDocumentLocked sets or, with an empty payload, clears a slot. It returns the change in size.
+func (o *Org) replaceDocumentLocked(ordinal Ordinal, id identity, encoded payload) (added Size) {
+	previous, next := decodeEntry(o.documents.getSlot(uint32(ordinal))), decodeEntry(id, encoded)
+	hasNewText := next.TextTimestamp != previous.TextTimestamp
+	if hasNewText && previous.TextTimestamp != 0 {
+		o.ordinals.removeEntry(uint32(ordinal), o.hashDocumentLocked(uint32(ordinal)))
+		added.DocumentCount--
+	}
+	o.documents.setSlot(uint32(ordinal), id, encoded)
+	if hasNewText && next.TextTimestamp != 0 {
+		o.ordinals.insertEntry(uint32(ordinal), o.hashDocumentLocked)
+		added.DocumentCount++
+	} else if hasNewText {
+		o.freeOrdinals = append(o.freeOrdinals, ordinal)
+	}
+	added.TextBytes = int64(next.TextBytes) - int64(previous.TextBytes)
+	o.size.Add(added)
+	return added
+}
+
+func (o *Org) recordTextChangeLocked(ordinal Ordinal, timestamp keyspace.Timestamp) {
+	o.textRevision = max(o.textRevision, timestamp)
+	for _, subscription := range o.subscriptions {
+		subscription.addLocked(ordinal, timestamp)
+	}
+}
+
+// setDocument returns the change in size, and whether the document's text changed.
+func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
+	var id identity
 	var buffer [256]byte
-	payload := buffer[:0]
-	if document.IsLive() {
-		allow, deny := document.Acl.GetAllow(), document.Acl.GetDeny()
-		entry = Entry{
-			DocumentHash: document.Key.DocumentHash, TextTimestamp: keyspace.Timestamp(document.TextTimestamp),
-			Version: document.Version, ACLVersion: document.Acl.GetVersion(), TextBytes: document.TextBytes,
-			allowCount: uint16(len(allow)), denyCount: uint16(len(deny)),
-		}
-		payload = append(o.principals.appendIDs(o.principals.appendIDs(payload, allow...), deny...), document.Attributes...)
+	encoded := payload(buffer[:0])
+	if update.Document.IsLive() {
+		id, encoded = o.encodeDocument(encoded, update.Document)
 	}
 
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.view, o.revision = nil, max(o.revision, update.Timestamp)
-	ordinal, wasLive := o.ordinals[update.PreviousTextTimestamp]
-	hasNewACL := true
+	ordinal, wasLive := o.findOrdinalLocked(update.PreviousTextTimestamp)
 	switch {
 	case wasLive:
-		previous, _ := o.documents.getSlot(uint32(ordinal))
-		o.size.Add(Size{-1, -int64(previous.TextBytes)})
-		hasNewACL = previous.ACLVersion != entry.ACLVersion
-	case !document.IsLive():
-		return false
+	case !update.Document.IsLive():
+		return Size{}, false
 	case len(o.freeOrdinals) > 0:
 		ordinal, o.freeOrdinals = o.freeOrdinals[len(o.freeOrdinals)-1], o.freeOrdinals[:len(o.freeOrdinals)-1]
 	default:
 		ordinal = Ordinal(o.documents.length)
 	}
-	o.documents.setSlot(uint32(ordinal), entry, payload)
-	if document.IsLive() {
-		o.size.Add(Size{1, int64(entry.TextBytes)})
-		if hasNewACL {
-			o.recordGrantsLocked(ordinal, payload[:int(entry.allowCount)*principalIDBytes])
-			o.aclRevision = max(o.aclRevision, keyspace.Timestamp(document.AclTimestamp))
-		}
+	if update.Document.IsLive() && (!wasLive || decodeEntry(o.documents.getSlot(uint32(ordinal))).ACLVersion != update.Document.Acl.GetVersion()) {
+		allow, _, _ := encoded.cutACL()
+		o.recordGrantsLocked(ordinal, allow)
+		o.aclRevision = max(o.aclRevision, keyspace.Timestamp(update.Document.AclTimestamp))
 	}
-	if entry.TextTimestamp == update.PreviousTextTimestamp {
-		return false
+	added = o.replaceDocumentLocked(ordinal, id, encoded)
+	if hasNewText = id.getTextTimestamp() != update.PreviousTextTimestamp; hasNewText {
+		o.recordTextChangeLocked(ordinal, update.Timestamp)
 	}
-	delete(o.ordinals, update.PreviousTextTimestamp)
-	if document.IsLive() {
-		o.ordinals[entry.TextTimestamp] = ordinal
-	} else {
-		o.freeOrdinals = append(o.freeOrdinals, ordinal)
-	}
-	o.textRevision = max(o.textRevision, update.Timestamp)
-	for _, subscription := range o.subscriptions {
-		subscription.addLocked(ordinal, update.Timestamp)
-	}
-	return true
+	return added, hasNewText
 }
 
 func (o *Org) setMembership(membership store.Membership) {
@@ -147,17 +152,17 @@ func (o *Org) setMembership(membership store.Membership) {
 	defer o.mutex.Unlock()
 	o.view, o.revision = nil, max(o.revision, timestamp)
 	for o.memberships.length <= uint32(member) {
-		o.memberships.setSlot(o.memberships.length, 0, nil)
+		o.memberships.setSlot(o.memberships.length, halves{}, nil)
 	}
 	lastWrite, previousGroups := o.memberships.getSlot(uint32(member))
-	groups := make([]byte, 0, len(previousGroups)+principalIDBytes)
-	for encoded := range slices.Chunk(previousGroups, principalIDBytes) {
-		if decodePrincipalID(encoded) != group || fault.IsPlanted(fault.IgnoreMemberRemovals) && membership.Removed {
-			groups = append(groups, encoded...)
+	var groups principalList
+	for id := range principalList(previousGroups).listIDs {
+		if id != group || fault.IsPlanted(fault.IgnoreMemberRemovals) && membership.Removed {
+			groups = groups.appendID(id)
 		}
 	}
 	if !membership.Removed {
-		groups = binary.LittleEndian.AppendUint32(groups, uint32(group))
+		groups = groups.appendID(group)
 	}
-	o.memberships.setSlot(uint32(member), max(lastWrite, timestamp), groups)
+	o.memberships.setSlot(uint32(member), newHalves(max(lastWrite.getValue(), membership.Timestamp)), groups)
 }

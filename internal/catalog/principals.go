@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"hash/maphash"
 	"slices"
 	"sync"
 
@@ -13,41 +14,71 @@ const (
 	userPrefix        = "user:"
 	groupPrefix       = "group:"
 	everyonePrincipal = "everyone"
-	principalIDBytes  = 4
 )
 
 // principalID numbers the principals of one organization on one replica.
 type principalID uint32
 
-func decodePrincipalID(encoded []byte) principalID {
-	return principalID(binary.LittleEndian.Uint32(encoded))
+// principalList is a sequence of principal IDs as uvarints.
+type principalList []byte
+
+func (l principalList) appendID(id principalID) principalList {
+	return binary.AppendUvarint(l, uint64(id))
+}
+
+// listIDs is an iter.Seq.
+func (l principalList) listIDs(yield func(principalID) bool) {
+	for len(l) > 0 {
+		var id uint64
+		if id, l = cutNumber(l); !yield(principalID(id)) {
+			return
+		}
+	}
 }
 
 // principalNames interns principals. It only grows, so views of any age can share it.
 type principalNames struct {
 	mutex sync.RWMutex
-	ids   map[string]principalID
-	names []string
+	// names has each name as the payload of its ID.
+	names table[struct{}]
+	index hashIndex
+}
+
+// nameView is a snapshot of principalNames.
+type nameView struct{ tableView[struct{}] }
+
+func (v *nameView) getName(id principalID) []byte {
+	_, name := v.getSlot(uint32(id))
+	return name
+}
+
+// findID requires the mutex, unless the catalog's single writer calls it.
+func (p *principalNames) findID(name string) (principalID, bool) {
+	id, found := p.index.findEntry(maphash.String(hashSeed, name), func(id uint32) bool {
+		_, candidate := p.names.getSlot(id)
+		return string(candidate) == name
+	})
+	return principalID(id), found
 }
 
 func (p *principalNames) internName(name string) principalID {
-	// Only the catalog's single writer calls this, so it may read without the lock.
-	if id, found := p.ids[name]; found {
+	if id, found := p.findID(name); found {
 		return id
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.ids == nil {
-		p.ids = map[string]principalID{}
-	}
-	id := principalID(len(p.names))
-	p.ids[name], p.names = id, append(p.names, name)
-	return id
+	id := p.names.length
+	p.names.setSlot(id, struct{}{}, []byte(name))
+	p.index.insertEntry(id, func(id uint32) uint64 {
+		_, name := p.names.getSlot(id)
+		return maphash.Bytes(hashSeed, name)
+	})
+	return principalID(id)
 }
 
-func (p *principalNames) appendIDs(output []byte, names ...string) []byte {
+func (p *principalNames) appendIDs(output principalList, names []string) principalList {
 	for _, name := range names {
-		output = binary.LittleEndian.AppendUint32(output, uint32(p.internName(name)))
+		output = output.appendID(p.internName(name))
 	}
 	return output
 }
@@ -58,17 +89,17 @@ func (p *principalNames) findIDs(names ...string) []principalID {
 	defer p.mutex.RUnlock()
 	ids := make([]principalID, 0, len(names))
 	for _, name := range names {
-		if id, found := p.ids[name]; found {
+		if id, found := p.findID(name); found {
 			ids = append(ids, id)
 		}
 	}
 	return ids
 }
 
-func (p *principalNames) getNames() []string {
-	p.mutex.RLock()
-	defer p.mutex.RUnlock()
-	return p.names
+func (p *principalNames) getNames() *nameView {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return &nameView{p.names.takeSnapshot()}
 }
 
 // Subject is the set of principals that one user holds, for use with one organization's views.
@@ -97,9 +128,9 @@ func (s *Subject) searchID(id principalID) bool {
 	return found
 }
 
-func (s *Subject) holdsAny(encodedIDs []byte) bool {
-	for ; len(encodedIDs) > 0; encodedIDs = encodedIDs[principalIDBytes:] {
-		if s.holdsID(decodePrincipalID(encodedIDs)) {
+func (s *Subject) holdsAny(list principalList) bool {
+	for id := range list.listIDs {
+		if s.holdsID(id) {
 			return true
 		}
 	}
@@ -107,8 +138,10 @@ func (s *Subject) holdsAny(encodedIDs []byte) bool {
 }
 
 // CanRead reports whether a principal of s is allowed to read document and none is denied.
-func (s *Subject) CanRead(document *Document) bool {
-	allow, deny := document.getACL()
+func (s *Subject) CanRead(document *Document) bool { return s.passesACL(document.payload) }
+
+func (s *Subject) passesACL(encoded payload) bool {
+	allow, deny, _ := encoded.cutACL()
 	return s.holdsAny(allow) && !s.holdsAny(deny)
 }
 
@@ -129,9 +162,7 @@ func (v *View) ResolveUser(user string) *Subject {
 		stack = stack[:len(stack)-1]
 		if subject.addID(id) {
 			_, groups := v.memberships.getSlot(uint32(id))
-			for encoded := range slices.Chunk(groups, principalIDBytes) {
-				stack = append(stack, decodePrincipalID(encoded))
-			}
+			stack = slices.AppendSeq(stack, principalList(groups).listIDs)
 		}
 	}
 	return subject
@@ -145,7 +176,7 @@ func (v *View) GetPrincipals(user string) *pb.Principals {
 	var lastWrite keyspace.Timestamp
 	for _, id := range ids {
 		timestamp, _ := v.memberships.getSlot(uint32(id))
-		names, lastWrite = append(names, allNames[id]), max(lastWrite, timestamp)
+		names, lastWrite = append(names, string(allNames.getName(id))), max(lastWrite, keyspace.Timestamp(timestamp.getValue()))
 	}
 	slices.Sort(names)
 	return &pb.Principals{Names: slices.Compact(names), MembershipTimestamp: uint64(lastWrite)}

@@ -1,18 +1,20 @@
 package catalog
 
 import (
-	"maps"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/attribute"
 	"github.com/genswitch/genswitch/internal/keyspace"
 )
 
 // CopySuffix returns a catalog of the registers at or after first. Only the writer may call it.
 func (c *Catalog) CopySuffix(first keyspace.Key) *Catalog {
 	copied := New()
+	copied.dictionary = c.dictionary.Clone()
 	for _, org := range c.GetOrgs() {
 		if org.Hash >= first.OrgHash {
-			copied.orgs[org.Name] = org.copyDocuments(org.getFirstHash(first))
+			copied.orgs[org.Name] = org.copyDocuments(org.getFirstHash(first), copied.dictionary)
+			copied.size.Add(copied.orgs[org.Name].size)
 		}
 	}
 	return copied
@@ -26,7 +28,7 @@ func (c *Catalog) RemoveSuffix(first keyspace.Key, timestamp keyspace.Timestamp)
 			continue
 		}
 		firstHash := org.getFirstHash(first)
-		org.removeDocuments(firstHash, timestamp)
+		c.addSize(org.removeDocuments(firstHash, timestamp))
 		changed = append(changed, org)
 		if firstHash == 0 {
 			c.mutex.Lock()
@@ -46,18 +48,21 @@ func (o *Org) getFirstHash(first keyspace.Key) uint64 {
 	return 0
 }
 
-func (o *Org) copyDocuments(firstHash uint64) *Org {
-	view, copied := o.GetView(), newOrg(o.Name)
+func (o *Org) copyDocuments(firstHash uint64, dictionary *attribute.Dictionary) *Org {
+	view, copied := o.GetView(), newOrg(o.Name, dictionary)
 	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
-	// With equal principal IDs, payloads are copied as they are.
-	copied.principals.ids, copied.principals.names = maps.Clone(o.principals.ids), slices.Clone(o.principals.names)
+	// With equal principal IDs and dictionary entries, payloads are copied as they are.
+	names := o.principals.getNames()
+	for id := range names.length {
+		copied.principals.names.setSlot(id, struct{}{}, names.getName(principalID(id)))
+	}
+	copied.principals.index = hashIndex{slices.Clone(o.principals.index.buckets), slices.Clone(o.principals.index.next)}
 	for ordinal, entry := range view.GetEntries() {
 		if entry.DocumentHash >= firstHash {
-			copied.documents.setSlot(copied.documents.length, entry, view.GetDocument(ordinal).payload)
-			copied.size.Add(Size{1, int64(entry.TextBytes)})
+			id, encoded := view.documents.getSlot(uint32(ordinal))
+			copied.replaceDocumentLocked(Ordinal(copied.documents.length), id, encoded)
 		}
 	}
-	copied.ordinals = copied.indexOrdinals()
 	for member := uint32(0); firstHash == 0 && member < view.memberships.length; member++ {
 		lastWrite, groups := view.memberships.getSlot(member)
 		copied.memberships.setSlot(member, lastWrite, groups)
@@ -65,32 +70,19 @@ func (o *Org) copyDocuments(firstHash uint64) *Org {
 	return copied
 }
 
-func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) {
+// removeDocuments returns the change in size.
+func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) (added Size) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for ordinal, entry := range o.getViewLocked().GetEntries() {
-		if entry.DocumentHash < firstHash {
-			continue
+		if entry.DocumentHash >= firstHash {
+			added.Add(o.replaceDocumentLocked(ordinal, identity{}, nil))
+			o.recordTextChangeLocked(ordinal, timestamp)
 		}
-		o.documents.setSlot(uint32(ordinal), Entry{}, nil)
-		o.size.Add(Size{-1, -int64(entry.TextBytes)})
-		o.freeOrdinals = append(o.freeOrdinals, ordinal)
-		for _, subscription := range o.subscriptions {
-			subscription.addLocked(ordinal, timestamp)
-		}
-		o.textRevision = timestamp
 	}
 	if firstHash == 0 {
-		o.documents, o.memberships, o.freeOrdinals = table[Entry]{}, table[keyspace.Timestamp]{}, nil
+		o.documents, o.memberships, o.ordinals, o.freeOrdinals = table[identity]{}, table[halves]{}, hashIndex{}, nil
 	}
-	o.view, o.revision, o.ordinals = nil, timestamp, o.indexOrdinals()
-}
-
-// indexOrdinals builds a new map, since one never shrinks.
-func (o *Org) indexOrdinals() map[keyspace.Timestamp]Ordinal {
-	ordinals := make(map[keyspace.Timestamp]Ordinal, o.size.DocumentCount)
-	for ordinal, entry := range (&View{documents: o.documents.tableView}).GetEntries() {
-		ordinals[entry.TextTimestamp] = ordinal
-	}
-	return ordinals
+	o.view, o.revision = nil, timestamp
+	return added
 }

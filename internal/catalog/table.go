@@ -1,6 +1,9 @@
 package catalog
 
-import "slices"
+import (
+	"encoding/binary"
+	"slices"
+)
 
 const (
 	pageBits   = 6
@@ -32,13 +35,14 @@ type branch[T any] struct {
 type page[T any] struct {
 	epoch uint64
 	slots []slot[T]
-	// payloads is append-only, so copies of the page share it.
+	// payloads holds each payload after its length. It is append-only, so copies of the page share it.
 	payloads []byte
 }
 
 type slot[T any] struct {
-	value      T
-	start, end uint32
+	value T
+	// start is the payload's offset in page.payloads plus 1, or 0 if the payload is empty.
+	start uint32
 }
 
 // getSlot returns zero values for an index past the end.
@@ -46,9 +50,23 @@ func (v *tableView[T]) getSlot(index uint32) (value T, payload []byte) {
 	if index >= v.length {
 		return value, nil
 	}
-	current := v.branches[index>>(pageBits+branchBits)].pages[index>>pageBits%(1<<branchBits)]
+	current := v.getPage(index)
 	found := &current.slots[index%pageSlots]
-	return found.value, current.payloads[found.start:found.end:found.end]
+	return found.value, current.getPayload(found)
+}
+
+// getValue is getSlot for an index in the table, without a read of the payload.
+func (v *tableView[T]) getValue(index uint32) T { return v.getPage(index).slots[index%pageSlots].value }
+
+func (v *tableView[T]) getPage(index uint32) *page[T] {
+	return v.branches[index>>(pageBits+branchBits)].pages[index>>pageBits%(1<<branchBits)]
+}
+
+func (p *page[T]) getPayload(s *slot[T]) (payload []byte) {
+	if s.start != 0 {
+		payload, _ = cutSized(p.payloads[s.start-1:])
+	}
+	return payload
 }
 
 func (t *table[T]) takeSnapshot() tableView[T] {
@@ -59,39 +77,63 @@ func (t *table[T]) takeSnapshot() tableView[T] {
 // setSlot overwrites a slot, or appends one if index is the length. It copies payload.
 func (t *table[T]) setSlot(index uint32, value T, payload []byte) {
 	current := t.getWritablePage(index)
-	if index == t.length {
+	isNew := index == t.length
+	if isNew {
 		t.length++
-		current.slots = append(current.slots, slot[T]{})
+		current.addSlot()
 	}
 	target := &current.slots[index%pageSlots]
 	target.value = value
-	if slices.Equal(current.payloads[target.start:target.end], payload) {
+	if slices.Equal(current.getPayload(target), payload) {
 		return
 	}
-	target.end = target.start
-	if len(current.payloads)+len(payload) > cap(current.payloads) {
-		current.compactPayloads(len(payload))
+	if target.start = 0; len(payload) == 0 {
+		return
 	}
-	target.start = uint32(len(current.payloads))
-	current.payloads = append(current.payloads, payload...)
-	target.end = uint32(len(current.payloads))
+	neededBytes := len(payload) + binary.MaxVarintLen32
+	hasRoom := len(current.payloads)+neededBytes <= cap(current.payloads)
+	switch {
+	case isNew && len(current.slots) == pageSlots:
+		// Most pages are never written again once they are full.
+		current.compactPayloads(neededBytes)
+	case !hasRoom && isNew:
+		current.compactPayloads(neededBytes + len(current.payloads)/2)
+	case !hasRoom:
+		current.compactPayloads(neededBytes + len(current.payloads)/16)
+	}
+	target.start, current.payloads = uint32(len(current.payloads)+1), appendSized(current.payloads, payload)
+}
+
+// addSlot never allocates more than pageSlots.
+func (p *page[T]) addSlot() {
+	if count := len(p.slots); count == cap(p.slots) {
+		p.slots = append(make([]slot[T], 0, min(max(2*count, 1), pageSlots)), p.slots...)
+	}
+	p.slots = append(p.slots, slot[T]{})
 }
 
 // compactPayloads moves the referenced payloads to a new buffer with room for extraBytes more.
 func (p *page[T]) compactPayloads(extraBytes int) {
 	size := extraBytes
 	for i := range p.slots {
-		size += int(p.slots[i].end - p.slots[i].start)
+		size += len(p.getSizedPayload(&p.slots[i]))
 	}
-	compacted := slices.Grow([]byte(nil), size+size/8)
+	compacted := slices.Grow([]byte(nil), size)
 	for i := range p.slots {
-		moved := &p.slots[i]
-		payload := p.payloads[moved.start:moved.end]
-		moved.start = uint32(len(compacted))
-		compacted = append(compacted, payload...)
-		moved.end = uint32(len(compacted))
+		if moved := &p.slots[i]; moved.start != 0 {
+			moved.start, compacted = uint32(len(compacted)+1), append(compacted, p.getSizedPayload(moved)...)
+		}
 	}
 	p.payloads = compacted
+}
+
+// getSizedPayload returns the payload with its length.
+func (p *page[T]) getSizedPayload(s *slot[T]) []byte {
+	if s.start == 0 {
+		return nil
+	}
+	_, rest := cutSized(p.payloads[s.start-1:])
+	return p.payloads[s.start-1 : len(p.payloads)-len(rest)]
 }
 
 func (t *table[T]) getWritablePage(index uint32) *page[T] {

@@ -18,29 +18,23 @@ type View struct {
 	Size        Size
 
 	org         *Org
-	documents   tableView[Entry]
-	memberships tableView[keyspace.Timestamp]
+	documents   tableView[identity]
+	memberships tableView[halves]
 }
 
-var emptyView = newOrg("").GetView()
-
-// Document is a catalog entry with its ACL and attributes.
-type Document struct {
-	Entry
-	payload []byte
-}
+var emptyView = newOrg("", nil).GetView()
 
 // GetDocument returns the zero Document if ordinal is unused.
 func (v *View) GetDocument(ordinal Ordinal) Document {
-	entry, payload := v.documents.getSlot(uint32(ordinal))
-	return Document{entry, payload}
+	id, encoded := v.documents.getSlot(uint32(ordinal))
+	return Document{decodeEntry(id, encoded), encoded, v.org.dictionary}
 }
 
 // GetEntries yields the live documents in ordinal order.
 func (v *View) GetEntries() iter.Seq2[Ordinal, Entry] {
 	return func(yield func(Ordinal, Entry) bool) {
 		for ordinal := range v.documents.length {
-			if entry, _ := v.documents.getSlot(ordinal); entry.TextTimestamp != 0 && !yield(Ordinal(ordinal), entry) {
+			if entry := decodeEntry(v.documents.getSlot(ordinal)); entry.TextTimestamp != 0 && !yield(Ordinal(ordinal), entry) {
 				return
 			}
 		}
@@ -50,16 +44,6 @@ func (v *View) GetEntries() iter.Seq2[Ordinal, Entry] {
 // GetTextKey returns the store key of a live entry's text.
 func (v *View) GetTextKey(entry Entry) store.TextKey {
 	return store.TextKey{Key: keyspace.Key{OrgHash: v.org.Hash, DocumentHash: entry.DocumentHash}, Timestamp: entry.TextTimestamp}
-}
-
-// GetAttributes returns the attributes in the encoding of package attribute.
-func (d *Document) GetAttributes() []byte {
-	return d.payload[(int(d.allowCount)+int(d.denyCount))*principalIDBytes:]
-}
-
-func (d *Document) getACL() (allow, deny []byte) {
-	denyStart := int(d.allowCount) * principalIDBytes
-	return d.payload[:denyStart], d.payload[denyStart : denyStart+int(d.denyCount)*principalIDBytes]
 }
 
 // GetEmptyView returns the view of an organization without registers.

@@ -189,9 +189,9 @@ func (e *searchExecution) setFilters(options *search.Options) error {
 		}
 	}
 	documents := e.view.Catalog
+	matcher := documents.NewMatcher(subject, filter)
 	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
-		entry := documents.GetDocument(catalog.Ordinal(ordinal))
-		return uint64(entry.TextTimestamp) == textTimestamp && subject.CanRead(&entry) && (filter == nil || filter.Matches(entry.GetAttributes()))
+		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
 	}
 	options.ListAccepted = func(maxCount int) ([]search.Ordinal, bool) {
 		readable, isComplete := documents.ListReadable(subject, maxCount)

@@ -1,0 +1,81 @@
+package catalog
+
+import (
+	"hash/maphash"
+	"math/bits"
+)
+
+// entriesPerBucket trades 4/entriesPerBucket bytes an entry against the length of a chain.
+const entriesPerBucket = 2
+
+var hashSeed = maphash.MakeSeed()
+
+// link is an entry's number plus 1, or 0 at the end of a chain.
+type link uint32
+
+// hashIndex finds densely numbered entries by keys that its caller stores, in 6 pointer-free bytes
+// an entry. It grows by linear hashing, one bucket at a time, so no insertion rehashes all entries.
+type hashIndex struct {
+	buckets []link
+	next    []link // by entry
+}
+
+func (x *hashIndex) getBucket(hash uint64) *link {
+	mask := uint64(1)<<bits.Len(uint(len(x.buckets)-1)) - 1
+	if hash&mask >= uint64(len(x.buckets)) {
+		mask >>= 1
+	}
+	return &x.buckets[hash&mask]
+}
+
+// findEntry returns an entry that hasKey accepts, among those that were inserted with hash.
+func (x *hashIndex) findEntry(hash uint64, hasKey func(entry uint32) bool) (entry uint32, found bool) {
+	if len(x.buckets) == 0 {
+		return 0, false
+	}
+	for current := *x.getBucket(hash); current != 0; current = x.next[current-1] {
+		if hasKey(uint32(current - 1)) {
+			return uint32(current - 1), true
+		}
+	}
+	return 0, false
+}
+
+// insertEntry adds an absent entry. getHash returns the hash of any present entry, and of this one.
+func (x *hashIndex) insertEntry(entry uint32, getHash func(entry uint32) uint64) {
+	for int(entry) >= len(x.next) {
+		if x.next = append(x.next, 0); len(x.next) > entriesPerBucket*len(x.buckets) {
+			x.addBucket(getHash)
+		}
+	}
+	x.linkEntry(entry, getHash(entry))
+}
+
+func (x *hashIndex) linkEntry(entry uint32, hash uint64) {
+	bucket := x.getBucket(hash)
+	x.next[entry], *bucket = *bucket, link(entry+1)
+}
+
+// addBucket divides the entries of the bucket whose index lacks the new one's highest bit.
+func (x *hashIndex) addBucket(getHash func(entry uint32) uint64) {
+	index := uint(len(x.buckets))
+	if x.buckets = append(x.buckets, 0); index == 0 {
+		return
+	}
+	source := &x.buckets[index&^(1<<(bits.Len(index)-1))]
+	current := *source
+	for *source = 0; current != 0; {
+		entry := uint32(current - 1)
+		current = x.next[entry]
+		x.linkEntry(entry, getHash(entry))
+	}
+}
+
+// removeEntry removes a present entry that has hash.
+func (x *hashIndex) removeEntry(entry uint32, hash uint64) {
+	previous := x.getBucket(hash)
+	for *previous != link(entry+1) {
+		previous = &x.next[*previous-1]
+	}
+	*previous = x.next[entry]
+}

@@ -1,0 +1,34 @@
+package catalog
+
+import (
+	"github.com/genswitch/genswitch/internal/attribute"
+	"github.com/genswitch/genswitch/internal/keyspace"
+)
+
+// Matcher is a view's decision on the hits that a generation proposes for one query. It is not safe
+// for concurrent use.
+type Matcher struct {
+	view       *View
+	subject    *Subject
+	filter     *attribute.Filter
+	attributes []byte
+}
+
+// NewMatcher returns the matcher for subject and filter, which may be nil.
+func (v *View) NewMatcher(subject *Subject, filter *attribute.Filter) *Matcher {
+	return &Matcher{view: v, subject: subject, filter: filter}
+}
+
+// Accept reports whether textTimestamp names the document's current text, the subject may read the
+// document, and its attributes pass the filter.
+func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool {
+	id, encoded := m.view.documents.getSlot(uint32(ordinal))
+	if id.getTextTimestamp() != textTimestamp || !m.subject.passesACL(encoded) {
+		return false
+	}
+	if m.filter == nil {
+		return true
+	}
+	m.attributes = m.view.org.dictionary.AppendUnpacked(m.attributes[:0], payload(encoded).getPackedAttributes())
+	return m.filter.Matches(m.attributes)
+}
