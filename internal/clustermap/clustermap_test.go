@@ -78,14 +78,14 @@ func (n *fakeNode) DescribeNode(context.Context, *pb.DescribeNodeRequest) (*pb.D
 }
 
 func startFakeNode(t *testing.T, credentials *transport.Credentials, node *fakeNode) string {
-	return transporttest.StartServer(t, credentials, func(server *grpc.Server) { pb.RegisterNodeServer(server, node) })
+	return transporttest.StartServer(t, credentials, func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, node) })
 }
 
 func TestWatcherLearnsFromMembersAndNeverGoesBack(t *testing.T) {
 	credentials := transporttest.CreateCredentials(t)
 	pool := transport.NewPool(credentials)
 	defer pool.Close()
-	failing := transporttest.StartServer(t, credentials, func(*grpc.Server) {})
+	failing := transporttest.StartServer(t, credentials, func(grpc.ServiceRegistrar) {})
 	member := startFakeNode(t, credentials, &fakeNode{encoded: buildTestMap(3, failing)})
 	seed := startFakeNode(t, credentials, &fakeNode{encoded: buildTestMap(2, member)})
 	watcher := NewWatcher(pool, []string{failing, seed}, slog.Default())

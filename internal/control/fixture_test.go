@@ -157,7 +157,7 @@ func startFixture(t *testing.T) *fixture {
 	var nodes []*pb.NodeInfo
 	for id := uint64(1); id <= 3; id++ {
 		node := &fakeNode{id: id, f: f}
-		nodes = append(nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server *grpc.Server) {
+		nodes = append(nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server grpc.ServiceRegistrar) {
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
 			pb.RegisterBatchServer(server, NewBatchServer(node))

@@ -86,7 +86,7 @@ func startSimulatedCluster(b *testing.B, nodeCount int) *Service {
 	nodes, infos := make([]*simulatedNode, nodeCount), make([]*pb.NodeInfo, nodeCount)
 	for i := range nodes {
 		nodes[i] = &simulatedNode{simulatedCluster: cluster, id: uint64(i + 1)}
-		infos[i] = &pb.NodeInfo{Id: nodes[i].id, Address: transporttest.StartServer(b, credentials, func(server *grpc.Server) {
+		infos[i] = &pb.NodeInfo{Id: nodes[i].id, Address: transporttest.StartServer(b, credentials, func(server grpc.ServiceRegistrar) {
 			pb.RegisterDataServer(server, nodes[i])
 			pb.RegisterNodeServer(server, nodes[i])
 			pb.RegisterBatchServer(server, NewBatchServer(nodes[i]))

@@ -94,7 +94,7 @@ func (s *attemptSet[Reply]) startAttempt(ctx context.Context, node clustermap.No
 	peer.runningCount.Add(1)
 	go func() {
 		result := attemptResult[Reply]{node: node}
-		connection, err := s.dispatcher.pool.DialTraffic(node.Address, s.traffic)
+		connection, err := s.dispatcher.pool.DialMultiplexed(node.Address, s.traffic)
 		if err == nil {
 			result.reply, err = s.call(ctx, connection)
 		}

@@ -87,7 +87,7 @@ func startFixture(t *testing.T) *fixture {
 	for _, id := range placement.NodeIds {
 		node := &fakeNode{id: id, leader: &f.leader}
 		f.nodes[id] = node
-		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server *grpc.Server) {
+		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server grpc.ServiceRegistrar) {
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
 			pb.RegisterControlServer(server, node)

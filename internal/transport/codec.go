@@ -8,6 +8,7 @@ import (
 
 // message is implemented by every type of package pb.
 type message interface {
+	SizeVT() int
 	MarshalVT() ([]byte, error)
 	UnmarshalVT([]byte) error
 }

@@ -40,13 +40,13 @@ type Pool struct {
 	options []grpc.DialOption
 
 	mutex       sync.RWMutex
-	connections map[connectionKey]*grpc.ClientConn // nil once closed
+	connections map[connectionKey]*multiplexedConnection // nil once closed
 }
 
 // NewPool returns a pool that connects only to holders of credentials.
 func NewPool(credentials *Credentials) *Pool {
 	return &Pool{
-		connections: map[connectionKey]*grpc.ClientConn{},
+		connections: map[connectionKey]*multiplexedConnection{},
 		options: []grpc.DialOption{
 			grpc.WithTransportCredentials(grpccredentials.NewTLS(credentials.buildTLSConfig())),
 			grpc.WithContextDialer(dialTCP),
@@ -78,6 +78,24 @@ func (p *Pool) Dial(address string) (grpc.ClientConnInterface, error) {
 
 // DialTraffic returns the connection to address for one kind of traffic. It does not block.
 func (p *Pool) DialTraffic(address string, traffic Traffic) (grpc.ClientConnInterface, error) {
+	connection, err := p.getConnection(address, traffic)
+	if err != nil {
+		return nil, err
+	}
+	return connection.ClientConn, nil
+}
+
+// DialMultiplexed is DialTraffic for frequent unary calls, which then share one stream. The caller
+// must not depend on a call returning as soon as its context ends.
+func (p *Pool) DialMultiplexed(address string, traffic Traffic) (grpc.ClientConnInterface, error) {
+	connection, err := p.getConnection(address, traffic)
+	if err != nil {
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (p *Pool) getConnection(address string, traffic Traffic) (*multiplexedConnection, error) {
 	key := connectionKey{address, traffic}
 	p.mutex.RLock()
 	connection := p.connections[key]
@@ -95,12 +113,12 @@ func (p *Pool) DialTraffic(address string, traffic Traffic) (grpc.ClientConnInte
 		return connection, nil
 	}
 	// With the passthrough resolver, every reconnection resolves the host name again.
-	connection, err := grpc.NewClient("passthrough:///"+address, p.options...)
+	client, err := grpc.NewClient("passthrough:///"+address, p.options...)
 	if err != nil {
 		return nil, err
 	}
-	p.connections[key] = connection
-	return connection, nil
+	p.connections[key] = &multiplexedConnection{ClientConn: client}
+	return p.connections[key], nil
 }
 
 // Close closes all connections and fails their calls.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"runtime"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/pb"
 )
 
 // MaxMessageBytes bounds one request or reply.
@@ -44,10 +45,37 @@ func Listen(address string) (net.Listener, error) {
 	return net.Listen("tcp", net.JoinHostPort(host, port))
 }
 
+// Server is a gRPC server whose unary methods can also be called through Pool.DialMultiplexed.
+type Server struct {
+	*grpc.Server
+	multiplexer *multiplexer
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
+	s.Server.RegisterService(description, service)
+	for _, method := range description.Methods {
+		s.multiplexer.methods["/"+description.ServiceName+"/"+method.MethodName] = unaryMethod{service, method.Handler}
+	}
+}
+
+// chainInterceptors runs interceptors in order, and recovers panics.
+func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+		defer recoverPanic(info.FullMethod, &err)
+		for _, interceptor := range slices.Backward(interceptors) {
+			next := handler
+			handler = func(ctx context.Context, request any) (any, error) { return interceptor(ctx, request, info, next) }
+		}
+		return handler(ctx, request)
+	}
+}
+
 // NewServer returns a server that accepts only holders of credentials. A handler's panic fails its
 // request, not the process. Stop waits for running handlers.
-func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *grpc.Server {
-	return grpc.NewServer(
+func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *Server {
+	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors)}
+	server := grpc.NewServer(
 		grpc.Creds(grpccredentials.NewTLS(credentials.buildTLSConfig())),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
@@ -56,19 +84,15 @@ func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterce
 		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: idleConnectionTimeout, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
-		// Workers keep their grown stacks. gRPC starts a goroutine when all of them are busy.
-		grpc.NumStreamWorkers(uint32(8*runtime.GOMAXPROCS(0))),
 		grpc.WaitForHandlers(true),
-		grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
-			defer recoverPanic(info.FullMethod, &err)
-			return handler(ctx, request)
-		}),
-		grpc.ChainUnaryInterceptor(interceptors...),
+		grpc.UnaryInterceptor(calls.interceptor),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
 			defer recoverPanic(info.FullMethod, &err)
 			return handler(server, stream)
 		}),
 	)
+	pb.RegisterMultiplexerServer(server, calls)
+	return &Server{server, calls}
 }
 
 func recoverPanic(method string, err *error) {

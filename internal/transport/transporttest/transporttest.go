@@ -23,7 +23,7 @@ func CreateCredentials(t testing.TB) *transport.Credentials {
 }
 
 // StartServer serves the services that register adds until the test ends, and returns the address.
-func StartServer(t testing.TB, credentials *transport.Credentials, register func(*grpc.Server)) string {
+func StartServer(t testing.TB, credentials *transport.Credentials, register func(grpc.ServiceRegistrar)) string {
 	listener, err := transport.Listen(":0")
 	if err != nil {
 		t.Fatal(err)
