@@ -31,6 +31,7 @@ type Config struct {
 	SizeSigma float64
 	MinBytes  int
 	MaxBytes  int
+	Style     Style
 }
 
 const idPrefix = "t-"
@@ -105,7 +106,7 @@ func (s *syntheticSource) GetTitle(index int) string {
 func (s *syntheticSource) GetDocument(index int, revision int) Document {
 	writer, bodyBytes := s.startDocument(index, revision)
 	defer writer.release()
-	title, body := writer.finishDocument(bodyBytes)
+	title, body := writer.finishDocument(bodyBytes, s.config.Style)
 	return Document{Org: s.orgs[FindOrg(s.orgs, index)].Name, ID: s.GetID(index), Title: title, Body: body}
 }
 

@@ -50,13 +50,14 @@ func acquireTextWriter(documentSeed, revision uint64) *textWriter {
 func (w *textWriter) release() { textWriters.Put(w) }
 
 // finishDocument returns the text so far as the title, and a body of bodyBytes bytes or up to 3 fewer.
-func (w *textWriter) finishDocument(bodyBytes int) (title, body string) {
+func (w *textWriter) finishDocument(bodyBytes int, style Style) (title, body string) {
 	titleEnd := len(w.text)
 	bodyEnd := titleEnd + bodyBytes
 	var previousParagraph span
 	for len(w.text) <= bodyEnd {
 		start := len(w.text)
 		switch choice := w.random.IntN(100); {
+		case w.writeStyledBlock(style):
 		case choice < 5:
 			w.writeLog()
 		case choice < 10 && previousParagraph.end > 0:
