@@ -53,14 +53,14 @@ type characterRun struct {
 
 func (r *characterRun) addCharacter(p *pipeline, next pendingToken) {
 	if r.characterCount > 0 {
-		pair := pendingToken{r.last.termStart, next.termEnd, r.last.start, next.end, r.last.combinedClasses | next.combinedClasses}
+		pair := pendingToken{termRange{r.last.termStart, next.termEnd}, textRange{r.last.start, next.end}, r.last.combinedClasses | next.combinedClasses}
+		p.tokens = append(p.tokens, pair)
 		if r.last.termEnd != next.termStart {
 			termStart := len(p.termBytes)
 			p.copyTermPrefix(r.last, len(p.getTerm(r.last)))
 			p.copyTermPrefix(next, len(p.getTerm(next)))
-			p.replaceTerm(&pair, termStart)
+			p.replaceTerm(&p.tokens[len(p.tokens)-1], termStart)
 		}
-		p.tokens = append(p.tokens, pair)
 	}
 	r.characterCount++
 	r.last = next

@@ -56,11 +56,19 @@ func cutClassifiedTerm(term []byte, classes runeClass) ([]byte, runeClass) {
 
 // pendingToken is a token between filters. Its position is its index in pipeline.tokens: a removed token stays
 // there with an empty term, which is what leaves a position gap.
+//
+// The ranges are embedded because the compiler keeps a struct in registers only up to four fields.
 type pendingToken struct {
-	termStart, termEnd uint32    // Range in pipeline.termBytes.
-	start, end         uint32    // Range in the text.
-	combinedClasses    runeClass // Union over the term's runes, so that a filter can skip a term without decoding it.
+	termRange
+	textRange
+	combinedClasses runeClass // Union over the term's runes, so that a filter can skip a term without decoding it.
 }
+
+// termRange is a range of pipeline.termBytes, and textRange one of the text.
+type (
+	termRange struct{ termStart, termEnd uint32 }
+	textRange struct{ start, end uint32 }
+)
 
 // pipeline holds the tokens of one text while filters transform them. Its buffers are reused between texts.
 type pipeline struct {
@@ -108,7 +116,7 @@ func (p *pipeline) applyFilters(chain []filter) {
 
 // addToken appends the bytes from start to end of the text as a token.
 func (p *pipeline) addToken(start, end int, classes runeClass) {
-	p.tokens = append(p.tokens, pendingToken{uint32(start), uint32(end), uint32(start), uint32(end), classes})
+	p.tokens = append(p.tokens, pendingToken{termRange{uint32(start), uint32(end)}, textRange{uint32(start), uint32(end)}, classes})
 }
 
 // takeTokens empties p.tokens and returns its previous content, which is valid until the next call.
@@ -139,8 +147,8 @@ func (p *pipeline) sliceToken(t pendingToken, start, end int, classes runeClass)
 		return t
 	}
 	return pendingToken{
-		t.termStart + uint32(start), t.termStart + uint32(end),
-		p.getSourceOffset(t, start), p.getSourceOffset(t, end), classes,
+		termRange{t.termStart + uint32(start), t.termStart + uint32(end)},
+		textRange{p.getSourceOffset(t, start), p.getSourceOffset(t, end)}, classes,
 	}
 }
 

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"flag"
+	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -50,6 +51,9 @@ func BenchmarkWorker(b *testing.B) {
 				texts, sizes = append(texts, Text{generated.ID, 1, 1, content.Text}), append(sizes, int(content.TextBytes))
 				total += int(content.TextBytes)
 			}
+			if os.Getenv("HUGE") != "" {
+ requestHugePages()
+}
 			start, outputBytes := getCPUTime(), 0
 			for b.Loop() {
 				outputBytes = buildTexts(b, New(scheme), texts, sizes)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"runtime"
 	"strconv"
 	"syscall"
 
@@ -12,6 +13,8 @@ import (
 
 // pipeCapacityBytes is the most that Linux grants an unprivileged process by default.
 const pipeCapacityBytes = 1 << 20
+
+const hugePageHeapBytes = 512 << 20
 
 // getExecutable names the running program, even if its file has since been replaced by an upgrade.
 func getExecutable() string { return "/proc/self/exe" }
@@ -35,6 +38,14 @@ func setIdlePriority() error {
 		}
 	}
 	return nil
+}
+
+// requestHugePages makes the heap that a worker will use eligible for transparent huge pages. Its
+// tables are probed at random, so small pages cost a TLB miss per probe, and a page fault per 4 KiB.
+// The Go runtime never asks for them, but it reuses the address range of a freed allocation.
+func requestHugePages() {
+	_ = unix.Madvise(make([]byte, hugePageHeapBytes), unix.MADV_HUGEPAGE) // It fails if the kernel has none.
+	runtime.GC()
 }
 
 // growPipe lets the node write ahead, so that a worker seldom waits for it. It is best effort.

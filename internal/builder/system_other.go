@@ -17,4 +17,6 @@ func getExecutable() string {
 
 func setIdlePriority() error { return unix.Setpriority(unix.PRIO_PROCESS, 0, 19) }
 
+func requestHugePages() {}
+
 func growPipe(io.Writer) {}
