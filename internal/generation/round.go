@@ -138,7 +138,7 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	g := r.tracker.generation
 	b := g.indexer.builders.acquireBuilder(builderKey{g.schemeKey, !planned.isSmall()}, g.Scheme)
 	for _, ordinal := range planned.ordinals {
-		entry, err := r.tracker.readText(ordinal, source, func(text builder.Text) error {
+		entry, err := r.tracker.readText(g.indexer.Store, ordinal, source, func(text builder.Text) error {
 			if err := b.AddText(text); err != nil {
 				return errors.Join(store.ErrCorrupt, err)
 			}
@@ -167,15 +167,20 @@ func (t *tracker) isOmitted(ordinal catalog.Ordinal) bool {
 	return fault.IsPlanted(fault.OmitDocuments) && !t.generation.GetSettings().IsActive && ordinal%7 == 0
 }
 
+// textReader is the store, or a sequence of its texts.
+type textReader interface {
+	ReadText(key store.TextKey, consume func(id, text []byte) error) error
+}
+
 // readText passes to consume the text that ordinal has in source, or a later one if that has been
 // swept. It returns the entry of that text, which is zero if ordinal is unused.
-func (t *tracker) readText(ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
+func (t *tracker) readText(texts textReader, ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
 	entry := source.GetDocument(ordinal).Entry
 	if t.isOmitted(ordinal) {
 		return catalog.Entry{}, nil
 	}
 	for entry.TextTimestamp != 0 {
-		err := t.generation.indexer.Store.ReadText(source.GetTextKey(entry), func(id, text []byte) error {
+		err := texts.ReadText(source.GetTextKey(entry), func(id, text []byte) error {
 			return consume(builder.Text{ID: string(id), KeyHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), Encoded: text})
 		})
 		if !errors.Is(err, store.ErrTextNotFound) {

@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/builder"
+	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/segment"
+	"github.com/genswitch/genswitch/internal/store"
 )
 
 const (
@@ -138,11 +140,24 @@ func (c *scanScheduler) waitForStarvation(ctx context.Context, built *unit, pace
 // feedWorker sends the current texts of a unit's documents to worker.
 func (c *scanScheduler) feedWorker(ctx context.Context, worker *builder.Worker, g *Generation, built *unit, file *pendingFile, pacedTime *atomic.Int64) error {
 	return worker.BuildFile(ctx, g.GetSettings().Scheme, file.temporaryPath, func(addText func(string, builder.Text) error) error {
-		for _, part := range built.parts {
-			t := part.tracker
-			view := t.org.GetView()
+		views := make([]*catalog.View, len(built.parts))
+		var keys []store.TextKey
+		for i, part := range built.parts {
+			views[i] = part.tracker.org.GetView()
 			for _, ordinal := range part.ordinals {
-				entry, err := t.readText(ordinal, view, func(text builder.Text) error { return addText(t.org.Name, text) })
+				if entry := views[i].GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
+					keys = append(keys, views[i].GetTextKey(entry))
+				}
+			}
+		}
+		texts, err := c.indexer.Store.NewTextSequence(keys)
+		if err != nil {
+			return err
+		}
+		for i, part := range built.parts {
+			t := part.tracker
+			for _, ordinal := range part.ordinals {
+				entry, err := t.readText(texts, ordinal, views[i], func(text builder.Text) error { return addText(t.org.Name, text) })
 				if err != nil {
 					return err
 				}
