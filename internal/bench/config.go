@@ -9,6 +9,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/corpus"
 	"github.com/genswitch/genswitch/internal/workload"
 )
 
@@ -101,6 +102,8 @@ type Config struct {
 	CorpusPath string
 	// MeanDocumentBytes, if set, replaces the synthetic corpus's mean body size.
 	MeanDocumentBytes int
+	// TextStyle, if set, selects what the synthetic text mostly consists of.
+	TextStyle corpus.Style
 	// LoadQueriesPerSecond is the rate of checked queries during the load.
 	LoadQueriesPerSecond float64
 	// InitArguments are extra flags for the cluster's `init`.

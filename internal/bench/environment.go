@@ -18,8 +18,10 @@ import (
 )
 
 const (
-	initialGeneration  = "g1"
-	newGeneration      = "g2"
+	initialGeneration = "g1"
+	newGeneration     = "g2"
+	// maxBodyBytes leaves room for the title and the markers under the limit of 8 MiB.
+	maxBodyBytes       = 8_000_000
 	exitLogTailBytes   = 4096
 	maxIdleConnections = 16384
 )
@@ -99,6 +101,7 @@ func (e *environment) describeCorpus() (history.Corpus, error) {
 	}
 	profile := e.config.Profile
 	config := &corpus.Config{Seed: e.config.Seed, DocumentCount: profile.DocumentCount, OrgCount: profile.OrgCount, MeanBytes: e.config.MeanDocumentBytes}
+	config.Style, config.MaxBytes = e.config.TextStyle, min(max(corpus.DefaultMaxBytes, 4*config.MeanBytes), maxBodyBytes)
 	if profile.HasShortDocuments {
 		// The title and the workload's markers add about 55 bytes to the body.
 		config.MeanBytes, config.SizeSigma, config.MinBytes, config.MaxBytes = 70, 0.5, 20, 120

@@ -2,7 +2,6 @@ package builder
 
 import (
 	"flag"
-	"os"
 	"syscall"
 	"testing"
 	"time"
@@ -51,9 +50,7 @@ func BenchmarkWorker(b *testing.B) {
 				texts, sizes = append(texts, Text{generated.ID, 1, 1, content.Text}), append(sizes, int(content.TextBytes))
 				total += int(content.TextBytes)
 			}
-			if os.Getenv("HUGE") != "" {
- requestHugePages()
-}
+			requestHugePages()
 			start, outputBytes := getCPUTime(), 0
 			for b.Loop() {
 				outputBytes = buildTexts(b, New(scheme), texts, sizes)

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/internal/bench"
+	"github.com/genswitch/genswitch/internal/corpus"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -68,6 +70,8 @@ which must be new, and leaves its data there.`,
 // registerScaleFlags adds the flags of the benchmarks that can span several machines.
 func (f *benchFlags) registerScaleFlags(command *cobra.Command) {
 	command.Flags().Var((*addressListFlag)(&f.config.GeneratorAddresses), "generators", `processes of "bench generator" that share the load and the traffic`)
+	command.Flags().IntVar(&f.config.MeanDocumentBytes, "mean-bytes", 0, "mean size of a synthetic body (default 6,700)")
+	command.Flags().StringVar((*string)(&f.config.TextStyle), "text", string(corpus.StyleProse), "what synthetic text mostly is: prose, cjk or logs")
 	command.Flags().IntVar(&f.overrides.TrafficCoreCount, "traffic-cores", 0, "send the live load of this many cores (default --cores)")
 }
 
@@ -123,6 +127,12 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 func (f *benchFlags) completeConfig(command *cobra.Command) error {
 	if err := checkPositiveFlags(command, "documents", "organizations", "nodes", "routers", "partitions", "cores"); err != nil {
 		return err
+	}
+	if style := f.config.TextStyle; style != "" && !slices.Contains(corpus.GetStyles(), style) {
+		return newUsageError("--text %q: expected one of %q", style, corpus.GetStyles())
+	}
+	if f.config.MeanDocumentBytes < 0 {
+		return newUsageError("--mean-bytes %d: expected at least 1", f.config.MeanDocumentBytes)
 	}
 	if f.overrides.TrafficCoreCount < 0 {
 		return newUsageError("--traffic-cores %d: expected at least 1", f.overrides.TrafficCoreCount)

@@ -134,10 +134,12 @@ func (g *Generation) requestFiles(ctx context.Context, source NodeID, request *p
 	if err != nil {
 		return err
 	}
+	reused := &pb.SegmentChunk{}
 	receiveChunk := func() (*pb.SegmentChunk, error) {
 		watchdog.Reset(copyTimeout)
 		defer watchdog.Stop()
-		return stream.Recv()
+		reused.Data, reused.EndsFile = reused.Data[:0], false
+		return reused, stream.RecvMsg(reused)
 	}
 	for {
 		chunk, err := receiveChunk()

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	chunkBytes = 256 << 10
+	// A chunk and its framing fit the 1 MiB class of gRPC's buffer pool.
+	chunkBytes = 1000 << 10
 	// copyFileBytes is the size after which a copy of whole organizations starts another file.
 	copyFileBytes = 16 << 20
 	// A peer can learn of a claim before its holder does, but only by this many keepalive intervals.

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/store/storetest"
@@ -57,12 +58,13 @@ type recordedStream struct {
 	err    error
 }
 
-func (s *recordedStream) Recv() (chunk *pb.SegmentChunk, err error) {
+func (s *recordedStream) RecvMsg(message any) error {
 	if len(s.chunks) == 0 {
-		return nil, s.err
+		return s.err
 	}
-	chunk, s.chunks = s.chunks[0], s.chunks[1:]
-	return chunk, nil
+	proto.Merge(message.(*pb.SegmentChunk), s.chunks[0])
+	s.chunks = s.chunks[1:]
+	return nil
 }
 
 func (c peerClient) CopySegments(ctx context.Context, request *pb.CopySegmentsRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[pb.SegmentChunk], error) {
@@ -79,7 +81,7 @@ func (c peerClient) CopySegments(ctx context.Context, request *pb.CopySegmentsRe
 	if stream.err == nil {
 		stream.err = io.EOF
 	}
-	return stream, nil
+	return &grpc.GenericClientStream[pb.CopySegmentsRequest, pb.SegmentChunk]{ClientStream: stream}, nil
 }
 
 // newReplicaSet returns replicas with a paused generation and about documentCount * 16 KiB of text.

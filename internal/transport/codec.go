@@ -10,8 +10,11 @@ import (
 type message interface {
 	SizeVT() int
 	MarshalVT() ([]byte, error)
+	MarshalToSizedBufferVT([]byte) (int, error)
 	UnmarshalVT([]byte) error
 }
+
+var bufferPool = mem.DefaultBufferPool()
 
 // codec is the protobuf wire format through generated code instead of reflection.
 type codec struct{}
@@ -23,6 +26,12 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	if !ok {
 		return nil, fmt.Errorf("message type %T has no MarshalVT method", value)
 	}
+	if size := typed.SizeVT(); !mem.IsBelowBufferPoolingThreshold(size) {
+		// gRPC returns the buffer to the pool once it is written.
+		buffer := bufferPool.Get(size)
+		_, err := typed.MarshalToSizedBufferVT(*buffer)
+		return mem.BufferSlice{mem.NewBuffer(buffer, bufferPool)}, err
+	}
 	encoded, err := typed.MarshalVT()
 	return mem.BufferSlice{mem.SliceBuffer(encoded)}, err
 }
@@ -33,7 +42,7 @@ func (codec) Unmarshal(data mem.BufferSlice, value any) error {
 		return fmt.Errorf("message type %T has no UnmarshalVT method", value)
 	}
 	// UnmarshalVT copies every string and byte slice, so the buffer can be reused.
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(bufferPool)
 	defer buffer.Free()
 	return typed.UnmarshalVT(buffer.ReadOnlyData())
 }
