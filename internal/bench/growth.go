@@ -46,6 +46,11 @@ func RunGrowth(ctx context.Context, config Config, traffic workload.Traffic) (*G
 }
 
 func (r *GrowthResult) measureGrowth(ctx context.Context, e *environment, traffic workload.Traffic) error {
+	cluster, err := e.client.GetCluster(ctx)
+	if err != nil {
+		return fmt.Errorf("describe the cluster: %w", err)
+	}
+	r.Profile.NodeCount, r.Profile.PartitionCount = len(cluster.Nodes), len(cluster.Partitions)
 	monitor := e.startResourceMonitor()
 	defer monitor.stop()
 	startCPU := monitor.readCPUUsage()
@@ -64,8 +69,7 @@ func (r *GrowthResult) measureGrowth(ctx context.Context, e *environment, traffi
 	if stopTraffic(); err != nil {
 		return err
 	}
-	cluster, err := e.client.GetCluster(ctx)
-	if err != nil {
+	if cluster, err = e.client.GetCluster(ctx); err != nil {
 		return fmt.Errorf("describe the cluster: %w", err)
 	}
 	r.FinalPartitionCount = len(cluster.Partitions)
@@ -82,8 +86,11 @@ func (r *GrowthResult) WriteText(w io.Writer) error {
 	p := r.Profile
 	fmt.Fprintf(&text, "\n%d documents of %d organizations on %d nodes and %d cores, seed %d\n", p.DocumentCount, p.OrgCount, p.NodeCount, p.CoreCount, r.Seed)
 	fmt.Fprintf(&text, "Partitions: %d at the start, %d at the end\n", p.PartitionCount, r.FinalPartitionCount)
-	fmt.Fprintf(&text, "Load: %s in %s, %.0f documents/s, %.1f MB/s, %.0f CPU-seconds\n", formatMegabytes(r.Load.TextBytes), r.Load.Duration.Round(100*time.Millisecond),
-		float64(p.DocumentCount)/r.Load.Duration.Seconds(), r.Load.MegabytesPerSecond, r.LoadCPU.getClusterTime().Seconds())
+	fmt.Fprintf(&text, "Load: %s in %s, %.0f documents/s, %.1f MB/s\n", formatMegabytes(r.Load.TextBytes), r.Load.Duration.Round(100*time.Millisecond),
+		float64(p.DocumentCount)/r.Load.Duration.Seconds(), r.Load.MegabytesPerSecond)
+	if used := r.LoadCPU.getClusterTime(); used > 0 {
+		fmt.Fprintf(&text, "CPU of the cluster during the load: %.0f s\n", used.Seconds())
+	}
 	fmt.Fprintf(&text, "Revocations during the load: %s; %d failed\n", formatLatency(r.Load.Revocations.Latency), r.Load.Revocations.FailedCount)
 	for _, phase := range r.Report.Phases {
 		if phase.Name == growthPhase || phase.Name == servePhase {

@@ -145,21 +145,25 @@ func (f *benchFlags) completeConfig(command *cobra.Command) error {
 		return newUsageError("--profile: %w", err)
 	}
 	f.config.Profile, f.config.Progress = profile.ApplyOverrides(f.overrides), command.ErrOrStderr()
-	// Only a flag selects an existing cluster: a variable left in the environment must not send a
-	// benchmark's writes to a cluster in use.
-	if f.connection == (connectionFlags{}) {
-		if len(f.config.GeneratorAddresses) > 0 {
+	return selectExistingCluster(command, f.connection, &f.config)
+}
+
+// selectExistingCluster sets the routers and the token of config if a flag names a cluster. A variable
+// left in the environment must not send a benchmark's writes to a cluster in use.
+func selectExistingCluster(command *cobra.Command, connection connectionFlags, config *bench.Config) (err error) {
+	if connection == (connectionFlags{}) {
+		if len(config.GeneratorAddresses) > 0 {
 			return newUsageError("--generators requires --url or --data-dir")
 		}
 		return nil
 	}
-	if f.connection.urls == "" && f.connection.dataDirectory == "" {
+	if connection.urls == "" && connection.dataDirectory == "" {
 		return newUsageError("--token requires --url")
 	}
-	if f.overrides.CoreCount == 0 {
+	if !command.Flags().Changed("cores") {
 		return newUsageError("an existing cluster requires --cores, the cores of all its nodes and routers")
 	}
-	f.config.RouterURLs, f.config.Token, err = f.connection.resolveEndpoint()
+	config.RouterURLs, config.Token, err = connection.resolveEndpoint()
 	return err
 }
 

@@ -13,15 +13,17 @@ func newBenchGrowCommand() *cobra.Command {
 	config := bench.Config{Profile: bench.Profile{Name: "grow", RouterCount: 2, LargestOrgPartitionCount: 1}}
 	traffic := workload.Traffic{PermissionChangesPerSecond: 20, ProbeShare: 0.1}
 	var limits splitLimitFlags
+	var connection connectionFlags
 	output := new(printer)
 	command := &cobra.Command{
 		Use:   "grow",
 		Short: "Load an empty cluster under checked queries while it splits by itself",
 		Long: `Start a cluster and load a corpus as fast as it accepts it, under queries and probes for acknowledged
 documents. Then serve queries, edits and permission changes, and check every answer. By default, one
-organization grows from one partition to 10 million short documents, which takes about 25 GB of memory.
+organization grows from one partition to 10 million short documents.
 
-Progress goes to standard error. The exit code is 1 if the run fails or a promise is violated.`,
+Progress goes to standard error. The exit code is 1 if the run fails or a promise is violated.
+With --url or --data-dir, the run uses an existing cluster, which must be new.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := checkPositiveFlags(command, "documents", "orgs", "mean-bytes", "nodes", "partitions", "cores"); err != nil {
@@ -29,6 +31,9 @@ Progress goes to standard error. The exit code is 1 if the run fails or a promis
 			}
 			if traffic.QueriesPerSecond < 0 || traffic.EditsPerSecond < 0 {
 				return newUsageError("--queries %g, --edits %g: expected rates of at least 0", traffic.QueriesPerSecond, traffic.EditsPerSecond)
+			}
+			if err := selectExistingCluster(command, connection, &config); err != nil {
+				return err
 			}
 			config.InitArguments, config.Progress = formatSplitLimits(command), command.ErrOrStderr()
 			result, err := bench.RunGrowth(command.Context(), config, traffic)
@@ -49,6 +54,7 @@ Progress goes to standard error. The exit code is 1 if the run fails or a promis
 	output.command = command
 	registerRunFlags(command, &config)
 	limits.registerFlags(command)
+	connection.registerFlags(command)
 	flags, profile := command.Flags(), &config.Profile
 	flags.IntVar(&profile.DocumentCount, "documents", 10_000_000, "number of documents")
 	flags.IntVar(&profile.OrgCount, "orgs", 1, "number of organizations")
@@ -62,5 +68,9 @@ Progress goes to standard error. The exit code is 1 if the run fails or a promis
 	flags.DurationVar(&profile.ServeDuration, "serve", 10*time.Second, "measured time under traffic after the load")
 	flags.BoolVar(&config.EnableProfiling, "pprof", false, "serve pprof from each process and print the addresses")
 	flags.BoolVar(&output.usesJSON, "json", false, "print the result as JSON")
+	for _, name := range []string{"binary", "nodes", "partitions", "pprof", "split-mib", "split-documents", "split-requests"} {
+		command.MarkFlagsMutuallyExclusive("url", name)
+		command.MarkFlagsMutuallyExclusive("data-dir", name)
+	}
 	return command
 }
