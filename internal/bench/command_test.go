@@ -61,7 +61,10 @@ func runBenchmark(t *testing.T, arguments string) *bench.Result {
 
 func TestBenchmarkMeasuresEveryGuardAndResource(t *testing.T) {
 	testcluster.RunInParallel(t)
-	result := runBenchmark(t, "--cores=2 --warm-up=1s --serve=1s")
+	result := runBenchmark(t, "--cores=2 --warm-up=1s --serve=1s --restart")
+	if result.Restart == nil || result.Restart.Healthy == 0 || len(result.Job.RouterWaits) != 3 || len(result.LiveHeapBytes) == 0 {
+		t.Errorf("restart %+v, router waits %v and live heap %v are incomplete", result.Restart, result.Job.RouterWaits, result.LiveHeapBytes)
+	}
 	for _, guard := range result.Guards {
 		if guard.SampleCount == 0 {
 			t.Errorf("guard %s has no samples", guard.Name)

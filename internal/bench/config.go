@@ -122,6 +122,8 @@ type Config struct {
 	GeneratorAddresses []string
 	// NodeArguments are extra flags for every node.
 	NodeArguments []string
+	// RestartsNode kills and restarts one node of a local cluster between the main job and the audit.
+	RestartsNode bool
 	// NoTraffic rebuilds an otherwise idle cluster, to measure the cost per CPU-second.
 	NoTraffic bool
 	// EnableProfiling prints the address at which each process serves pprof.

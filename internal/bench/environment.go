@@ -133,6 +133,9 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		return fmt.Errorf("start the cluster: %w", err)
 	}
 	for _, process := range e.cluster.GetProcesses() {
+		if !process.IsRunning() {
+			continue
+		}
 		line := fmt.Sprintf("  %-8s %s  pid %d", process.Name, process.Address, process.GetPID())
 		if e.config.EnableProfiling {
 			line += "  http://" + process.ProfileAddress + "/debug/pprof/"

@@ -69,6 +69,11 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	if r.config.RestartsNode {
+		if r.result.Restart, err = r.measureRestart(ctx); err != nil {
+			return err
+		}
+	}
 	r.result.Report, err = r.checkHistory(ctx)
 	return err
 }

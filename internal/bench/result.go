@@ -64,8 +64,9 @@ type Result struct {
 	HasTraffic         bool     `json:"traffic"`
 	Notes              []string `json:"notes,omitempty"`
 
-	Load LoadFigures `json:"load"`
-	Job  JobFigures  `json:"job"`
+	Load    LoadFigures     `json:"load"`
+	Job     JobFigures      `json:"job"`
+	Restart *RestartFigures `json:"restart,omitempty"`
 	// Resources is nil for an existing cluster, and without procfs.
 	Resources *Resources `json:"resources,omitempty"`
 	// LiveHeapBytes is the live heap of all nodes after the main job, by package. It is nil for an existing cluster.

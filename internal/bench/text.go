@@ -87,6 +87,9 @@ func (r *Result) formatSetup() string {
 		waits = append(waits, formatDuration(wait))
 	}
 	text += fmt.Sprintf("All routers\thad answered %s after the three switches\n", strings.Join(waits, ", "))
+	if r.Restart != nil {
+		text += fmt.Sprintf("Restart\thealthy %s after the kill, both generations current after %s\n", formatDuration(r.Restart.Healthy), formatDuration(r.Restart.Current))
+	}
 	for _, note := range r.Notes {
 		text += "Note\t" + note + "\n"
 	}

@@ -47,6 +47,9 @@ type Config struct {
 	// Dial returns a shared connection, which the host does not close.
 	Dial             func(address string) (grpc.ClientConnInterface, error)
 	OpenStateMachine func(GroupID) (StateMachine, error)
+	// PreloadStateMachines, if set, may be called once by Open, before any OpenStateMachine, with the
+	// groups that it is about to open. It can load them in parallel.
+	PreloadStateMachines func([]GroupID) error
 	// OnFatalError is called at most once, after the host has stopped all groups.
 	OnFatalError func(error)
 	// Logger defaults to slog.Default().

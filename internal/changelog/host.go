@@ -117,6 +117,9 @@ func (h *Host) recoverReplicas() (err error) {
 	if err := h.removeUnusedSnapshotFiles(replicas); err != nil {
 		return err
 	}
+	if err := h.preloadStateMachines(replicas); err != nil {
+		return err
+	}
 	// No group runs until all are open, so a state machine is never applied to if Open fails.
 	var groups []*Group
 	// A fork has a greater ID than its parent. It goes first, so that a removed parent finds it.

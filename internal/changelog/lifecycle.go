@@ -89,6 +89,26 @@ func (h *Host) createGroup(groupID GroupID, state *pb.RaftReplicaState) error {
 	return nil
 }
 
+// preloadStateMachines does nothing if a removal or a restore is unfinished, since those change the
+// stored data between two calls of OpenStateMachine.
+func (h *Host) preloadStateMachines(replicas replayedReplicas) error {
+	if h.config.PreloadStateMachines == nil {
+		return nil
+	}
+	var groupIDs []GroupID
+	for groupID, replica := range replicas {
+		if replica.state.GetLifecycle() == pb.RaftReplicaState_LIFECYCLE_DESTROYED {
+			continue
+		}
+		isRestoreUnfinished, err := h.hasSnapshotFile(replica.state.GetSnapshotId())
+		if err != nil || isRestoreUnfinished || replica.state == nil || replica.state.Lifecycle == pb.RaftReplicaState_LIFECYCLE_REMOVED {
+			return err
+		}
+		groupIDs = append(groupIDs, groupID)
+	}
+	return h.config.PreloadStateMachines(groupIDs)
+}
+
 // reopenReplica returns nil for a replica that was removed.
 func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group, error) {
 	slots, err := replica.collectSlots()

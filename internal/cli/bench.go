@@ -63,6 +63,9 @@ which must be new, and leaves its data there.`,
 	var f benchFlags
 	f.attachRun(command, "small", func(ctx context.Context) (benchResult, error) { return bench.RunRebuild(ctx, f.config) })
 	command.Flags().BoolVar(&f.config.NoTraffic, "no-traffic", false, "rebuild an idle cluster, to measure MB per CPU-second")
+	command.Flags().BoolVar(&f.config.RestartsNode, "restart", false, "after the main job, kill one node and time its restart")
+	command.MarkFlagsMutuallyExclusive("restart", "url")
+	command.MarkFlagsMutuallyExclusive("restart", "data-dir")
 	f.registerScaleFlags(command)
 	return command
 }

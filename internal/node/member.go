@@ -64,6 +64,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, OnFatalError: stop, Logger: p.Logger,
+		PreloadStateMachines: replicas.PreloadStateMachines,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
 				return controlState, nil
