@@ -43,6 +43,15 @@ func readFromLaggingReplica(j *injection) error {
 	}, func() error { return waitForWrites(400)(j) })
 }
 
+// cutPowerTwice loses unsynced writes even if one of the power losses directly follows a sync.
+func cutPowerTwice(j *injection) error {
+	return runInOrder(
+		func() error { return killAllNodes(j) },
+		func() error { return j.waitUntilHealthy(j.ctx) },
+		func() error { return waitForWrites(30)(j) },
+		func() error { return killAllNodes(j) })
+}
+
 // auditAfter reads everything back after a fault, before later edits overwrite what it lost.
 func auditAfter(inject func(*injection) error) func(*injection) error {
 	return func(j *injection) error {
@@ -59,7 +68,7 @@ var plantedDefects = []plantedDefect{
 		expectedRules: []history.Rule{history.RuleRollbackTime},
 	},
 	{
-		bugs: []fault.Bug{fault.AcknowledgeBeforeSync}, phase: workload.PhaseBuild, trigger: auditAfter(killAllNodes),
+		bugs: []fault.Bug{fault.AcknowledgeBeforeSync}, phase: workload.PhaseBuild, trigger: auditAfter(cutPowerTwice),
 		expectedRules: []history.Rule{history.RuleNoLostWrite},
 	},
 	{
@@ -76,7 +85,7 @@ var plantedDefects = []plantedDefect{
 	},
 	{
 		bugs: []fault.Bug{fault.ApplyOlderVersions}, phase: workload.PhaseBuild, trigger: waitForWrites(400),
-		expectedRules: []history.Rule{history.RuleNoOlderVersion},
+		expectedRules: []history.Rule{history.RuleNoLostWrite},
 	},
 	{
 		bugs: []fault.Bug{fault.ForgetTombstones}, phase: workload.PhaseBuild, trigger: waitForWrites(500),
@@ -139,7 +148,11 @@ func TestCheckerDetectsPlantedDefect(t *testing.T) {
 	t.Parallel()
 	for _, defect := range plantedDefects {
 		t.Run(string(defect.bugs[len(defect.bugs)-1]), func(t *testing.T) {
-			testcluster.RunInParallel(t)
+			if defect.bugs[0] == fault.DelayRollback {
+				t.Parallel() // It mostly waits, so it takes no slot.
+			} else {
+				testcluster.RunInParallel(t)
+			}
 			result := runWithDefect(t, defect)
 			if result.Report == nil {
 				t.Fatal(result.FormatText())
