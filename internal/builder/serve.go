@@ -2,6 +2,7 @@ package builder
 
 import (
 	"bufio"
+	"bytes"
 	"errors"
 	"io"
 	"os"
@@ -19,8 +20,9 @@ type server struct {
 	scheme  string
 	builder *Builder
 	// org is the organization of the documents in builder, or "" if there are none.
-	org     string
-	entries []segment.Entry
+	org          string
+	entries      []segment.Entry
+	returnedFile bytes.Buffer
 }
 
 // Serve is the main loop of a worker process. It returns nil at the end of input.
@@ -34,14 +36,22 @@ func Serve(input io.Reader, output io.Writer) error {
 		} else if err != nil {
 			return err
 		}
-		if command.OutputPath == "" {
+		if command.OutputPath == "" && !command.ReturnsFile {
 			if err := s.applyCommand(&command); err != nil {
 				return err
 			}
 			continue
 		}
 		var reply pb.BuilderReply
-		if err := s.writeFile(command.OutputPath); err != nil {
+		var err error
+		if command.ReturnsFile {
+			s.returnedFile.Reset()
+			err = segment.WriteFile(&s.returnedFile, s.takeEntries())
+			reply.File = s.returnedFile.Bytes()
+		} else {
+			err = s.writeFile(command.OutputPath)
+		}
+		if err != nil {
 			reply.Error = err.Error()
 		}
 		if err := errors.Join(frame.WriteMessage(replies, &reply), replies.Flush()); err != nil {
@@ -74,11 +84,15 @@ func (s *server) finishSegment() {
 	}
 }
 
+func (s *server) takeEntries() (entries []segment.Entry) {
+	s.finishSegment()
+	entries, s.entries = s.entries, nil
+	return entries
+}
+
 // writeFile does not sync: the node does, while the worker starts its next file.
 func (s *server) writeFile(path string) error {
-	s.finishSegment()
-	entries := s.entries
-	s.entries = nil
+	entries := s.takeEntries()
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -19,9 +19,17 @@ const hugePageHeapBytes = 512 << 20
 // getExecutable names the running program, even if its file has since been replaced by an upgrade.
 func getExecutable() string { return "/proc/self/exe" }
 
-// setIdlePriority moves every thread to SCHED_IDLE. A new thread inherits its creator's policy, so
+// lowerPriority moves every thread to SCHED_IDLE or SCHED_BATCH. A new thread inherits its creator's policy, so
 // the second pass catches those that were created during the first.
-func setIdlePriority() error {
+func lowerPriority(priority Priority) error {
+	inherited, err := unix.SchedGetAttr(0, 0)
+	if err != nil {
+		return err
+	}
+	attributes := unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: maxNice}
+	if priority == LowPriority {
+		attributes = unix.SchedAttr{Policy: unix.SCHED_BATCH, Nice: min(inherited.Nice+lowPriorityNice, maxNice)}
+	}
 	for range 2 {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
@@ -30,7 +38,7 @@ func setIdlePriority() error {
 		for _, thread := range threads {
 			id, err := strconv.Atoi(thread.Name())
 			if err == nil {
-				err = unix.SchedSetAttr(id, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0)
+				err = unix.SchedSetAttr(id, &attributes, 0)
 			}
 			if err != nil && !errors.Is(err, unix.ESRCH) {
 				return err
@@ -49,7 +57,7 @@ func requestHugePages() {
 }
 
 // growPipe lets the node write ahead, so that a worker seldom waits for it. It is best effort.
-func growPipe(pipe io.Writer) {
+func growPipe(pipe io.Closer) {
 	if file, isFile := pipe.(syscall.Conn); isFile {
 		if raw, err := file.SyscallConn(); err == nil {
 			_ = raw.Control(func(descriptor uintptr) { _, _ = unix.FcntlInt(descriptor, unix.F_SETPIPE_SZ, pipeCapacityBytes) })

@@ -15,8 +15,13 @@ func getExecutable() string {
 	return path
 }
 
-func setIdlePriority() error { return unix.Setpriority(unix.PRIO_PROCESS, 0, 19) }
+func lowerPriority(priority Priority) error {
+	if priority == LowPriority {
+		return unix.Setpriority(unix.PRIO_PROCESS, 0, lowPriorityNice)
+	}
+	return unix.Setpriority(unix.PRIO_PROCESS, 0, maxNice)
+}
 
 func requestHugePages() {}
 
-func growPipe(io.Writer) {}
+func growPipe(io.Closer) {}

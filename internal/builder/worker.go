@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/frame"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/segment"
 )
 
 // workerVariable marks a process as a worker, and holds its Priority.
@@ -22,19 +23,31 @@ type Priority string
 
 // Priorities of a worker.
 const (
-	IdlePriority   Priority = "idle"
+	IdlePriority Priority = "idle"
+	// LowPriority yields to requests, but keeps about a quarter of a core that they would saturate.
+	LowPriority    Priority = "low"
 	NormalPriority Priority = "normal"
 )
+
+const (
+	// lowPriorityNice is added to the nice value of the node.
+	lowPriorityNice = 5
+	maxNice         = 19
+)
+
+// canStartWorkers is false in a program that would run its own main function in place of a worker's.
+var canStartWorkers bool
 
 // RunIfWorker serves and exits if StartWorker started this process. Any program that starts
 // workers must call it first, because a worker is the same executable.
 func RunIfWorker() {
 	priority := Priority(os.Getenv(workerVariable))
 	if priority == "" {
+		canStartWorkers = true
 		return
 	}
-	if priority == IdlePriority {
-		if err := setIdlePriority(); err != nil {
+	if priority != NormalPriority {
+		if err := lowerPriority(priority); err != nil {
 			fmt.Fprintln(os.Stderr, "build worker keeps its normal priority:", err)
 		}
 	}
@@ -57,6 +70,9 @@ type Worker struct {
 
 // StartWorker starts a worker process.
 func StartWorker(priority Priority) (*Worker, error) {
+	if !canStartWorkers {
+		return nil, errors.New("start a build worker: the program has not called RunIfWorker")
+	}
 	process := exec.Command(getExecutable())
 	process.Args = []string{"genswitch-build-worker"}
 	process.Env = append(os.Environ(), workerVariable+"="+string(priority), "GOMAXPROCS=1")
@@ -67,37 +83,52 @@ func StartWorker(priority Priority) (*Worker, error) {
 		return nil, fmt.Errorf("start a build worker: %w", err)
 	}
 	growPipe(input)
+	growPipe(output)
 	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), frame.NewReader(output)}, nil
 }
 
 // BuildFile writes a segment file, without syncing it, of the texts that produce passes to addText,
 // grouped by organization. After an error or the end of ctx, the worker can only be stopped.
 func (w *Worker) BuildFile(ctx context.Context, scheme []byte, path string, produce func(addText func(org string, text Text) error) error) error {
+	_, err := w.runBuild(ctx, scheme, &pb.BuilderCommand{OutputPath: path}, produce)
+	return err
+}
+
+// BuildSegments is BuildFile for segments that stay in memory.
+func (w *Worker) BuildSegments(ctx context.Context, scheme []byte, produce func(addText func(org string, text Text) error) error) ([]segment.Entry, error) {
+	file, err := w.runBuild(ctx, scheme, &pb.BuilderCommand{ReturnsFile: true}, produce)
+	if err != nil {
+		return nil, err
+	}
+	return segment.ParseFile(file)
+}
+
+func (w *Worker) runBuild(ctx context.Context, scheme []byte, end *pb.BuilderCommand, produce func(addText func(org string, text Text) error) error) (file []byte, err error) {
 	defer context.AfterFunc(ctx, w.killProcess)()
 	if err := frame.WriteMessage(w.commands, &pb.BuilderCommand{Scheme: scheme}); err != nil {
-		return err
+		return nil, err
 	}
 	var command pb.BuilderCommand
-	err := produce(func(org string, text Text) error {
+	err = produce(func(org string, text Text) error {
 		command.Org, command.Id, command.KeyHash, command.TextTimestamp, command.Text = org, text.ID, text.KeyHash, text.Timestamp, text.Encoded
 		return frame.WriteMessage(w.commands, &command)
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	if err := errors.Join(frame.WriteMessage(w.commands, &pb.BuilderCommand{OutputPath: path}), w.commands.Flush()); err != nil {
-		return err
+	if err := errors.Join(frame.WriteMessage(w.commands, end), w.commands.Flush()); err != nil {
+		return nil, err
 	}
 	var reply pb.BuilderReply
 	if err := w.replies.ReadMessage(&reply); errors.Is(err, io.EOF) {
-		return errors.New("the build worker exited")
+		return nil, errors.New("the build worker exited")
 	} else if err != nil {
-		return err
+		return nil, err
 	}
 	if reply.Error != "" {
-		return errors.New(reply.Error)
+		return nil, errors.New(reply.Error)
 	}
-	return ctx.Err()
+	return reply.File, ctx.Err()
 }
 
 func (w *Worker) killProcess() { _ = w.process.Process.Kill() } // It fails only if the process has ended.

@@ -4,59 +4,51 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/genswitch/genswitch/internal/analysis"
-	"github.com/genswitch/genswitch/internal/builder"
 )
 
-// builderIdleTimeout is how long an unused builder keeps its analysis cache and buffers.
+// builderIdleTimeout is how long an unused builder or worker keeps its analysis cache and buffers.
 const builderIdleTimeout = 20 * time.Second
 
-// builderKey separates the builders of small batches, whose buffers stay small, from the others.
-type builderKey struct {
-	scheme  string
-	isLarge bool
+// idleCache shares builders or workers, by scheme, among all partitions of a node. The most recently
+// used one goes out first, because its cache is the warmest; a sync.Pool would drop them at each
+// garbage collection. The zero value is empty.
+type idleCache[Item any] struct {
+	mutex sync.Mutex
+	// items is in order of releasedAt.
+	items []idleItem[Item]
 }
 
-type cachedBuilder struct {
-	*builder.Builder
-	key        builderKey
+type idleItem[Item any] struct {
+	item       Item
+	scheme     string
 	releasedAt time.Time
 }
 
-// builderCache shares builders among all partitions of a node. The most recently used one goes out
-// first, because its cache is the warmest; a sync.Pool would drop them at each garbage collection.
-type builderCache struct {
-	mutex sync.Mutex
-	idle  map[builderKey][]*cachedBuilder
-}
-
-func (c *builderCache) acquireBuilder(key builderKey, scheme *analysis.Scheme) *cachedBuilder {
+func (c *idleCache[Item]) takeItem(scheme string) (item Item, found bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	idle := c.idle[key]
-	if len(idle) == 0 {
-		return &cachedBuilder{Builder: builder.New(scheme), key: key}
-	}
-	acquired := idle[len(idle)-1]
-	c.idle[key] = slices.Delete(idle, len(idle)-1, len(idle))
-	return acquired
-}
-
-func (c *builderCache) releaseBuilder(released *cachedBuilder) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	released.releasedAt = time.Now()
-	c.idle[released.key] = append(c.idle[released.key], released)
-}
-
-func (c *builderCache) dropIdleBuilders() {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for key, idle := range c.idle {
-		c.idle[key] = slices.DeleteFunc(idle, func(b *cachedBuilder) bool { return time.Since(b.releasedAt) > builderIdleTimeout })
-		if len(c.idle[key]) == 0 {
-			delete(c.idle, key)
+	for i, idle := range slices.Backward(c.items) {
+		if idle.scheme == scheme {
+			c.items = slices.Delete(c.items, i, i+1)
+			return idle.item, true
 		}
 	}
+	return item, false
+}
+
+func (c *idleCache[Item]) putItem(scheme string, item Item) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.items = append(c.items, idleItem[Item]{item, scheme, time.Now()})
+}
+
+// takeIdleItems removes the items that have not been used for timeout.
+func (c *idleCache[Item]) takeIdleItems(timeout time.Duration) (taken []Item) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(taken) < len(c.items) && time.Since(c.items[len(taken)].releasedAt) >= timeout {
+		taken = append(taken, c.items[len(taken)].item)
+	}
+	c.items = slices.Delete(c.items, 0, len(taken))
+	return taken
 }

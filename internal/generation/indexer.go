@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/diskspace"
 	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/store"
@@ -42,10 +43,11 @@ type IndexerConfig struct {
 type Indexer struct {
 	IndexerConfig
 	// live runs the small rounds of serving generations, so that they never queue behind a build.
-	// bulk runs their large ones, on fewer workers than cores, so that requests find a free processor.
+	// bulk feeds their large ones to worker processes.
 	live, bulk, background *pool
 	offers                 offerQueue
-	builders               builderCache
+	builders               idleCache[*builder.Builder]
+	workers                idleCache[*builder.Worker]
 	scheduler              *scanScheduler
 	isDiskFull             atomic.Bool
 
@@ -64,9 +66,8 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	x := &Indexer{
 		IndexerConfig: config,
 		live:          startPool(runtime.GOMAXPROCS(0)),
-		bulk:          startPool(max(1, runtime.GOMAXPROCS(0)*3/4)),
+		bulk:          startPool(runtime.GOMAXPROCS(0)),
 		background:    startPool(max(1, runtime.GOMAXPROCS(0)/2)),
-		builders:      builderCache{idle: map[builderKey][]*cachedBuilder{}},
 		generations:   map[*Generation]struct{}{},
 	}
 	x.measureDisk()
@@ -96,7 +97,8 @@ func (x *Indexer) runMaintenance(ctx context.Context) {
 		case <-ticker.C:
 		}
 		x.measureDisk()
-		x.builders.dropIdleBuilders()
+		x.builders.takeIdleItems(builderIdleTimeout)
+		x.stopIdleWorkers(builderIdleTimeout)
 		x.offers.dropOldOffers()
 		x.scheduler.wakeSlots()
 		x.mutex.Lock()
@@ -109,6 +111,12 @@ func (x *Indexer) runMaintenance(ctx context.Context) {
 	}
 }
 
+func (x *Indexer) stopIdleWorkers(timeout time.Duration) {
+	for _, worker := range x.workers.takeIdleItems(timeout) {
+		worker.Stop()
+	}
+}
+
 // Close stops the workers. All generations must be closed first.
 func (x *Indexer) Close() {
 	x.stop()
@@ -116,4 +124,5 @@ func (x *Indexer) Close() {
 	x.live.close()
 	x.bulk.close()
 	x.background.close()
+	x.stopIdleWorkers(0)
 }

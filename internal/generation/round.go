@@ -1,8 +1,10 @@
 package generation
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/catalog"
@@ -18,6 +20,8 @@ const (
 	maxTaskBytes        = 16 << 20
 	// documentOverheadBytes is the cost of a document beyond its text.
 	documentOverheadBytes = 64
+	// workerTaskTimeout is far above the time of the largest task.
+	workerTaskTimeout = 30 * time.Second
 )
 
 // round brings a tracker's index up to one catalog view, or past it.
@@ -35,7 +39,8 @@ type round struct {
 // task is the documents of one segment.
 type task struct {
 	ordinals []catalog.Ordinal
-	bytes    int
+	// textCount and bytes leave out the ordinals that are unused.
+	textCount, bytes int
 }
 
 // isSmall means that the task may run on a worker for edits.
@@ -84,6 +89,7 @@ func (t *tracker) planRound() (*round, []task) {
 		last.ordinals = append(last.ordinals, catalog.Ordinal(value))
 		// Removals are cheap, and a split makes many: they must not wait in the background pool.
 		if entry.TextTimestamp != 0 {
+			last.textCount++
 			last.bytes += int(getCost(entry))
 		}
 		return true
@@ -130,20 +136,71 @@ func (r *round) runTask(planned task, source *catalog.View) {
 	t.startMerges()
 }
 
-// buildSegment indexes the task's documents as source has them.
+// buildSegment indexes the task's documents as source has them. A large task runs in a worker process:
+// in this one it would hold a processor of the Go scheduler, and each step of a request would wait
+// 10 ms for it.
 func (r *round) buildSegment(planned task, source *catalog.View) (output taskOutput, err error) {
 	if len(planned.ordinals) == 0 {
 		return output, nil
 	}
 	g := r.tracker.generation
-	b := g.indexer.builders.acquireBuilder(builderKey{g.schemeKey, !planned.isSmall()}, g.Scheme)
+	if !planned.isSmall() {
+		if output, err = r.buildInWorker(planned, source); err == nil {
+			return output, nil
+		}
+		if g.context.Err() == nil {
+			g.indexer.Logger.Warn("a build worker failed, and its task runs in the node", "directory", g.directory, "error", err)
+		}
+	}
+	b, found := g.indexer.builders.takeItem(g.schemeKey)
+	if !found {
+		b = builder.New(g.Scheme)
+	}
+	output, err = r.readTask(planned, source, func(text builder.Text) error {
+		if err := b.AddText(text); err != nil {
+			return errors.Join(store.ErrCorrupt, err)
+		}
+		return nil
+	})
+	if err != nil {
+		return output, err
+	}
+	if len(output.indexed) > 0 {
+		output.segment = b.Finish()
+	}
+	g.indexer.builders.putItem(g.schemeKey, b)
+	return output, nil
+}
+
+func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOutput, err error) {
+	t, g := r.tracker, r.tracker.generation
+	worker, found := g.indexer.workers.takeItem(g.schemeKey)
+	if !found {
+		if worker, err = builder.StartWorker(builder.LowPriority); err != nil {
+			return output, err
+		}
+	}
+	ctx, cancel := context.WithTimeout(g.context, workerTaskTimeout)
+	defer cancel()
+	entries, err := worker.BuildSegments(ctx, g.GetSettings().Scheme, func(addText func(string, builder.Text) error) (err error) {
+		output, err = r.readTask(planned, source, func(text builder.Text) error { return addText(t.org.Name, text) })
+		return err
+	})
+	if err != nil {
+		worker.Stop()
+		return output, err
+	}
+	g.indexer.workers.putItem(g.schemeKey, worker)
+	if len(entries) > 0 {
+		output.segment = entries[0].Segment
+	}
+	return output, nil
+}
+
+// readTask passes the task's texts to addText, and returns its output except for the segment.
+func (r *round) readTask(planned task, source *catalog.View, addText func(builder.Text) error) (output taskOutput, err error) {
 	for _, ordinal := range planned.ordinals {
-		entry, err := r.tracker.readText(g.indexer.Store, ordinal, source, func(text builder.Text) error {
-			if err := b.AddText(text); err != nil {
-				return errors.Join(store.ErrCorrupt, err)
-			}
-			return nil
-		})
+		entry, err := r.tracker.readText(r.tracker.generation.indexer.Store, ordinal, source, addText)
 		if err != nil {
 			return output, err
 		}
@@ -155,10 +212,6 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 			output.size.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
 		}
 	}
-	if len(output.indexed) > 0 {
-		output.segment = b.Finish()
-	}
-	g.indexer.builders.releaseBuilder(b)
 	return output, nil
 }
 

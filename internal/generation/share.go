@@ -36,7 +36,7 @@ const (
 )
 
 func (t task) isBulk() bool {
-	return len(t.ordinals) >= alwaysBulkDocuments || len(t.ordinals) >= minBulkTaskDocuments && t.bytes >= minBulkTaskBytes
+	return t.textCount >= alwaysBulkDocuments || t.textCount >= minBulkTaskDocuments && t.bytes >= minBulkTaskBytes
 }
 
 // timestampRange is inclusive.
@@ -159,9 +159,6 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 			}
 		}
 	}
-	if timestamps == emptyTimestampRange {
-		return nil
-	}
 	ctx, cancel := context.WithTimeout(g.context, roundCopyTimeout)
 	defer cancel()
 	var data bytes.Buffer
@@ -179,8 +176,9 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	for i := range tasks {
 		planned := &tasks[i]
 		planned.ordinals = slices.DeleteFunc(planned.ordinals, func(ordinal catalog.Ordinal) bool {
-			if adopted[ordinal] {
-				planned.bytes -= int(getCost(r.view.GetDocument(ordinal).Entry))
+			if entry := r.view.GetDocument(ordinal).Entry; adopted[ordinal] && entry.TextTimestamp != 0 {
+				planned.textCount--
+				planned.bytes -= int(getCost(entry))
 			}
 			return adopted[ordinal]
 		})

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -51,10 +52,8 @@ func TestFollowerCopiesABulkRoundAndIndexesNothing(t *testing.T) {
 	leader.requireIndexEqualsStore()
 	follower.applyRecord(record)
 	follower.requireIndexEqualsStore()
-	follower.indexer.builders.mutex.Lock()
-	defer follower.indexer.builders.mutex.Unlock()
-	if builderCount := len(follower.indexer.builders.idle); builderCount != 0 || set.copiedFileCount.Load() != 1 {
-		t.Errorf("the follower used %d builders and copied %d files, expected 0 and 1", builderCount, set.copiedFileCount.Load())
+	if workerCount := len(follower.indexer.workers.takeIdleItems(0)); workerCount != 0 || set.copiedFileCount.Load() != 1 {
+		t.Errorf("the follower used %d workers and copied %d files, expected 0 and 1", workerCount, set.copiedFileCount.Load())
 	}
 }
 
@@ -108,4 +107,22 @@ func TestCopyOfLaterTextsPublishesNoExactViewOfTheRound(t *testing.T) {
 	if !round.isPastView || tracker.published.Load().exactView != nil {
 		t.Errorf("isPastView = %t with exact view %p, expected true and nil", round.isPastView, tracker.published.Load().exactView)
 	}
+}
+
+func TestBulkRoundSurvivesTheDeathOfItsWorker(t *testing.T) {
+	_, leader, _ := newServingReplicas(t)
+	random := rand.New(rand.NewPCG(4, 0))
+	leader.applyRecord(drawRecord(random, 1))
+	leader.requireIndexEqualsStore()
+	worker, found := leader.indexer.workers.takeItem(leader.generation.schemeKey)
+	if !found {
+		t.Fatal("a bulk round used no worker")
+	}
+	// An invalid scheme ends the worker's process.
+	if _, err := worker.BuildSegments(t.Context(), []byte("{"), func(func(string, builder.Text) error) error { return nil }); err == nil {
+		t.Fatal("the worker accepted an invalid scheme")
+	}
+	leader.indexer.workers.putItem(leader.generation.schemeKey, worker)
+	leader.applyRecord(drawRecord(random, 2))
+	leader.requireIndexEqualsStore()
 }

@@ -417,7 +417,9 @@ type BuilderCommand struct {
 	TextTimestamp uint64 `protobuf:"fixed64,5,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
 	Text          []byte `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
 	// Ends the file.
-	OutputPath    string `protobuf:"bytes,7,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
+	OutputPath string `protobuf:"bytes,7,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
+	// Ends the file, which the reply then carries.
+	ReturnsFile   bool `protobuf:"varint,10,opt,name=returns_file,json=returnsFile,proto3" json:"returns_file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -501,9 +503,17 @@ func (x *BuilderCommand) GetOutputPath() string {
 	return ""
 }
 
+func (x *BuilderCommand) GetReturnsFile() bool {
+	if x != nil {
+		return x.ReturnsFile
+	}
+	return false
+}
+
 type BuilderReply struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	File          []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -545,6 +555,13 @@ func (x *BuilderReply) GetError() string {
 	return ""
 }
 
+func (x *BuilderReply) GetFile() []byte {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
 var File_build_proto protoreflect.FileDescriptor
 
 const file_build_proto_rawDesc = "" +
@@ -577,7 +594,7 @@ const file_build_proto_rawDesc = "" +
 	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"?\n" +
 	"\fSegmentChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
-	"\tends_file\x18\x02 \x01(\bR\bendsFile\"\xc1\x01\n" +
+	"\tends_file\x18\x02 \x01(\bR\bendsFile\"\xe4\x01\n" +
 	"\x0eBuilderCommand\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\fR\x06scheme\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -586,9 +603,12 @@ const file_build_proto_rawDesc = "" +
 	"\x0etext_timestamp\x18\x05 \x01(\x06R\rtextTimestamp\x12\x12\n" +
 	"\x04text\x18\x06 \x01(\fR\x04text\x12\x1f\n" +
 	"\voutput_path\x18\a \x01(\tR\n" +
-	"outputPath\"$\n" +
+	"outputPath\x12!\n" +
+	"\freturns_file\x18\n" +
+	" \x01(\bR\vreturnsFile\"8\n" +
 	"\fBuilderReply\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05error2\xa9\x01\n" +
+	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
+	"\x04file\x18\x02 \x01(\fR\x04file2\xa9\x01\n" +
 	"\bSegments\x12L\n" +
 	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponse\x12O\n" +
 	"\fCopySegments\x12!.genswitch.v1.CopySegmentsRequest\x1a\x1a.genswitch.v1.SegmentChunk0\x01B,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"

@@ -154,6 +154,7 @@ func (m *BuilderCommand) CloneVT() *BuilderCommand {
 	r.KeyHash = m.KeyHash
 	r.TextTimestamp = m.TextTimestamp
 	r.OutputPath = m.OutputPath
+	r.ReturnsFile = m.ReturnsFile
 	if rhs := m.Scheme; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -181,6 +182,11 @@ func (m *BuilderReply) CloneVT() *BuilderReply {
 	}
 	r := new(BuilderReply)
 	r.Error = m.Error
+	if rhs := m.File; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.File = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -381,6 +387,9 @@ func (this *BuilderCommand) EqualVT(that *BuilderCommand) bool {
 	if this.OutputPath != that.OutputPath {
 		return false
 	}
+	if this.ReturnsFile != that.ReturnsFile {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -398,6 +407,9 @@ func (this *BuilderReply) EqualVT(that *BuilderReply) bool {
 		return false
 	}
 	if this.Error != that.Error {
+		return false
+	}
+	if string(this.File) != string(that.File) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -772,6 +784,16 @@ func (m *BuilderCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReturnsFile {
+		i--
+		if m.ReturnsFile {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if len(m.OutputPath) > 0 {
 		i -= len(m.OutputPath)
 		copy(dAtA[i:], m.OutputPath)
@@ -851,6 +873,13 @@ func (m *BuilderReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.File) > 0 {
+		i -= len(m.File)
+		copy(dAtA[i:], m.File)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.File)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
@@ -1022,6 +1051,9 @@ func (m *BuilderCommand) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ReturnsFile {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1033,6 +1065,10 @@ func (m *BuilderReply) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.Error)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.File)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -1978,6 +2014,26 @@ func (m *BuilderCommand) UnmarshalVT(dAtA []byte) error {
 			}
 			m.OutputPath = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReturnsFile", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ReturnsFile = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2060,6 +2116,40 @@ func (m *BuilderReply) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field File", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.File = append(m.File[:0], dAtA[iNdEx:postIndex]...)
+			if m.File == nil {
+				m.File = []byte{}
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
