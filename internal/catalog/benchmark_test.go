@@ -70,8 +70,6 @@ func BenchmarkApply(b *testing.B) {
 			for b.Loop() {
 				documents = applyUpdates(updates)
 			}
-			clear(updates)
-			updates = nil
 			b.ReportMetric((measureLiveHeap()-emptyBytes)/float64(shape.documentCount), "heap-B/document")
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*shape.documentCount), "ns/document")
 			runtime.KeepAlive(documents)

@@ -164,3 +164,21 @@ func TestInvalidFilesAreRejected(t *testing.T) {
 		}
 	}
 }
+
+func TestTitlesAndIDsAgreeWithDocuments(t *testing.T) {
+	source := NewSynthetic(Config{Seed: 1, DocumentCount: 200, OrgCount: 2, MeanBytes: 100})
+	orgs := source.GetOrgs()
+	for index := range source.GetDocumentCount() {
+		document, owner := source.GetDocument(index, 0), FindOrg(orgs, index)
+		found, isFound := source.FindDocument(orgs[owner], document.ID)
+		_, isInOtherOrg := source.FindDocument(orgs[1-owner], document.ID)
+		if title := source.GetTitle(index); title != document.Title || found != index || !isFound || isInOtherOrg {
+			t.Fatalf("document %d has title %q and index %d (found=%t, in the other organization=%t), expected %+v", index, title, found, isFound, isInOtherOrg, document)
+		}
+	}
+	for _, id := range []string{"", "1", "t-01", "t-+1", "t--1"} {
+		if index, isFound := source.FindDocument(orgs[0], id); isFound {
+			t.Errorf("the ID %q names document %d", id, index)
+		}
+	}
+}
