@@ -63,18 +63,14 @@ func getReapedTicks(status procfs.ProcStat) uint { return uint(status.CUTime + s
 
 // readTreeCPUTime returns the CPU time of pid and of its running and reaped descendants. Reaping
 // moves a child's time to its parent, so it reads again if pid reaped one meanwhile.
-func readTreeCPUTime(pid int) (time.Duration, error) {
+func (t processTable) readTreeCPUTime(pid int) (time.Duration, error) {
 	for {
 		before, err := readProcessStatus(pid)
 		if err != nil {
 			return 0, err
 		}
-		table, err := readProcessTable()
-		if err != nil {
-			return 0, err
-		}
 		var ticks uint
-		for _, member := range table.listTree(pid) {
+		for _, member := range t.listTree(pid) {
 			if status, err := readProcessStatus(member); err == nil {
 				ticks += status.UTime + status.STime + getReapedTicks(status)
 			}

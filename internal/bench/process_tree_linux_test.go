@@ -21,7 +21,7 @@ func TestTreeIncludesRunningAndReapedChildren(t *testing.T) {
 		lines.Scan()
 		table, tableErr := readProcessTable()
 		parent, parentErr := readProcessStatus(pid)
-		treeTime, treeErr := readTreeCPUTime(pid)
+		treeTime, treeErr := table.readTreeCPUTime(pid)
 		_, writeErr := input.Write([]byte("\n"))
 		if err := errors.Join(tableErr, parentErr, treeErr, writeErr); err != nil {
 			t.Fatal(err)

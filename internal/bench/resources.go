@@ -104,15 +104,16 @@ func (m *resourceMonitor) readCPUUsage() CPUUsage {
 	if m == nil {
 		return CPUUsage{}
 	}
+	table, tableErr := readProcessTable()
 	sumCPUTime := func(pids []int) (total time.Duration) {
 		for _, pid := range pids {
-			used, err := readTreeCPUTime(pid)
+			used, err := table.readTreeCPUTime(pid)
 			total, m.err = total+used, errors.Join(m.err, err)
 		}
 		return total
 	}
 	self, err := readProcessStatus(os.Getpid())
-	m.err = errors.Join(m.err, err)
+	m.err = errors.Join(m.err, tableErr, err)
 	return CPUUsage{sumCPUTime(m.nodePIDs), sumCPUTime(m.routerPIDs), convertTicks(self.UTime + self.STime)}
 }
 
