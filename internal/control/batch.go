@@ -16,7 +16,10 @@ import (
 const (
 	// appendBatchTimeout is how long a node lets a slow partition hold back the others' results.
 	appendBatchTimeout = 500 * time.Millisecond
-	appendBatchSlack   = 200 * time.Millisecond
+	// The controller waits longer by appendBatchSlack, and by its own share of time for each partition.
+	// If its own delay made it give up, it would repeat every append alone and be slower still.
+	appendBatchSlack        = 200 * time.Millisecond
+	appendSlackPerPartition = 250 * time.Microsecond
 )
 
 // batchServer runs the controller's calls for all replicas of one node.
@@ -73,6 +76,7 @@ func (c *controller) appendRecords(ctx context.Context, partitions []*clustermap
 		address := c.Dispatcher.FindProbableLeader(partition).Address
 		batches[address] = append(batches[address], partition)
 	}
+	timeout := appendBatchTimeout + appendBatchSlack + appendSlackPerPartition*time.Duration(len(partitions))
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for address, batch := range batches {
@@ -82,7 +86,7 @@ func (c *controller) appendRecords(ctx context.Context, partitions []*clustermap
 				request.Partitions = append(request.Partitions, &pb.PartitionInfo{Id: uint32(partition.ID), Range: partition.Range.Encode()})
 			}
 			// After an error, every partition of the batch is retried.
-			replies, _ := transport.Call(ctx, c.Pool, address, appendBatchTimeout+appendBatchSlack, pb.NewBatchClient,
+			replies, _ := transport.Call(ctx, c.Pool, address, timeout, pb.NewBatchClient,
 				func(ctx context.Context, client pb.BatchClient) (*pb.AppendBatchResponse, error) {
 					return client.AppendBatch(ctx, request)
 				})

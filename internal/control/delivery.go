@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -111,8 +112,7 @@ func (c *controller) runDeliveryRecorder(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		sleepFor(ctx, time.Millisecond) // Acknowledgements arrive in bursts, and each check reads the whole map.
-		for latest := c.State.getMap(); len(c.getPendingPartitions(latest, latest.Configuration.Revision)) == 0; {
+		for latest := c.State.getMap(); c.isAcknowledgedEverywhere(latest); {
 			_, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
 				if next.DeliveredConfiguration.GetRevision() < latest.Configuration.Revision {
 					next.DeliveredConfiguration = latest.Configuration
@@ -133,6 +133,13 @@ func (c *controller) isPending(m *pb.ClusterMap, partition *pb.PartitionInfo, re
 	}
 	confirmed, keys := c.acknowledgements[partition.Id], keyspace.DecodeRange(partition.Range)
 	return confirmed.revision < revision || !confirmed.keys.Contains(keys.First) || !confirmed.keys.Contains(keys.Last)
+}
+
+// isAcknowledgedEverywhere runs after each acknowledgement, so it stops at the first pending partition.
+func (c *controller) isAcknowledgedEverywhere(m *pb.ClusterMap) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !slices.ContainsFunc(m.Partitions, func(partition *pb.PartitionInfo) bool { return c.isPending(m, partition, m.Configuration.Revision) })
 }
 
 // getPendingPartitions returns the partitions that are not known to have committed revision.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
@@ -54,8 +55,7 @@ type gate struct {
 	startMap  *pb.ClusterMap
 	route     *pb.Route
 	candidate *pb.Generation
-	// nodeContexts holds a context for each node, which ends if the node becomes unreachable.
-	nodeContexts map[clustermap.NodeID]context.Context
+	monitors  map[clustermap.NodeID]*nodeMonitor
 	// roundStart is a monotonic time from before the last round's records were appended.
 	roundStart time.Time
 
@@ -64,6 +64,13 @@ type gate struct {
 	failures    map[checkName][]string
 	// passedTimestamp is the least timestamp of the last round's records.
 	passedTimestamp uint64
+}
+
+// nodeMonitor watches one node during a gate.
+type nodeMonitor struct {
+	// context ends if the node becomes unreachable.
+	context     context.Context
+	isVerifying atomic.Bool
 }
 
 // VerifyGeneration runs the gate and changes nothing.
@@ -124,13 +131,14 @@ func (g *gate) runChecks(ctx context.Context) error {
 			cancel(errGateVoid)
 		}
 	})
-	g.nodeContexts = map[clustermap.NodeID]context.Context{}
+	g.monitors = map[clustermap.NodeID]*nodeMonitor{}
 	for _, node := range clusterMap.Nodes {
 		nodeContext, cancelNode := context.WithCancel(ctx)
-		g.nodeContexts[node.ID] = nodeContext
+		monitor := &nodeMonitor{context: nodeContext}
+		g.monitors[node.ID] = monitor
 		monitors.Go(func() {
 			defer cancelNode()
-			g.waitUntilUnreachable(ctx, node)
+			g.waitUntilUnreachable(ctx, node, monitor)
 		})
 	}
 
@@ -153,13 +161,17 @@ func (g *gate) runChecks(ctx context.Context) error {
 }
 
 // waitUntilUnreachable tells a silent node from a busy one. A deadline on Verify could not, since
-// its duration grows with the data.
-func (g *gate) waitUntilUnreachable(ctx context.Context, node clustermap.Node) {
-	for failureCount := 0; failureCount < maxProbeFailures && sleepFor(ctx, probeInterval); {
+// its duration grows with the data. A node that has answered is probed again only while it verifies:
+// probing all nodes throughout would cost their number times the duration, which also grows with it.
+func (g *gate) waitUntilUnreachable(ctx context.Context, node clustermap.Node, monitor *nodeMonitor) {
+	for failureCount, hasAnswered := 0, false; failureCount < maxProbeFailures && sleepFor(ctx, probeInterval); {
+		if hasAnswered && failureCount == 0 && !monitor.isVerifying.Load() {
+			continue
+		}
 		if _, err := clustermap.DescribeNode(ctx, g.Pool, node.Address, &pb.DescribeNodeRequest{}); err != nil {
 			failureCount++
 		} else {
-			failureCount = 0
+			failureCount, hasAnswered = 0, true
 		}
 	}
 }
@@ -201,10 +213,13 @@ func (g *gate) runRound(ctx context.Context, clusterMap *clustermap.Map, verific
 func (g *gate) verifyNodes(batches map[clustermap.Node][]*pb.VerifyRequest) map[replicaKey]*pb.VerifyResult {
 	results := map[replicaKey]*pb.VerifyResult{}
 	runInParallel(slices.Collect(maps.Keys(batches)), func(_ int, node clustermap.Node) {
+		monitor := g.monitors[node.ID]
+		monitor.isVerifying.Store(true)
+		defer monitor.isVerifying.Store(false)
 		var response *pb.VerifyBatchResponse
 		connection, err := g.Pool.Dial(node.Address)
 		if err == nil {
-			response, err = pb.NewBatchClient(connection).VerifyBatch(g.nodeContexts[node.ID], &pb.VerifyBatchRequest{Requests: batches[node]})
+			response, err = pb.NewBatchClient(connection).VerifyBatch(monitor.context, &pb.VerifyBatchRequest{Requests: batches[node]})
 		}
 		g.resultMutex.Lock()
 		defer g.resultMutex.Unlock()

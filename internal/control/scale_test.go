@@ -53,7 +53,12 @@ func (n *simulatedNode) DescribeNode(_ context.Context, request *pb.DescribeNode
 }
 
 func (n *simulatedNode) Append(_ context.Context, request *pb.AppendRequest) (*pb.AppendResponse, error) {
-	n.configurations[request.PartitionId].Store(request.Configuration)
+	// A call that has timed out may arrive after a later one.
+	for stored := &n.configurations[request.PartitionId]; ; {
+		if old := stored.Load(); old.GetRevision() >= request.Configuration.Revision || stored.CompareAndSwap(old, request.Configuration) {
+			break
+		}
+	}
 	return &pb.AppendResponse{Range: request.InitialRange, Timestamp: request.CloseTimestamp, ConfigurationRevision: request.Configuration.Revision}, nil
 }
 
