@@ -135,15 +135,7 @@ func TestReplicaThatMissesForkEntryStillVotes(t *testing.T) {
 	c.stopNode(nodeC)
 	c.waitUntil("the fork is acknowledged", c.proposeFork)
 	acknowledged = append(acknowledged, c.appendValues(forkID, 1, 0)...)
-	forkIndex := c.getStatus(c.waitForLeader(parentID), parentID).CommitIndex
-	for _, nodeIndex := range []int{nodeA, nodeB} {
-		group, _ := c.findReplica(nodeIndex, parentID)
-		c.waitUntil("the entry is truncated", func() (isTruncated bool) {
-			c.appendValues(parentID, truncatingValueCount, truncatingValueLength)
-			group.update(func() { isTruncated = group.state.TruncatedIndex > forkIndex })
-			return isTruncated
-		})
-	}
+	c.truncateParentLog(nodeA, nodeB)
 	// Without C's vote, the fork has no leader that could replace C.
 	c.stopNode(nodeA, nodeB)
 	c.startNode(nodeA, nodeC)
@@ -186,5 +178,34 @@ func TestLeaderDoesNotReplaceVoterWhoseParentLags(t *testing.T) {
 	c.requireValues(forkID, acknowledged, nodeC)
 	if fork, machine := c.findReplica(nodeC, forkID); fork.memberID != parent.memberID || machine.getRestoreCount() > 0 {
 		t.Fatalf("C has member %x after %d snapshots, expected %x and none", fork.memberID, machine.getRestoreCount(), parent.memberID)
+	}
+}
+
+// The fork cannot commit its first entry until its empty member has a snapshot of the initial state.
+func TestForkSendsItsInitialStateToEmptyMember(t *testing.T) {
+	c, acknowledged := startParent(t, 1, 3)
+	c.setPlacement(nodeA, nodeB, nodeC)
+	c.waitUntil("A leads", func() bool { return c.getStatus(nodeA, parentID).IsLeader })
+	c.stopNode(nodeC)
+	_, machine := c.findReplica(nodeB, parentID)
+	machine.applyGate.Lock()
+	defer machine.applyGate.Unlock()
+	c.waitUntil("the fork is acknowledged", c.proposeFork)
+	c.truncateParentLog(nodeA)
+	c.startNode(nodeC)
+	acknowledged = append(acknowledged, c.appendValues(forkID, 1, 0)...)
+	c.requireValues(forkID, acknowledged, nodeC, nodeA)
+}
+
+// truncateParentLog appends until the nodes have discarded the entries that are committed now.
+func (c *testCluster) truncateParentLog(nodeIndexes ...int) {
+	commitIndex := c.getStatus(c.waitForLeader(parentID), parentID).CommitIndex
+	for _, nodeIndex := range nodeIndexes {
+		group, _ := c.findReplica(nodeIndex, parentID)
+		c.waitUntil("the entries are truncated", func() (isTruncated bool) {
+			c.appendValues(parentID, truncatingValueCount, truncatingValueLength)
+			group.update(func() { isTruncated = group.state.TruncatedIndex > commitIndex })
+			return isTruncated
+		})
 	}
 }

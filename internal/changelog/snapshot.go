@@ -59,7 +59,9 @@ func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error)
 	defer g.applyMutex.Unlock()
 	g.update(func() {
 		membership := g.state.Membership
-		if g.isLeader() && !g.isRestoring() && g.appliedIndex > bootstrapIndex && g.appliedIndex >= membership.Index {
+		// A fork has state before its first entry, which it may be unable to commit without the recipient.
+		hasState := g.appliedIndex > bootstrapIndex || len(membership.GetAncestors()) > 0
+		if g.isLeader() && !g.isRestoring() && hasState && g.appliedIndex >= membership.Index {
 			header.LeaderTerm, header.Membership = g.state.Term, membership
 			header.LastIndex, header.LastTerm = g.appliedIndex, g.log.getTerm(g.appliedIndex)
 		}
