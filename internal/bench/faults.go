@@ -17,6 +17,7 @@ const (
 	faultProbeShare = 1
 	// faultRecoveryTimeout bounds the run after the last time in its schedule.
 	faultRecoveryTimeout = 3 * time.Minute
+	healthTimeout        = 3 * time.Second
 	healthSampleInterval = 250 * time.Millisecond
 )
 
@@ -142,6 +143,8 @@ func (r *FaultResult) newHealthSampler(ctx context.Context, e *environment) func
 }
 
 func (e *environment) checkHealth(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+	defer cancel()
 	status, err := e.singleAttemptClient.GetCluster(ctx)
 	if err == nil && !status.Healthy {
 		err = fmt.Errorf("the cluster is unhealthy: %+v", status.Nodes)

@@ -63,6 +63,9 @@ type Group struct {
 	// incomingSnapshot is set from the first byte of a snapshot until the end of its restore.
 	incomingSnapshot *incomingSnapshot
 
+	// admissionTurns holds a channel of capacity 1 for each Class. It is immutable.
+	admissionTurns [ClassUrgent + 1]chan struct{}
+
 	proposals proposalQueue
 	backlog   backlogSizes
 	barrier   readBarrier
@@ -78,6 +81,9 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 		state:  state, log: groupLog{wal: host.wal, state: state}, appliedIndex: appliedIndex,
 		peers: map[memberID]*peerState{}, earlyCampaignEndTick: electionTicks,
 		barrier: readBarrier{nonce: drawNonzeroBits(64)},
+	}
+	for class := range g.admissionTurns {
+		g.admissionTurns[class] = make(chan struct{}, 1)
 	}
 	for i, slot := range slots {
 		g.log.putSlot(state.TruncatedIndex+1+uint64(i), slot)

@@ -42,9 +42,16 @@ func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, err
 	}
 }
 
-// admitProposal waits at most admissionTicks for the backlog to leave room for class.
+// admitProposal waits at most admissionTicks for the backlog to leave room for class. Proposals
+// that have to wait are admitted in order: only the holder of the class's turn looks for room.
 func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*proposal, error) {
 	var timeout <-chan time.Time
+	turn, hasTurn := g.admissionTurns[class], false
+	defer func() {
+		if hasTurn {
+			<-turn
+		}
+	}()
 	for {
 		var appended *proposal
 		var backlogReduced <-chan struct{}
@@ -54,6 +61,8 @@ func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*p
 			if !g.isLeader() {
 				err = g.newNotLeaderError(g.leader)
 			} else if err = g.checkDiskSpace(class); err != nil {
+				return
+			} else if !hasTurn && len(turn) > 0 {
 				return
 			} else if backlogReduced = g.checkCapacity(class); backlogReduced == nil {
 				appended, err = g.appendProposal(data, class)
@@ -67,7 +76,14 @@ func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*p
 		case timeout == nil:
 			timeout = time.After(g.host.convertToDuration(admissionTicks))
 		}
+		var awaitedTurn chan struct{}
+		if !hasTurn {
+			awaitedTurn, backlogReduced = turn, nil
+		}
 		select {
+		case awaitedTurn <- struct{}{}:
+			hasTurn = true
+			continue
 		case <-backlogReduced:
 			continue
 		case <-timeout:

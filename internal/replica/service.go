@@ -56,7 +56,7 @@ type Service struct {
 	store   *store.Store
 	indexer *generation.Indexer
 	cache   *resultCache // nil if disabled
-	limiter *queryLimiter
+	limiter *requestLimiter
 	// auditSlots leaves half of the cores to queries during a gate.
 	auditSlots *semaphore.Weighted
 
@@ -90,7 +90,7 @@ func Open(config Config) (*Service, error) {
 		return nil, errors.Join(err, documents.Close())
 	}
 	s := &Service{
-		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newQueryLimiter(max(2, runtime.GOMAXPROCS(0))),
+		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newRequestLimiter(int64(max(2, runtime.GOMAXPROCS(0)))),
 		auditSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
 		replicas:   map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
@@ -178,9 +178,11 @@ func serveRequest[Response any](s *Service, partition uint32, handle func(*repli
 func serveRead[Response any](ctx context.Context, s *Service, partition uint32, handle func(*replica, *state) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
 		if !fault.IsPlanted(fault.SkipReadBarrier) {
+			start := time.Now()
 			if err := group.WaitForReadBarrier(ctx); err != nil {
 				return nil, err
 			}
+			s.limiter.window.RecordWait(time.Since(start))
 		}
 		return readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
 	})

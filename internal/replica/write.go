@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	// A record with more text than this is acknowledged once this replica has indexed it, or after
-	// maxIndexingWait. That paces a bulk load to the indexer, and keeps the next query fresh.
-	indexingWaitThresholdBytes = 128 << 10
-	maxIndexingWait            = time.Second
+	// A large record is acknowledged once this replica has indexed it, or after maxIndexingWait. That
+	// paces a bulk load to the indexer, and keeps the next query fresh.
+	maxIndexingWait = time.Second
 
 	// Text is refused for an organization whose active generation lags by more than this.
 	maxLagForBulk  = 2 * time.Second
@@ -38,6 +37,14 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 				}
 			}
 		}
+		cost := estimateCost(request.Operations)
+		if group.GetStatus().IsLeader {
+			release, err := s.limiter.admitRecord(ctx, request, cost)
+			if err != nil {
+				return nil, err
+			}
+			defer release()
+		}
 		start := time.Now()
 		result, err := proposeRecord(ctx, group, &pb.Record{Operations: request.Operations}, class)
 		if err != nil {
@@ -49,7 +56,9 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 		if len(request.Operations) == 1 {
 			s.indexer.Pacer.RecordWait(time.Since(start))
 		}
-		if class != changelog.ClassUrgent && countTextBytes(request.Operations) > indexingWaitThresholdBytes {
+		if cost <= largeRecordBytes {
+			s.limiter.window.RecordWait(time.Since(start))
+		} else if class != changelog.ClassUrgent {
 			result.waitForIndexing(ctx)
 		}
 		return &pb.WriteResponse{Results: result.writes}, nil
@@ -84,13 +93,6 @@ func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Recor
 	}
 	result := applied.(*applyResult)
 	return result, result.refusal
-}
-
-func countTextBytes(operations []*pb.Operation) (count int) {
-	for _, operation := range operations {
-		count += int(operation.Content.GetTextBytes())
-	}
-	return count
 }
 
 func (s *state) checkIndexingLag(operations []*pb.Operation, maxLag time.Duration) error {

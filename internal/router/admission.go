@@ -2,11 +2,11 @@ package router
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"fmt"
+	"runtime"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/admission"
 )
 
 // requestClass selects a limiter. Classes share no capacity, so none can exhaust another's.
@@ -21,201 +21,78 @@ const (
 	// classRevokingPut is a refused edit, while the router checks whether it revokes access.
 	classRevokingPut requestClass = "revoking put"
 	classPermission  requestClass = "permission"
+	// classPermissionBulk is a large bulk request whose first line is not a put.
+	classPermissionBulk requestClass = "permission bulk"
 	// classExport is the change feed and /v1/analyze, whose responses are large.
 	classExport requestClass = "export"
 	classAdmin  requestClass = "admin"
 )
 
-func newLimiters() map[requestClass]*limiter {
-	limiters := map[requestClass]*limiter{}
-	add := func(class requestClass, capacity usage, maxWait time.Duration, yieldsTo ...*limiter) *limiter {
-		limiters[class] = newLimiter(class, capacity, maxWait, yieldsTo...)
+// bulkExpansion is the memory of a bulk request of ordinary documents, in multiples of its body.
+const bulkExpansion = 2
+
+func newLimiters() map[requestClass]*admission.Limiter {
+	limiters := map[requestClass]*admission.Limiter{}
+	add := func(class requestClass, requestCount, byteCount int64, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
+		limiters[class] = admission.NewLimiter(admission.Config{
+			Refusal: fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
+			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: max(requestCount, 256)},
+		})
 		return limiters[class]
 	}
-	permission := add(classPermission, usage{4096, 128 << 20}, time.Second)
-	edit := add(classEdit, usage{1024, 256 << 20}, 500*time.Millisecond, permission)
-	add(classBulk, usage{128, 512 << 20}, time.Second, edit, permission)
-	add(classRevokingPut, usage{32, 32 * maxRevokingPutBytes}, 250*time.Millisecond)
-	add(classQuery, usage{1024, 256 << 20}, 100*time.Millisecond)
-	add(classExport, usage{32, 512 << 20}, time.Second)
-	add(classAdmin, usage{512, 64 << 20}, time.Second)
+	permission := add(classPermission, 4096, 128<<20, time.Second)
+	edit := add(classEdit, 1024, 96<<20, 500*time.Millisecond, permission)
+	add(classBulk, 64, 192<<20, time.Second, edit, permission)
+	add(classPermissionBulk, 32, 192<<20, time.Second, permission)
+	add(classRevokingPut, 8, 8*maxRevokingPutBytes, 250*time.Millisecond)
+	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
+	add(classExport, 32, 512<<20, time.Second)
+	add(classAdmin, 512, 64<<20, time.Second)
 	return limiters
 }
 
-// usage counts requests and the bytes that they hold.
-type usage struct {
-	requestCount, byteCount int64
+// newParseLimiter bounds the goroutines that parse and compress large bodies, so that small requests
+// keep some processors. Its callers have been admitted, which bounds its queue.
+func newParseLimiter() *admission.Limiter {
+	workerCount := int64(max(runtime.GOMAXPROCS(0)*3/4, 1))
+	return admission.NewLimiter(admission.Config{
+		Refusal: "the router has no capacity to parse further large requests", MaxWait: requestTimeout,
+		Capacity: admission.Usage{RequestCount: workerCount}, OrgRequestCount: workerCount, QueueCapacity: admission.Usage{RequestCount: 1 << 16},
+	})
 }
 
-func (u usage) add(other usage) usage {
-	return usage{u.requestCount + other.requestCount, u.byteCount + other.byteCount}
-}
-
-func (u usage) exceeds(limit usage) bool {
-	return u.requestCount > limit.requestCount || u.byteCount > limit.byteCount
-}
-
-// limiter bounds the requests of one class, running and waiting. One organization gets at most
-// three quarters of the capacity and half of the queue, and freed capacity goes to the waiting
-// organization with the fewest running requests.
-type limiter struct {
-	class       requestClass
-	capacity    usage
-	orgCapacity usage
-	maxWait     time.Duration
-	// While any of yieldsTo is congested, this limiter refuses everything.
-	yieldsTo []*limiter
-
-	// mutex protects the fields below, and those of orgUsage and ticket.
-	mutex sync.Mutex
-	used  usage
-	// orgs holds the organizations that have a running or waiting request.
-	orgs map[string]*orgUsage
-	// waiters is in arrival order. None of them fits.
-	waiters []*ticket
-}
-
-type orgUsage struct {
-	name        string
-	used        usage
-	waiterCount int64
-}
-
-// ticket is one request's share of a limiter.
-type ticket struct {
-	limiter   *limiter
-	org       *orgUsage
-	byteCount int64
-	// admitted is closed when a waiting request may run.
-	admitted chan struct{}
-}
-
-func newLimiter(class requestClass, capacity usage, maxWait time.Duration, yieldsTo ...*limiter) *limiter {
-	return &limiter{class: class, capacity: capacity, maxWait: maxWait, yieldsTo: yieldsTo, orgs: map[string]*orgUsage{},
-		orgCapacity: usage{capacity.requestCount * 3 / 4, capacity.byteCount * 3 / 4}}
-}
-
-// isCongested needs more than one organization can hold, so that one flood blocks no other class.
-func (l *limiter) isCongested() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.used.exceeds(l.orgCapacity)
-}
-
-func (l *limiter) buildRefusal() error {
-	return apierror.New(apierror.Overloaded, "the router has no capacity for further %s requests", l.class)
-}
-
-// acquire admits a request of org that holds byteCount bytes, or fails with Overloaded within
-// maxWait.
-func (l *limiter) acquire(ctx context.Context, org string, byteCount int64) (*ticket, error) {
-	if slices.ContainsFunc(l.yieldsTo, (*limiter).isCongested) {
-		return nil, l.buildRefusal()
+// acquireParser waits for a processor if the body of x is large.
+func (s *server) acquireParser(ctx context.Context, x *exchange, bodyBytes int) (release func(), err error) {
+	if bodyBytes <= maxSmallBodyBytes {
+		return func() {}, nil
 	}
-	t := l.enqueue(org, byteCount)
-	if t == nil {
-		return nil, l.buildRefusal()
-	}
-	if t.admitted == nil {
-		return t, nil
-	}
-	select {
-	case <-t.admitted:
-		return t, nil
-	case <-time.After(l.maxWait):
-	case <-ctx.Done():
-	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	index := slices.Index(l.waiters, t)
-	if index < 0 {
-		return t, nil
-	}
-	l.removeWaiter(index)
-	l.forgetIfIdle(t.org)
-	return nil, l.buildRefusal()
+	ticket, err := s.parseLimiter.Acquire(ctx, x.org, 0)
+	return ticket.Release, err
 }
 
-// enqueue returns a running ticket, a waiting one, or nil if the queue is full.
-func (l *limiter) enqueue(org string, byteCount int64) *ticket {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	if l.orgs[org] == nil {
-		l.orgs[org] = &orgUsage{name: org}
+// admitRequest sets x.ticket, or fails with Overloaded.
+func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
+	ctx, bodyBytes := x.request.Context(), max(x.request.ContentLength, 0)
+	x.class = endpoint.class
+	if x.class == classBulk {
+		x.org, x.class = classifyBulk(x)
+		bodyBytes *= bulkExpansion
 	}
-	t := &ticket{limiter: l, org: l.orgs[org], byteCount: min(byteCount, l.orgCapacity.byteCount)}
-	switch {
-	case l.hasRoom(t.org, usage{1, t.byteCount}):
-		l.charge(t.org, usage{1, t.byteCount})
-	case int64(len(l.waiters)) < l.capacity.requestCount && t.org.waiterCount < l.capacity.requestCount/2:
-		t.admitted = make(chan struct{})
-		t.org.waiterCount++
-		l.waiters = append(l.waiters, t)
-	default:
-		l.forgetIfIdle(t.org)
-		return nil
-	}
-	return t
-}
-
-func (l *limiter) hasRoom(org *orgUsage, amount usage) bool {
-	return !l.used.add(amount).exceeds(l.capacity) && !org.used.add(amount).exceeds(l.orgCapacity)
-}
-
-func (l *limiter) charge(org *orgUsage, amount usage) {
-	l.used, org.used = l.used.add(amount), org.used.add(amount)
-}
-
-func (l *limiter) removeWaiter(index int) {
-	l.waiters[index].org.waiterCount--
-	l.waiters = slices.Delete(l.waiters, index, index+1)
-}
-
-func (l *limiter) forgetIfIdle(org *orgUsage) {
-	if org.used.requestCount == 0 && org.waiterCount == 0 {
-		delete(l.orgs, org.name)
-	}
-}
-
-// reserveBytes adds to the bytes of a running request, or fails with Overloaded. It never waits,
-// since requests that wait while they hold bytes can deadlock. A request is charged at most an
-// organization's capacity, so any request can run on an idle router.
-func (t *ticket) reserveBytes(byteCount int64) error {
-	l := t.limiter
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	amount := usage{byteCount: min(byteCount, l.orgCapacity.byteCount-t.byteCount)}
-	if !l.hasRoom(t.org, amount) {
-		return l.buildRefusal()
-	}
-	l.charge(t.org, amount)
-	t.byteCount += amount.byteCount
-	return nil
-}
-
-// release ends a running request and admits the waiters that then fit.
-func (t *ticket) release() {
-	l := t.limiter
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.charge(t.org, usage{-1, -t.byteCount})
-	l.forgetIfIdle(t.org)
-	for index := l.chooseWaiter(); index >= 0; index = l.chooseWaiter() {
-		waiter := l.waiters[index]
-		l.removeWaiter(index)
-		l.charge(waiter.org, usage{1, waiter.byteCount})
-		close(waiter.admitted)
-	}
-}
-
-// chooseWaiter returns the index of the next waiter to admit, or -1.
-func (l *limiter) chooseWaiter() int {
-	best := -1
-	for i, waiter := range l.waiters {
-		isBetter := best < 0 || waiter.org.used.requestCount < l.waiters[best].org.used.requestCount
-		if isBetter && l.hasRoom(waiter.org, usage{1, waiter.byteCount}) {
-			best = i
+	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
+	if err != nil && x.class == classEdit && bodyBytes <= maxRevokingPutBytes {
+		// The put may revoke access. handlePutDocument finds out, and otherwise returns this refusal.
+		if ticket, secondErr := s.limiters[classRevokingPut].Acquire(ctx, x.org, bodyBytes); secondErr == nil {
+			x.ticket, x.refusal = ticket, err
+			return nil
 		}
 	}
-	return best
+	return err
+}
+
+// reportRefusal makes the router admit less of the class and organization of x. Permission changes
+// are exempt: the refusal of one batch must not hold back a single revocation.
+func (x *exchange) reportRefusal() {
+	if x.ticket != nil && x.class != classPermission {
+		x.ticket.ReportRefusal()
+	}
 }

@@ -1,13 +1,10 @@
 package router
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"net/http"
 	"sync"
-
-	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -16,11 +13,8 @@ import (
 const (
 	// maxBulkLines exceeds the number of valid lines that fit in maxBulkBodyBytes.
 	maxBulkLines = 1_500_000
-	// lineOverheadBytes estimates the memory of a line besides its text.
-	lineOverheadBytes = 512
 	// parseBlockBytes is the amount of lines that one goroutine parses.
 	parseBlockBytes = 128 << 10
-	peekBytes       = 1 << 10
 )
 
 var byteOrderMark = []byte("\uFEFF")
@@ -62,7 +56,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	if lineCount > maxBulkLines {
 		return response{}, newInvalidError("request body has %d lines, the limit is %d", lineCount, maxBulkLines)
 	}
-	if err := x.ticket.reserveBytes(int64(lineCount) * lineOverheadBytes); err != nil {
+	if err := reserveLineBytes(x, lineCount); err != nil {
 		return response{}, err
 	}
 	current, err := s.waitForMap(ctx)
@@ -71,16 +65,19 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	}
 	items := make([]bulkItem, 0, lineCount)
 	forEachLine(x.body, func(number int, text []byte) { items = append(items, bulkItem{Line: number, text: text}) })
+	bodyBytes := len(x.body)
 	x.body = nil
-	if err := s.parseItems(ctx, items); err != nil {
+	if err := s.parseItems(ctx, x, items, bodyBytes); err != nil {
 		return response{}, err
 	}
+	s.admitPuts(ctx, x, items, bodyBytes)
 	s.writeItems(ctx, current, items)
 	result := &bulkResponseJSON{Items: items}
 	for i := range items {
 		result.Errors = result.Errors || items[i].Status != http.StatusOK
 		if items[i].Status == http.StatusTooManyRequests {
 			x.writer.Header().Set("Retry-After", retryAfterSeconds)
+			x.reportRefusal()
 		}
 	}
 	return response{body: result, isStreamed: true}, nil
@@ -96,8 +93,8 @@ func forEachLine(body []byte, visit func(number int, text []byte)) {
 	}
 }
 
-// parseItems parses and compresses blocks of lines in parallel. It fails only if ctx ends.
-func (s *server) parseItems(ctx context.Context, items []bulkItem) error {
+// parseItems parses and compresses blocks of lines in parallel. It fails only with Overloaded.
+func (s *server) parseItems(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) error {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	for len(items) > 0 {
@@ -107,11 +104,12 @@ func (s *server) parseItems(ctx context.Context, items []bulkItem) error {
 		}
 		block := items[:count]
 		items = items[count:]
-		if err := s.bulkWorkers.Acquire(ctx, 1); err != nil {
+		release, err := s.acquireParser(ctx, x, bodyBytes)
+		if err != nil {
 			return err
 		}
 		workers.Go(func() {
-			defer s.bulkWorkers.Release(1)
+			defer release()
 			for i := range block {
 				item := &block[i]
 				if operation, err := parseLine(item.text); err != nil {
@@ -124,31 +122,4 @@ func (s *server) parseItems(ctx context.Context, items []bulkItem) error {
 		})
 	}
 	return nil
-}
-
-// peekBulkOrg returns the organization at the start of the first line, or "". Admission charges the
-// request to it, since the body is not read before then.
-func peekBulkOrg(x *exchange) string {
-	if x.bodyReader == nil {
-		return ""
-	}
-	buffered := bufio.NewReaderSize(x.bodyReader, peekBytes)
-	x.bodyReader = buffered
-	// A read error recurs in readBody, and a short prefix ends the loop below.
-	prefix, _ := buffered.Peek(peekBytes)
-	decoder := jsontext.NewDecoder(bytes.NewReader(bytes.TrimPrefix(prefix, byteOrderMark)))
-	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' {
-		return ""
-	}
-	for {
-		name, err := decoder.ReadToken()
-		if err != nil || name.Kind() != '"' {
-			return ""
-		}
-		isOrg := name.String() == "org"
-		value, err := decoder.ReadValue()
-		if err != nil || isOrg {
-			return string(value)
-		}
-	}
 }

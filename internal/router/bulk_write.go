@@ -15,7 +15,7 @@ import (
 const (
 	// A record ends at either limit. Both bound how long it delays the records behind it in the log.
 	maxRecordBytes      = 1 << 20
-	maxRecordOperations = 1000
+	maxRecordOperations = 250
 	// maxRecordsInFlight applies to one request and one partition.
 	maxRecordsInFlight = 4
 	// A refused record is sent again for this long, which slows a loader down without failing it.

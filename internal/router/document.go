@@ -32,7 +32,7 @@ func (s *server) handleGetDocument(ctx context.Context, x *exchange) (response, 
 		// One message for all three cases, so that it does not reveal which documents exist.
 		return response{}, apierror.New(apierror.NotFound, "document %q is absent, deleted or not readable", x.id)
 	}
-	if err := x.ticket.reserveBytes(textExpansion * int64(found.Content.GetTextBytes())); err != nil {
+	if err := x.ticket.ReserveBytes(textExpansion * int64(found.Content.GetTextBytes())); err != nil {
 		return response{}, err
 	}
 	put, err := formatPut(found)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/admission"
 	"github.com/genswitch/genswitch/internal/apierror"
 )
 
@@ -28,7 +29,7 @@ type exchange struct {
 	request    *http.Request
 	controller *http.ResponseController
 
-	// The validated identifiers of the path.
+	// The validated identifiers of the path. For a bulk request, org is only what admission charges.
 	org, id, group, principal, name string
 	query                           url.Values
 
@@ -36,7 +37,8 @@ type exchange struct {
 	bodyReader io.Reader
 	body       []byte
 	// ticket is nil until the request is admitted.
-	ticket *ticket
+	ticket *admission.Ticket
+	class  requestClass
 	// refusal is the error of classEdit, for a put that was admitted as classRevokingPut.
 	refusal error
 }
@@ -68,7 +70,7 @@ func (x *exchange) hasLargeUnreadBody() bool {
 // would reset it, and a client that sends all before it reads would never see the response.
 func (x *exchange) finish() {
 	if x.ticket != nil {
-		x.ticket.release()
+		x.ticket.Release()
 	}
 	x.body = nil
 	if x.hasLargeUnreadBody() && x.controller.Flush() == nil {
@@ -145,7 +147,7 @@ func (x *exchange) readBody(maxBytes int64) error {
 	for {
 		if x.request.ContentLength < 0 {
 			capacity = min(max(2*int64(len(x.body)), initialBodyBytes), maxBytes+1)
-			if err := x.ticket.reserveBytes(capacity - int64(len(x.body))); err != nil {
+			if err := x.ticket.ReserveBytes(capacity - int64(len(x.body))); err != nil {
 				return err
 			}
 		}

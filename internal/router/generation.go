@@ -160,7 +160,7 @@ func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error)
 	if len(text) > document.MaxTextBytes {
 		return response{}, apierror.New(apierror.TooLarge, "text has %d bytes, the limit is %d (8 MiB)", len(text), document.MaxTextBytes)
 	}
-	if err := x.ticket.reserveBytes(tokenExpansion * int64(len(text))); err != nil {
+	if err := x.ticket.ReserveBytes(tokenExpansion * int64(len(text))); err != nil {
 		return response{}, err
 	}
 	tokens := scheme.Analyze(text)

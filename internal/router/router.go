@@ -9,13 +9,11 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
-	"runtime"
 	"strings"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"github.com/genswitch/genswitch/internal/admission"
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/dispatch"
@@ -80,16 +78,15 @@ func Run(ctx context.Context, config Config) error {
 
 // server is the http.Handler of the API.
 type server struct {
-	logger      *slog.Logger
-	tokenDigest [sha256.Size]byte
-	cursors     cursorCodec
-	pool        *transport.Pool
-	watcher     *clustermap.Watcher
-	dispatcher  *dispatch.Dispatcher
-	learned     learnedSplits
-	limiters    map[requestClass]*limiter
-	// bulkWorkers limits the goroutines that parse bulk lines, so that queries keep some processors.
-	bulkWorkers *semaphore.Weighted
+	logger       *slog.Logger
+	tokenDigest  [sha256.Size]byte
+	cursors      cursorCodec
+	pool         *transport.Pool
+	watcher      *clustermap.Watcher
+	dispatcher   *dispatch.Dispatcher
+	learned      learnedSplits
+	limiters     map[requestClass]*admission.Limiter
+	parseLimiter *admission.Limiter
 
 	stopWatcher context.CancelFunc
 	background  sync.WaitGroup
@@ -97,12 +94,12 @@ type server struct {
 
 func newServer(config Config) *server {
 	s := &server{
-		logger:      config.Logger,
-		tokenDigest: sha256.Sum256([]byte(config.Credentials.AdminToken)),
-		cursors:     newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
-		pool:        transport.NewPool(config.Credentials),
-		limiters:    newLimiters(),
-		bulkWorkers: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)*3/4, 1))),
+		logger:       config.Logger,
+		tokenDigest:  sha256.Sum256([]byte(config.Credentials.AdminToken)),
+		cursors:      newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
+		pool:         transport.NewPool(config.Credentials),
+		limiters:     newLimiters(),
+		parseLimiter: newParseLimiter(),
 	}
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
 	s.dispatcher = dispatch.New(s.pool, s.getMap)
@@ -125,6 +122,9 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	result, err := s.handleRequest(x)
 	if err != nil {
 		result = buildProblem(err)
+	}
+	if result.status == http.StatusTooManyRequests {
+		x.reportRefusal()
 	}
 	if err := x.writeResponse(result); err != nil {
 		s.logger.Debug("response was not delivered", "method", request.Method, "error", err)
@@ -176,24 +176,6 @@ func (s *server) isAuthenticated(request *http.Request) bool {
 	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
 	digest := sha256.Sum256([]byte(strings.TrimLeft(token, " ")))
 	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(digest[:], s.tokenDigest[:]) == 1
-}
-
-// admitRequest sets x.ticket, or fails with Overloaded.
-func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
-	org := x.org
-	if endpoint.class == classBulk {
-		org = peekBulkOrg(x)
-	}
-	bodyBytes := max(x.request.ContentLength, 0)
-	x.ticket, err = s.limiters[endpoint.class].acquire(x.request.Context(), org, bodyBytes)
-	if err != nil && endpoint.class == classEdit && bodyBytes <= maxRevokingPutBytes {
-		// The put may revoke access. handlePutDocument finds out, and otherwise returns this refusal.
-		if ticket, secondErr := s.limiters[classRevokingPut].acquire(x.request.Context(), org, bodyBytes); secondErr == nil {
-			x.ticket, x.refusal = ticket, err
-			return nil
-		}
-	}
-	return err
 }
 
 // waitForMap returns the cluster map. It waits a moment if the router has only just started.

@@ -64,7 +64,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if fault.IsPlanted(fault.MixGenerations) {
 		reply.Hits = s.searchOtherGeneration(ctx, s.getMap(), query, reply)
 	}
-	if err := x.ticket.reserveBytes(2 * int64(reply.SizeVT())); err != nil {
+	if err := x.ticket.ReserveBytes(2 * int64(reply.SizeVT())); err != nil {
 		return response{}, err
 	}
 	result := &searchResponseJSON{Generation: reply.GenerationName, Stale: reply.Stale, Hits: formatHits(reply.Hits, query.Snippets)}

@@ -46,12 +46,21 @@ func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, 
 	return writeResultJSON{outcomeNames[result.Outcome], result.Version, position.String(), outcomeNames[result.AclOutcome]}, nil
 }
 
-func (s *server) handlePutDocument(ctx context.Context, x *exchange) (response, error) {
+func (s *server) parsePut(ctx context.Context, x *exchange) (*pb.Operation, error) {
+	release, err := s.acquireParser(ctx, x, len(x.body))
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	var put putJSON
 	if err := decodeJSON(x.body, &put); err != nil {
-		return response{}, err
+		return nil, err
 	}
-	operation, err := put.buildOperation(x.org, x.id)
+	return put.buildOperation(x.org, x.id)
+}
+
+func (s *server) handlePutDocument(ctx context.Context, x *exchange) (response, error) {
+	operation, err := s.parsePut(ctx, x)
 	if err != nil {
 		return response{}, err
 	}
@@ -73,11 +82,11 @@ func (s *server) writeIfRevoking(ctx context.Context, x *exchange, put *pb.Opera
 		return response{}, refusal
 	}
 	if x.refusal == nil {
-		ticket, err := s.limiters[classRevokingPut].acquire(ctx, x.org, 0)
+		ticket, err := s.limiters[classRevokingPut].Acquire(ctx, x.org, 0)
 		if err != nil {
 			return response{}, refusal
 		}
-		defer ticket.release()
+		defer ticket.Release()
 	}
 	current, err := s.readDocument(ctx, x.org, x.id, "")
 	if err != nil || !isRevocation(current.GetAcl(), put.Acl) {

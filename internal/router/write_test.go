@@ -147,11 +147,33 @@ func TestOnlyRevokingPutsPassAnOverload(t *testing.T) {
 	// Now the router itself refuses edits, because permission changes are congested.
 	permissions := f.server.limiters[classPermission]
 	for _, org := range []string{"a", "b"} {
-		_, err := permissions.acquire(t.Context(), org, permissions.capacity.byteCount*2/5)
+		_, err := permissions.Acquire(t.Context(), org, 60<<20)
 		requireNoError(t, err)
 	}
 	checkPuts()
 	f.expectProblem("POST /v1/bulk", strings.NewReader(`{}`), 429, "bulk")
+}
+
+func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
+	for _, org := range []string{"a", "b"} {
+		_, err := f.server.limiters[classEdit].Acquire(t.Context(), org, 45<<20)
+		requireNoError(t, err)
+	}
+	const put, revocation = `{"op":"put","org":"o","id":"a","version":1}` + "\n", `{"org":"o","op":"set_acl","id":"b","version":1}` + "\n"
+	longRevocation := `{"allow":[` + strings.Repeat(`"user:a",`, 9000) + `"user:b"],"id":"b","op":"set_acl","org":"o","version":1}` + "\n"
+	for lines, expected := range map[string]string{
+		revocation + revocation: "1:200 2:200",
+		revocation + put:        "1:200 2:429",
+		longRevocation + put:    "1:200 2:429",
+	} {
+		result, err := f.client.WriteBulkLines(t.Context(), []byte(lines))
+		requireNoError(t, err)
+		if actual := summarizeItems(result.Items); actual != expected {
+			t.Errorf("%.80s: items = %s, expected %s", lines, actual, expected)
+		}
+	}
+	f.expectProblem("POST /v1/bulk", strings.NewReader(put+revocation), 429, "bulk")
 }
 
 func FuzzParseLine(f *testing.F) {

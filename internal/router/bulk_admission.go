@@ -1,0 +1,88 @@
+package router
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	peekBytes = 1 << 10
+	// lineOverheadBytes estimates the memory of a line besides its text.
+	lineOverheadBytes = 512
+)
+
+// classifyBulk chooses the organization and the class of a bulk request from the start of its first
+// line, since the body is not read before admission.
+func classifyBulk(x *exchange) (org string, class requestClass) {
+	if x.bodyReader == nil {
+		return "", classBulk
+	}
+	buffered := bufio.NewReaderSize(x.bodyReader, peekBytes)
+	x.bodyReader = buffered
+	// A read error recurs in readBody.
+	prefix, _ := buffered.Peek(peekBytes)
+	org, isTextFree := inspectLinePrefix(bytes.TrimPrefix(prefix, byteOrderMark))
+	switch {
+	case !isTextFree:
+		return org, classBulk
+	case x.hasLargeUnreadBody():
+		return org, classPermissionBulk
+	default:
+		return org, classPermission
+	}
+}
+
+// inspectLinePrefix returns what the members before the end of prefix show.
+func inspectLinePrefix(prefix []byte) (org string, isTextFree bool) {
+	decoder := jsontext.NewDecoder(bytes.NewReader(prefix))
+	if token, err := decoder.ReadToken(); err != nil || token.Kind() != '{' {
+		return "", false
+	}
+	for {
+		token, err := decoder.ReadToken()
+		if err != nil || token.Kind() != '"' {
+			return org, isTextFree
+		}
+		name := token.String()
+		// A long list of principals can push "op" out of the prefix.
+		isTextFree = isTextFree || name == "allow" || name == "deny"
+		if name != "op" && name != "org" || decoder.PeekKind() != '"' {
+			_ = decoder.SkipValue() // The next read fails too.
+		} else if value, err := decoder.ReadToken(); err == nil && name == "org" {
+			org = value.String()
+		} else if err == nil {
+			isTextFree = value.String() != operationNames[kindPut]
+		}
+	}
+}
+
+// reserveLineBytes charges x for the lines that its admission did not anticipate.
+func reserveLineBytes(x *exchange, lineCount int) error {
+	anticipatedBytes := (bulkExpansion - 1) * max(x.request.ContentLength, 0)
+	return x.ticket.ReserveBytes(max(int64(lineCount)*lineOverheadBytes-anticipatedBytes, 0))
+}
+
+// admitPuts moves a request that was admitted for its permission changes to classBulk if it holds
+// puts too. If that class refuses it, only the puts fail.
+func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) {
+	isPut := func(item bulkItem) bool { return item.operation.GetKind() == kindPut }
+	if x.class == classBulk || !slices.ContainsFunc(items, isPut) {
+		return
+	}
+	ticket, err := s.limiters[classBulk].Acquire(ctx, x.org, int64(bodyBytes+len(items)*lineOverheadBytes))
+	if err == nil {
+		x.ticket.Release()
+		x.ticket, x.class = ticket, classBulk
+		return
+	}
+	for i := range items {
+		if isPut(items[i]) {
+			items[i].setOutcome(writeResultJSON{}, err)
+			items[i].operation = nil
+		}
+	}
+}
