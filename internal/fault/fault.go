@@ -26,6 +26,7 @@ const (
 const (
 	StallScan         Bug = "stall-scan"
 	StallReplay       Bug = "stall-replay"
+	StallActiveReplay Bug = "stall-active-replay"
 	OmitDocuments     Bug = "omit-documents"
 	IgnoreCatalogACLs Bug = "ignore-catalog-acls"
 )

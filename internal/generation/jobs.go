@@ -63,7 +63,7 @@ func (g *Generation) isBlocked(kind jobKind) bool {
 func (g *Generation) isBlockedLocked(kind jobKind) bool {
 	settings := g.GetSettings()
 	switch {
-	case settings.Paused:
+	case settings.Paused, settings.IsActive && kind == roundJob && fault.IsPlanted(fault.StallActiveReplay):
 		return true
 	case !settings.IsActive && (kind == scanJob && fault.IsPlanted(fault.StallScan) || kind == roundJob && fault.IsPlanted(fault.StallReplay)):
 		return true
