@@ -18,6 +18,14 @@ const (
 	orgIncreaseStep    = 0.1
 )
 
+// The request limit of a whole limiter falls by a factor with each request that is slow or refused
+// further down, and rises by a step with each other.
+const (
+	slowRequestDuration = 150 * time.Millisecond
+	totalDecreaseFactor = 0.98
+	totalIncreaseStep   = 0.25
+)
+
 // Usage counts requests and the bytes that they hold.
 type Usage struct {
 	RequestCount, ByteCount int64
@@ -41,6 +49,9 @@ type Config struct {
 	Refusal string
 	// Capacity bounds the running requests.
 	Capacity Usage
+	// MinRequestCount, if not 0, lets Capacity.RequestCount fall that far while requests are slow.
+	// They then wait here, where they cost nothing and delay no other class.
+	MinRequestCount int64
 	// OrgRequestCount, if not 0, replaces an organization's share of Capacity.RequestCount.
 	OrgRequestCount int64
 	// QueueCapacity bounds the waiting requests. With a ByteCount of 0, waiting holds no bytes.
@@ -58,6 +69,8 @@ type Limiter struct {
 	mutex        sync.Mutex
 	config       Config
 	used, queued Usage
+	// requestLimit is the unrounded config.Capacity.RequestCount.
+	requestLimit, maxRequestLimit float64
 	// orgs holds the organizations that have a running or waiting request.
 	orgs map[string]*orgState
 	// waiting holds the organizations with waiters, least recently served first.
@@ -74,17 +87,19 @@ type orgState struct {
 
 // Ticket is one request's share of a Limiter.
 type Ticket struct {
-	limiter   *Limiter
-	org       *orgState
-	byteCount int64
-	isRefused bool
+	limiter             *Limiter
+	org                 *orgState
+	byteCount           int64
+	startTime           time.Time
+	isRefused, isFailed bool
 	// admitted is closed when a waiting request may run.
 	admitted chan struct{}
 }
 
 // NewLimiter returns an idle limiter.
 func NewLimiter(config Config) *Limiter {
-	return &Limiter{config: config, orgs: map[string]*orgState{}}
+	limit := float64(config.Capacity.RequestCount)
+	return &Limiter{config: config, requestLimit: limit, maxRequestLimit: limit, orgs: map[string]*orgState{}}
 }
 
 func (l *Limiter) getOrgCapacity() Usage {
@@ -158,7 +173,7 @@ func (l *Limiter) enqueueTicket(name string, byteCount int64) *Ticket {
 	defer l.mutex.Unlock()
 	org := l.orgs[name]
 	if org == nil {
-		org = &orgState{name: name, requestLimit: float64(l.getOrgCapacity().RequestCount)}
+		org = &orgState{name: name, requestLimit: l.maxRequestLimit}
 		l.orgs[name] = org
 	}
 	t := &Ticket{limiter: l, org: org, byteCount: byteCount}
@@ -192,7 +207,8 @@ func (t *Ticket) getQueuedUsage() Usage {
 func (l *Limiter) hasRoom(amount Usage) bool { return !l.used.add(amount).exceeds(l.config.Capacity) }
 
 func (l *Limiter) hasOrgRoom(org *orgState, amount Usage) bool {
-	return !org.used.add(amount).exceeds(Usage{int64(org.requestLimit), l.getOrgCapacity().ByteCount})
+	used := org.used.add(amount)
+	return used.RequestCount <= int64(org.requestLimit) && !used.exceeds(l.getOrgCapacity())
 }
 
 func (l *Limiter) addUsage(org *orgState, amount Usage) {
@@ -201,7 +217,7 @@ func (l *Limiter) addUsage(org *orgState, amount Usage) {
 
 func (l *Limiter) startTicket(t *Ticket) {
 	charge := t.getRunningUsage()
-	t.byteCount = charge.ByteCount
+	t.byteCount, t.startTime = charge.ByteCount, time.Now()
 	l.addUsage(t.org, charge)
 }
 
@@ -251,7 +267,7 @@ func (t *Ticket) ReserveBytes(byteCount int64) error {
 	defer l.mutex.Unlock()
 	orgByteCapacity := l.getOrgCapacity().ByteCount
 	amount := Usage{ByteCount: min(byteCount, orgByteCapacity-t.byteCount)}
-	if !l.hasRoom(amount) || t.org.used.ByteCount+amount.ByteCount > orgByteCapacity {
+	if l.used.ByteCount+amount.ByteCount > l.config.Capacity.ByteCount || t.org.used.ByteCount+amount.ByteCount > orgByteCapacity {
 		return l.buildRefusal()
 	}
 	l.addUsage(t.org, amount)
@@ -263,17 +279,35 @@ func (t *Ticket) ReserveBytes(byteCount int64) error {
 // idle or served again, fewer of its requests run, so that the excess is refused before it costs work.
 func (t *Ticket) ReportRefusal() { t.isRefused = true }
 
+// ReportFailure notes that the request's duration says nothing about load, as after a timeout on a
+// partition that is down.
+func (t *Ticket) ReportFailure() { t.isFailed = true }
+
+func (l *Limiter) adaptRequestLimit(finished *Ticket) {
+	switch {
+	case l.config.MinRequestCount == 0 || finished.isFailed:
+		return
+	case finished.isRefused || time.Since(finished.startTime) > slowRequestDuration:
+		l.requestLimit = max(l.requestLimit*totalDecreaseFactor, float64(l.config.MinRequestCount))
+	default:
+		l.requestLimit += totalIncreaseStep
+	}
+	l.requestLimit = min(l.requestLimit, l.maxRequestLimit)
+	l.config.Capacity.RequestCount = int64(l.requestLimit)
+}
+
 // Release ends a running request. It must be called once.
 func (t *Ticket) Release() {
 	l, org := t.limiter, t.org
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.adaptRequestLimit(t)
 	if t.isRefused {
 		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), minOrgRequestLimit)
 	} else {
 		org.requestLimit += orgIncreaseStep
 	}
-	org.requestLimit = min(org.requestLimit, float64(l.getOrgCapacity().RequestCount))
+	org.requestLimit = min(org.requestLimit, l.maxRequestLimit)
 	l.addUsage(org, Usage{-1, -t.byteCount})
 	l.forgetIfIdle(org)
 	l.admitWaiters()

@@ -37,6 +37,8 @@ type Dispatcher struct {
 	peers sync.Map
 	// leaders maps a keyspace.PartitionID to the clustermap.NodeID that probably leads it.
 	leaders sync.Map
+	// lookups maps a keyspace.PartitionID to its *leaderLookup.
+	lookups sync.Map
 	// hedgeCredit rises by 1 with each read and falls by hedgeCost with each early hedge.
 	hedgeCredit atomic.Int64
 

@@ -45,25 +45,18 @@ func CallControl[Reply any](ctx context.Context, d *Dispatcher, call func(contex
 		})
 }
 
-// leaderReport is one replica's answer to who leads.
-type leaderReport struct {
-	source, leader clustermap.NodeID
-}
-
 // leaderCall is the state of one CallLeader or CallControl.
 type leaderCall[Reply any] struct {
 	attemptSet[Reply]
-	id      keyspace.PartitionID
-	reports chan leaderReport
+	id keyspace.PartitionID
 	// failed holds the nodes that refused since the last retry delay.
-	failed      []clustermap.Node
-	lookupCount int
+	failed []clustermap.Node
 }
 
 func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID, traffic transport.Traffic,
 	call func(context.Context, grpc.ClientConnInterface) (Reply, error),
 ) (Reply, error) {
-	c := leaderCall[Reply]{id: id, reports: make(chan leaderReport),
+	c := leaderCall[Reply]{id: id,
 		attemptSet: attemptSet[Reply]{dispatcher: d, traffic: traffic, call: call, results: make(chan attemptResult[Reply], 1)}}
 	var (
 		none           Reply
@@ -71,14 +64,13 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 		outcomeUnknown bool
 		retryDelay     = minRetryDelay
 		startTime      = time.Now()
-		// confirmedTime is when a node with a running attempt last said that it leads.
-		confirmedTime time.Time
+		lookupDone     <-chan struct{}
 	)
 	timer := time.NewTimer(lookupInterval)
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		isLate := time.Since(startTime) > CallTimeout
-		if isLate && (len(c.running) == 0 || time.Since(confirmedTime) > confirmationTimeout) {
+		if isLate && !c.isRunning(d.getLookup(id).getConfirmedLeader()) {
 			break
 		}
 		replicas, err := d.getReplicas(id)
@@ -113,15 +105,12 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			d.leaders.CompareAndDelete(id, result.node.ID)
 			d.recordLeader(id, clustermap.NodeID(result.err.LeaderNodeID))
 			lastErr, c.failed = result.err, append(c.failed, result.node)
-		case report := <-c.reports:
-			d.recordLeader(id, report.leader)
-			if report.source == report.leader && c.isRunning(report.leader) {
-				confirmedTime = time.Now()
-			}
+		case <-lookupDone:
+			lookupDone = nil
 		case <-timer.C:
 			c.failed = nil
 			if len(c.running) > 0 {
-				c.startLookup(ctx, replicas)
+				lookupDone = d.startLookup(id, replicas)
 				timer.Reset(lookupInterval)
 			}
 		case <-ctx.Done():
@@ -155,32 +144,14 @@ func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clu
 	return found
 }
 
-// startLookup asks the next replica in turn who leads.
-func (c *leaderCall[Reply]) startLookup(ctx context.Context, replicas []clustermap.Node) {
-	c.lookupCount++
-	source := replicas[c.lookupCount%len(replicas)]
-	go func() {
-		response, err := clustermap.DescribeNode(ctx, c.dispatcher.pool, source.Address, &pb.DescribeNodeRequest{GroupIds: []uint32{uint32(c.id)}})
-		if err != nil && ctx.Err() == nil {
-			c.dispatcher.suspectNode(source)
-		}
-		for _, group := range response.GetGroups() {
-			select {
-			case c.reports <- leaderReport{source.ID, clustermap.NodeID(group.LeaderNodeId)}:
-			case <-ctx.Done():
-			}
-		}
-	}()
+func (d *Dispatcher) recordLeader(id keyspace.PartitionID, leader clustermap.NodeID) {
+	if known, _ := d.leaders.Load(id); leader != 0 && known != leader {
+		d.leaders.Store(id, leader)
+	}
 }
 
 // FindProbableLeader returns the last known leader of partition, or else the preferred one.
 func (d *Dispatcher) FindProbableLeader(partition *clustermap.Partition) clustermap.Node {
 	leader, _ := d.leaders.Load(partition.ID)
 	return partition.Replicas[max(0, slices.IndexFunc(partition.Replicas, func(node clustermap.Node) bool { return leader == node.ID }))]
-}
-
-func (d *Dispatcher) recordLeader(id keyspace.PartitionID, leader clustermap.NodeID) {
-	if known, _ := d.leaders.Load(id); leader != 0 && known != leader {
-		d.leaders.Store(id, leader)
-	}
 }

@@ -31,11 +31,19 @@ const (
 // bulkExpansion is the memory of a bulk request of ordinary documents, in multiples of its body.
 const bulkExpansion = 2
 
+// minRequestsPerCore queries, and as many edits, may run however slow they are.
+const minRequestsPerCore = 24
+
 func newLimiters() map[requestClass]*admission.Limiter {
 	limiters := map[requestClass]*admission.Limiter{}
 	add := func(class requestClass, requestCount, byteCount int64, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
+		var minRequestCount int64
+		if class == classQuery || class == classEdit {
+			minRequestCount = minRequestsPerCore * int64(runtime.GOMAXPROCS(0))
+		}
 		limiters[class] = admission.NewLimiter(admission.Config{
-			Refusal: fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
+			MinRequestCount: minRequestCount,
+			Refusal:         fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
 			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: max(requestCount, 256)},
 		})
 		return limiters[class]
@@ -44,7 +52,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	edit := add(classEdit, 1024, 96<<20, 500*time.Millisecond, permission)
 	add(classBulk, 64, 192<<20, time.Second, edit, permission)
 	add(classPermissionBulk, 32, 192<<20, time.Second, permission)
-	add(classRevokingPut, 8, 8*maxRevokingPutBytes, 250*time.Millisecond)
+	add(classRevokingPut, 4, 4*maxRevokingPutBytes, 250*time.Millisecond)
 	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
 	add(classExport, 32, 512<<20, time.Second)
 	add(classAdmin, 512, 64<<20, time.Second)

@@ -125,6 +125,8 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	if result.status == http.StatusTooManyRequests {
 		x.reportRefusal()
+	} else if result.status == http.StatusServiceUnavailable && x.ticket != nil {
+		x.ticket.ReportFailure()
 	}
 	if err := x.writeResponse(result); err != nil {
 		s.logger.Debug("response was not delivered", "method", request.Method, "error", err)
