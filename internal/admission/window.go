@@ -18,6 +18,10 @@ const (
 	windowIncreaseFactor = 1.1
 	// unobservedIncreaseFactor applies to an interval without any small request.
 	unobservedIncreaseFactor = 1.5
+
+	// maxIdleFactor and maxIdleTime bound the pause after a large request, relative to its duration and absolutely.
+	maxIdleFactor = 2
+	maxIdleTime   = 300 * time.Millisecond
 )
 
 // WindowConfig holds the sizes of a Window in bytes.
@@ -77,8 +81,21 @@ func (w *Window) AdjustIfDue() {
 }
 
 func (w *Window) setBytes(byteCount float64) {
-	w.byteCount = min(max(byteCount, float64(w.config.MinBytes)), float64(w.config.MaxBytes))
+	w.byteCount = min(max(byteCount, float64(w.config.MinBytes)/(1+maxIdleFactor)), float64(w.config.MaxBytes))
 	for _, limiter := range w.limiters {
-		limiter.SetByteCapacity(int64(w.byteCount))
+		limiter.SetByteCapacity(max(int64(w.byteCount), w.config.MinBytes))
 	}
+}
+
+// ReleaseTicket releases the ticket of a large request. Even one at a time can keep the cores busy,
+// so a window below WindowConfig.MinBytes holds the ticket for longer, in proportion.
+func (w *Window) ReleaseTicket(ticket *Ticket) {
+	w.mutex.Lock()
+	idleFactor := float64(w.config.MinBytes)/w.byteCount - 1
+	w.mutex.Unlock()
+	if idleFactor <= 0 {
+		ticket.Release()
+		return
+	}
+	time.AfterFunc(min(time.Duration(idleFactor*float64(time.Since(ticket.startTime))), maxIdleTime), ticket.Release)
 }

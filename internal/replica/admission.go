@@ -83,8 +83,9 @@ func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteReque
 		limiter = l.largeEdits
 	}
 	ticket, err := limiter.Acquire(ctx, request.Operations[0].Org, cost)
-	if limiter != l.edits {
-		l.window.AdjustIfDue()
+	if limiter == l.edits {
+		return ticket.Release, err
 	}
-	return ticket.Release, err
+	l.window.AdjustIfDue()
+	return func() { l.window.ReleaseTicket(ticket) }, err
 }
