@@ -65,7 +65,7 @@ type Config struct {
 // capacity and half of the queue. Freed capacity goes to the waiting organization with the fewest
 // running requests, and within an organization in order of arrival.
 type Limiter struct {
-	// mutex protects config.Capacity, the fields below, and those of orgState and Ticket.
+	// mutex protects config.Capacity, config.OrgRequestCount, the fields below, and those of orgState and Ticket.
 	mutex        sync.Mutex
 	config       Config
 	used, queued Usage
@@ -129,6 +129,14 @@ func (l *Limiter) SetByteCapacity(byteCount int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.config.Capacity.ByteCount = byteCount
+	l.admitWaiters()
+}
+
+// SetOrgRequestCount changes Config.OrgRequestCount.
+func (l *Limiter) SetOrgRequestCount(requestCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.config.OrgRequestCount = requestCount
 	l.admitWaiters()
 }
 

@@ -164,7 +164,7 @@ func TestRefusalsFurtherDownLimitOnlyTheirOrgUntilItIsServed(t *testing.T) {
 func TestWindowFollowsTheWaitsOfSmallRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{RequestCount: 2}, QueueCapacity: Usage{RequestCount: 8}, MaxWait: time.Hour})
-		window := NewWindow(WindowConfig{MinBytes: 10, InitialBytes: 100, MaxBytes: 1000}, l)
+		window := NewWindow(WindowConfig{MinBytes: 30, InitialBytes: 100, MaxBytes: 1000, OnResize: l.SetByteCapacity}, l)
 		expectCapacity := func(wait time.Duration, expected int64) {
 			t.Helper()
 			for range 100 {
@@ -176,12 +176,41 @@ func TestWindowFollowsTheWaitsOfSmallRequests(t *testing.T) {
 				t.Errorf("after waits of %s the capacity is %d bytes, expected %d", wait, actual, expected)
 			}
 		}
-		expectCapacity(2*slowWait, 10)
+		expectCapacity(2*slowWait, 30/(1+maxIdleFactor))
+		slow, start := acquireTickets(t, l, "a", 1, 1)[0], time.Now()
+		time.Sleep(slowWait)
+		window.ReleaseTicket(slow)
+		acquireTickets(t, l, "a", 1, 1)[0].Release()
+		if elapsed := time.Since(start); elapsed != (1+maxIdleFactor)*slowWait {
+			t.Errorf("a request of %s held its ticket for %s, expected %d times as long", slowWait, elapsed, 1+maxIdleFactor)
+		}
 		expectCapacity(0, 100)
 		running := acquireTickets(t, l, "a", 1, 1)[0]
 		startWaiter(t, l, "a", 1, make(chan *Ticket, 1))
 		expectCapacity(0, 1000)
 		running.Release()
 		expectCapacity(0, 100)
+	})
+}
+
+func TestSlowRequestsLowerTheLimitUnlessTheyFailed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := NewLimiter(Config{Capacity: Usage{RequestCount: 16}, MinRequestCount: 4})
+		expectLimit := func(duration time.Duration, isFailed bool, expected int64) {
+			t.Helper()
+			for range 100 {
+				ticket := acquireTickets(t, l, "a", 1, 0)[0]
+				if time.Sleep(duration); isFailed {
+					ticket.ReportFailure()
+				}
+				ticket.Release()
+			}
+			if actual := l.config.Capacity.RequestCount; actual != expected {
+				t.Errorf("after requests of %s (failed: %t) the limit is %d, expected %d", duration, isFailed, actual, expected)
+			}
+		}
+		expectLimit(2*slowRequestDuration, true, 16)
+		expectLimit(2*slowRequestDuration, false, 4)
+		expectLimit(0, false, 16)
 	})
 }

@@ -27,10 +27,12 @@ const (
 // WindowConfig holds the sizes of a Window in bytes.
 type WindowConfig struct {
 	MinBytes, InitialBytes, MaxBytes int64
+	// OnResize applies a size to the limiters. It can be below MinBytes.
+	OnResize func(byteCount int64)
 }
 
-// Window sets the byte capacity of the limiters of large requests from the waits of small ones,
-// which share their logs and cores. It has no goroutine: callers of AdjustIfDue do the work.
+// Window sizes the write work that may be in flight, from the waits of the small requests that
+// share its logs and cores. It has no goroutine: callers of AdjustIfDue do the work.
 type Window struct {
 	config   WindowConfig
 	limiters []*Limiter
@@ -42,7 +44,7 @@ type Window struct {
 	byteCount  float64
 }
 
-// NewWindow takes over the byte capacity of limiters.
+// NewWindow returns a window that grows while any of limiters has waiters.
 func NewWindow(config WindowConfig, limiters ...*Limiter) *Window {
 	w := &Window{config: config, limiters: limiters, adjustedAt: time.Now()}
 	w.setBytes(float64(config.InitialBytes))
@@ -57,7 +59,7 @@ func (w *Window) RecordWait(wait time.Duration) {
 	}
 }
 
-// AdjustIfDue must be called for each large request. The window shrinks while small requests
+// AdjustIfDue must be called for each limited request. The window shrinks while small requests
 // suffer, grows while it holds a request back, and otherwise returns to its initial size.
 func (w *Window) AdjustIfDue() {
 	w.mutex.Lock()
@@ -82,9 +84,7 @@ func (w *Window) AdjustIfDue() {
 
 func (w *Window) setBytes(byteCount float64) {
 	w.byteCount = min(max(byteCount, float64(w.config.MinBytes)/(1+maxIdleFactor)), float64(w.config.MaxBytes))
-	for _, limiter := range w.limiters {
-		limiter.SetByteCapacity(max(int64(w.byteCount), w.config.MinBytes))
-	}
+	w.config.OnResize(int64(w.byteCount))
 }
 
 // ReleaseTicket releases the ticket of a large request. Even one at a time can keep the cores busy,

@@ -13,6 +13,7 @@ const (
 	operationCostBytes = 4 << 10
 	// A record whose cost exceeds largeRecordBytes delays the requests behind it noticeably.
 	largeRecordBytes = 128 << 10
+	minWindowBytes   = 1 << 20
 
 	maxQueryWait       = 250 * time.Millisecond
 	maxEditWait        = 500 * time.Millisecond
@@ -49,8 +50,16 @@ func newRequestLimiter(coreCount int64) *requestLimiter {
 		largePermissions: newWriteLimiter("batches of permission changes", maxLargeRecordWait),
 	}
 	l.bulk = newWriteLimiter("bulk writes", maxLargeRecordWait, l.edits)
-	l.window = admission.NewWindow(admission.WindowConfig{MinBytes: 1 << 20, InitialBytes: coreCount * (2 << 20), MaxBytes: coreCount * (16 << 20)},
-		l.bulk, l.largeEdits, l.largePermissions)
+	l.window = admission.NewWindow(admission.WindowConfig{
+		MinBytes: minWindowBytes, InitialBytes: coreCount * (2 << 20), MaxBytes: coreCount * (16 << 20),
+		OnResize: func(byteCount int64) {
+			for _, limiter := range []*admission.Limiter{l.bulk, l.largeEdits, l.largePermissions} {
+				limiter.SetByteCapacity(max(byteCount, minWindowBytes))
+			}
+			// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
+			l.edits.SetOrgRequestCount(min(max(byteCount/largeRecordBytes, 2*coreCount), 24*coreCount))
+		},
+	}, l.edits, l.bulk, l.largeEdits, l.largePermissions)
 	return l
 }
 
@@ -83,9 +92,9 @@ func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteReque
 		limiter = l.largeEdits
 	}
 	ticket, err := limiter.Acquire(ctx, request.Operations[0].Org, cost)
+	l.window.AdjustIfDue()
 	if limiter == l.edits {
 		return ticket.Release, err
 	}
-	l.window.AdjustIfDue()
 	return func() { l.window.ReleaseTicket(ticket) }, err
 }
