@@ -22,15 +22,15 @@ func listStateFiles(node *localcluster.Process, subdirectory, suffix string) (pa
 	return paths
 }
 
-// flipBits damages the second quarter of a file, in many places.
+// flipBits damages the first half of a file in many places, but not its header.
 func flipBits(t *testing.T, path string) {
 	t.Helper()
-	const strideBytes = 97
+	const headerBytes, strideBytes = 4096, 97
 	content, err := os.ReadFile(path)
 	requireNoError(t, err)
 	// A log segment may be preallocated.
 	usedBytes := len(strings.TrimRight(string(content), "\x00"))
-	for offset := usedBytes / 4; offset < usedBytes/2; offset += strideBytes {
+	for offset := min(usedBytes/4, headerBytes); offset < usedBytes/2; offset += strideBytes {
 		content[offset] ^= 1
 	}
 	requireNoError(t, os.WriteFile(path, content, 0o600))
@@ -57,7 +57,7 @@ func TestCorruptionIsRepairedWithoutAWrongAnswer(t *testing.T) {
 	t.Parallel()
 	for _, test := range tests {
 		t.Run(test.name, func(t *testing.T) {
-			f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+			f := startParallelFixture(t, localcluster.Config{PartitionCount: 1, NodeArguments: []string{"--log-retention-mib", "1"}})
 			org := f.newOrganization("acme")
 			org.loadDocuments(400)
 			org.writeRange(0, 100, org.newChange)
@@ -71,10 +71,8 @@ func TestCorruptionIsRepairedWithoutAWrongAnswer(t *testing.T) {
 			f.runOnReplica(damaged, requireCurrentAnswers)
 			originalID := getNodeID(f, damaged)
 
-			// A restart moves the store's recent writes into tables.
-			requireNoError(t, damaged.Terminate())
-			f.restartProcesses(damaged)
-			f.waitUntilHealthy()
+			// Until the log is truncated, a restart replays it and does not depend on the store's files.
+			writeUntilLogsAreTruncated(f, []*localcluster.Process{damaged})
 			requireNoError(t, damaged.Terminate())
 			paths := listStateFiles(damaged, test.subdirectory, test.suffix)
 			if len(paths) == 0 {
