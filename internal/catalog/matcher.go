@@ -12,11 +12,23 @@ type Matcher struct {
 	subject    *Subject
 	filter     *attribute.Filter
 	attributes []byte
+	// loadedLength keeps the compiler from removing the loads of Prefetch.
+	loadedLength int
 }
 
 // NewMatcher returns the matcher for subject and filter, which may be nil.
 func (v *View) NewMatcher(subject *Subject, filter *attribute.Filter) *Matcher {
 	return &Matcher{view: v, subject: subject, filter: filter}
+}
+
+// Prefetch loads what Accept reads into the CPU cache. Consecutive calls overlap their cache misses.
+func (m *Matcher) Prefetch(ordinal Ordinal) {
+	if documents := &m.view.documents; uint32(ordinal) < documents.length {
+		current := documents.getPage(uint32(ordinal))
+		if start := current.slots[ordinal%pageSlots].start; start != 0 {
+			m.loadedLength = int(current.payloads[start-1])
+		}
+	}
 }
 
 // Accept reports whether textTimestamp names the document's current text, the subject may read the

@@ -193,6 +193,7 @@ func (e *searchExecution) setFilters(options *search.Options) error {
 	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
 		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
 	}
+	options.Prefetch = func(ordinal search.Ordinal) { matcher.Prefetch(catalog.Ordinal(ordinal)) }
 	options.ListAccepted = func(maxCount int) ([]search.Ordinal, bool) {
 		readable, isComplete := documents.ListReadable(subject, maxCount)
 		ordinals := make([]search.Ordinal, len(readable))

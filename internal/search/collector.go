@@ -33,7 +33,8 @@ type collector struct {
 	after *After      // the last hit of the previous page, or nil
 	heap  []candidate // once it has limit elements, a binary heap with the worst at the root
 	// threshold is a bound below which no document can enter the page. It is 0 until the page is full.
-	threshold float64
+	threshold  float64
+	addedCount int
 }
 
 func (c *collector) reset(limit int, after *After) {
@@ -52,6 +53,7 @@ func (c *collector) isCompetitive(next *candidate) bool {
 
 // addCandidate inserts a competitive candidate.
 func (c *collector) addCandidate(next *candidate) {
+	c.addedCount++
 	if c.isFull() {
 		c.siftDown(0, next)
 	} else {

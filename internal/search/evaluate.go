@@ -1,10 +1,6 @@
 package search
 
-import (
-	"slices"
-
-	"github.com/genswitch/genswitch/internal/segment"
-)
+import "github.com/genswitch/genswitch/internal/segment"
 
 // bodyMatch is an occurrence of a query term in the best chunk.
 type bodyMatch struct {
@@ -12,32 +8,21 @@ type bodyMatch struct {
 	chunk, position uint32
 }
 
-// evaluateDocument offers a live document to the collector if it is accepted and matches.
-func (s *searcher) evaluateDocument(document uint32) error {
-	if !s.isAccepted(document) {
-		return nil
-	}
-	hasTerm := false
-	for _, term := range s.probeOrder {
-		hasTerm = s.probeTerm(term, document) || hasTerm
-	}
-	if !hasTerm {
-		return nil
-	}
-	phraseStart, isMatch, err := s.matchPhrases(document)
+// roundingSlack covers the error of subtracting bounds from their sum.
+const roundingSlack = 1e-11
+
+// evaluateDocument offers an accepted document to the collector if it matches.
+func (s *searcher) evaluateDocument(pending pendingDocument) error {
+	phraseStart, isMatch, err := s.matchPhrases(pending.document)
 	if !isMatch {
 		return err
 	}
-	score, bestChunk := s.computeScore(document)
-	if next := (candidate{score: score, source: s.source, document: document}); s.collector.isCompetitive(&next) {
-		next.match = s.locateMatch(document, bestChunk, phraseStart)
+	score, bestChunk, isMatch := s.computeScore(pending)
+	if next := (candidate{score: score, source: s.source, document: pending.document}); isMatch && s.collector.isCompetitive(&next) {
+		next.match = s.locateMatch(pending.document, bestChunk, phraseStart)
 		s.collector.addCandidate(&next)
 	}
 	return nil
-}
-
-func (s *searcher) isAccepted(document uint32) bool {
-	return s.accept == nil || s.accept(s.source.ordinals[document], s.source.segment.GetTextTimestamp(int(document)))
 }
 
 // probeTerm loads the term's posting and bounds for document, and reports whether it has one.
@@ -60,55 +45,43 @@ func (s *searcher) loadLayout(document uint32) *segment.Layout {
 	return &s.layout
 }
 
-// computeScore returns the score of a document whose terms have all been probed, or some value below
-// the threshold if the score is.
-func (s *searcher) computeScore(document uint32) (score float64, bestChunk uint32) {
-	titleScore, hasSeveralChunks := 0.0, false
+// computeScore replaces the terms' bounds by their weights, the rarest first. It gives up, before it
+// reads the frequent terms, once they cannot lift the document to the threshold.
+func (s *searcher) computeScore(pending pendingDocument) (score float64, bestChunk uint32, isMatch bool) {
+	document, remainingBound := pending.document, pending.bound*(1+roundingSlack)
+	titleScore, bodyScore := 0.0, 0.0
 	s.present = s.present[:0]
 	for _, term := range s.ranked {
-		if term.posting.TitleFrequency != 0 {
-			titleScore += term.titleWeight
+		if !term.isInSegment || !s.probeTerm(term, document) {
+			if term.isRequired {
+				return 0, 0, false
+			}
+			continue
 		}
-		if term.posting.BodyFrequency != 0 {
-			s.present = append(s.present, term)
-			hasSeveralChunks = term.posting.Peak != 0
+		if titleScore+bodyScore+remainingBound < s.collector.threshold {
+			return 0, 0, false
 		}
-	}
-	if hasSeveralChunks {
-		bodyScore, bestChunk := s.findBestChunk(document, titleScore)
-		return titleScore + bodyScore, bestChunk
-	}
-	bodyScore := 0.0
-	_, length := s.source.segment.GetLengths(document)
-	for _, term := range s.present {
-		bodyScore += term.chunk.computeWeight(term.posting.BodyFrequency, length)
-	}
-	return titleScore + bodyScore, 0
-}
-
-// findBestChunk returns the highest chunk score. It adds the rarest terms first, and stops before it
-// reads the positions of the frequent ones if they cannot lift any chunk to the threshold.
-func (s *searcher) findBestChunk(document uint32, titleScore float64) (bestScore float64, bestChunk uint32) {
-	remainingBound := 0.0
-	for _, term := range slices.Backward(s.present) {
-		remainingBound += term.chunkBound
-		term.remainingBound = remainingBound
-	}
-	layout := s.loadLayout(document)
-	s.chunkScores = append(s.chunkScores[:0], make([]float64, layout.GetChunkCount())...)
-	for i, term := range s.present {
-		if i > 0 && titleScore+bestScore+term.remainingBound < s.collector.threshold {
-			break
+		isMatch, titleScore, remainingBound = true, titleScore+term.titleWeight, remainingBound-term.titleWeight-term.chunkBound
+		if term.posting.BodyFrequency == 0 {
+			continue
+		}
+		if s.present = append(s.present, term); term.posting.Peak == 0 {
+			_, length := s.source.segment.GetLengths(document)
+			bodyScore += term.chunk.computeWeight(term.posting.BodyFrequency, length)
+			continue
+		}
+		layout := s.loadLayout(document)
+		if len(s.present) == 1 {
+			s.chunkScores = append(s.chunkScores[:0], make([]float64, layout.GetChunkCount())...)
 		}
 		for _, occurrences := range layout.ComputeChunkFrequencies(term.cursor.GetPositions()) {
-			score := s.chunkScores[occurrences.Chunk] + term.chunk.computeWeight(occurrences.Frequency, occurrences.Length)
-			s.chunkScores[occurrences.Chunk] = score
-			if score > bestScore {
-				bestScore, bestChunk = score, occurrences.Chunk
+			chunkScore := s.chunkScores[occurrences.Chunk] + term.chunk.computeWeight(occurrences.Frequency, occurrences.Length)
+			if s.chunkScores[occurrences.Chunk] = chunkScore; chunkScore > bodyScore {
+				bodyScore, bestChunk = chunkScore, occurrences.Chunk
 			}
 		}
 	}
-	return bestScore, bestChunk
+	return titleScore + bodyScore, bestChunk, isMatch
 }
 
 // locateMatch selects an occurrence in the chunk: the phrase at phraseStart if it is there, and

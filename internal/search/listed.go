@@ -84,11 +84,11 @@ func (s *searcher) searchListed(l *Lookup, addresses []uint64) error {
 		if !s.prepareSegment(l, index) {
 			continue
 		}
-		totalBound := 0.0
-		for _, term := range slices.Backward(s.probeOrder) {
-			term.followingBound, totalBound = totalBound, totalBound+term.title.factor+term.chunk.factor
+		for _, term := range s.probeOrder {
+			term.role, term.windowBound = probedRole, fieldBounds{term.title.factor, term.chunk.factor}
 		}
-		if err := s.evaluatePending(0); err != nil {
+		s.setFollowingBounds()
+		if err := s.evaluatePending(); err != nil {
 			return err
 		}
 	}

@@ -1,6 +1,9 @@
 package search
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// A band is the pending documents with the highest bounds. The first has as many as the page
@@ -8,6 +11,8 @@ const (
 	bandGrowth  = 4
 	minBandSize = 8
 	bucketCount = 64
+	// filterBatchSize is the number of documents whose cache misses in the filter overlap.
+	filterBatchSize = 32
 )
 
 // pendingDocument is a live document that may enter the page.
@@ -17,18 +22,20 @@ type pendingDocument struct {
 	bound float64
 }
 
-// evaluatePending completes the bounds of s.pending with the terms after the first driverCount, and
+// evaluatePending completes the bounds of s.pending with what has not been accumulated, and
 // offers the competitive documents to the collector.
 //
 // In document order, many documents would have their positions read only to be displaced. In the
 // order of their bounds, the cursors would jump between blocks. So it takes bands by descending
 // bound, and each band in document order.
-func (s *searcher) evaluatePending(driverCount int) error {
-	for _, term := range s.probeOrder[driverCount:] {
-		if err := s.ctx.Err(); err != nil || len(s.pending) == 0 {
-			return err
+func (s *searcher) evaluatePending() error {
+	for _, term := range s.probeOrder {
+		if len(s.pending) == 0 {
+			return nil
 		}
-		s.pending = s.probePending(term)
+		if term.role != fullRole {
+			s.pending = s.probePending(term)
+		}
 	}
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
 		minBound, threshold := selectBound(s.pending, bandSize), s.collector.threshold
@@ -41,9 +48,27 @@ func (s *searcher) evaluatePending(driverCount int) error {
 			}
 		}
 		s.band, s.pending = band, rest
-		for _, next := range band {
+		addedCount := s.collector.addedCount
+		if err := s.evaluateBand(); err != nil {
+			return err
+		}
+		if s.collector.addedCount == addedCount {
+			// Matches are rare, so further passes would not raise the threshold either.
+			bandSize = len(rest)
+		}
+	}
+	return nil
+}
+
+func (s *searcher) evaluateBand() error {
+	for batch := range slices.Chunk(s.band, filterBatchSize) {
+		if err := s.ctx.Err(); err != nil {
+			return err
+		}
+		batch = slices.DeleteFunc(batch, func(next pendingDocument) bool { return next.bound < s.collector.threshold })
+		for _, next := range s.filterBatch(batch) {
 			if next.bound >= s.collector.threshold {
-				if err := s.evaluateDocument(next.document); err != nil {
+				if err := s.evaluateDocument(next); err != nil {
 					return err
 				}
 			}
@@ -52,12 +77,35 @@ func (s *searcher) evaluatePending(driverCount int) error {
 	return nil
 }
 
+// filterBatch removes the documents that are not accepted.
+func (s *searcher) filterBatch(batch []pendingDocument) []pendingDocument {
+	if s.accept == nil {
+		return batch
+	}
+	ordinals, timestamps, accepted := s.source.ordinals, s.timestamps[:0], batch[:0]
+	for _, next := range batch {
+		timestamps = append(timestamps, s.source.segment.GetTextTimestamp(int(next.document)))
+		if s.prefetch != nil {
+			s.prefetch(ordinals[next.document])
+		}
+	}
+	for i, next := range batch {
+		if s.accept(ordinals[next.document], timestamps[i]) {
+			accepted = append(accepted, next)
+		}
+	}
+	s.timestamps = timestamps
+	return accepted
+}
+
 // probePending adds the term to the bounds, and returns the documents that can still compete.
 func (s *searcher) probePending(term *termScorer) []pendingDocument {
 	kept, minBound := s.pending[:0], s.collector.threshold-term.followingBound
 	for _, next := range s.pending {
 		if s.probeTerm(term, next.document) {
-			next.bound += term.titleWeight + term.chunkBound
+			if next.bound += term.chunkBound; term.role == probedRole {
+				next.bound += term.titleWeight
+			}
 		} else if term.isRequired {
 			continue
 		}

@@ -25,6 +25,8 @@ type Options struct {
 	// Accept filters documents before they are ranked; nil accepts all. It is called at most once
 	// for a document, and not for those that cannot enter the page.
 	Accept func(ordinal Ordinal, textTimestamp uint64) bool
+	// Prefetch, if set, is called for several documents in a row before Accept is called for them.
+	Prefetch func(Ordinal)
 	// ListAccepted, if set, may return a superset of the documents that Accept accepts, with about
 	// maxCount elements at most. The search is then driven by that list instead of by postings.
 	ListAccepted func(maxCount int) (ordinals []Ordinal, isComplete bool)
@@ -57,16 +59,16 @@ type termScorer struct {
 	isInSegment bool
 
 	// Bounds of the term's contribution within the current window.
-	windowBound    float64
-	followingBound float64 // sum of windowBound over the later elements of searcher.probeOrder
+	role           termRole
+	windowBound    fieldBounds
+	followingBound float64 // of what is not accumulated, over the later elements of searcher.probeOrder
 	boundedBlock   int     // the block that blockBound describes, or -1
-	blockBound     float64
+	blockBound     fieldBounds
 
 	// The term in the document that is being evaluated.
-	posting        segment.Posting // zero if the document does not contain the term
-	titleWeight    float64
-	chunkBound     float64
-	remainingBound float64 // sum of chunkBound over this and the later elements of searcher.present
+	posting     segment.Posting // zero if the document does not contain the term
+	titleWeight float64
+	chunkBound  float64
 
 	cursor segment.Cursor
 }
@@ -76,10 +78,12 @@ type searcher struct {
 	ctx       context.Context
 	query     *Query
 	accept    func(Ordinal, uint64) bool
+	prefetch  func(Ordinal)
 	collector collector
 	terms     []termScorer // parallel to query.terms
 	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
-	ranked []*termScorer
+	ranked     []*termScorer
+	components []component
 
 	// The segment that is being searched.
 	source        *snapshot
@@ -87,9 +91,10 @@ type searcher struct {
 	isConjunctive bool          // probeOrder[0] is required
 	window        window
 	pending, band []pendingDocument // in document order
+	timestamps    []uint64          // of the documents that are being filtered
 
 	// The document that is being evaluated.
-	present        []*termScorer // its scored terms, by rank
+	present        []*termScorer // the scored terms in its body, by rank
 	layout         segment.Layout
 	layoutDocument uint32 // the document that layout describes, or segment.NoDocument
 	chunkScores    []float64
@@ -140,7 +145,7 @@ func (s *searcher) searchView(l *Lookup, listAccepted func(int) ([]Ordinal, bool
 }
 
 func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options) {
-	s.ctx, s.query, s.accept = ctx, q, options.Accept
+	s.ctx, s.query, s.accept, s.prefetch = ctx, q, options.Accept, options.Prefetch
 	s.collector.reset(options.Limit, options.After)
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
@@ -154,6 +159,7 @@ func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options)
 		}
 	}
 	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
+	s.orderComponents(statistics)
 }
 
 // release returns s to the pool without any reference to the query or the view.
@@ -167,7 +173,7 @@ func (s *searcher) release() {
 	}
 	s.layout.Release()
 	s.collector.reset(0, nil)
-	s.ctx, s.query, s.accept, s.source = nil, nil, nil, nil
+	s.ctx, s.query, s.accept, s.prefetch, s.source = nil, nil, nil, nil, nil
 	searcherPool.Put(s)
 }
 

@@ -2,23 +2,28 @@ package search
 
 import (
 	"math/bits"
-	"slices"
 
 	"github.com/genswitch/genswitch/internal/segment"
 )
 
-// A segment is searched in windows of consecutive documents, by block-max MaxScore. In each window,
-// a prefix of searcher.probeOrder drives: every competitive match contains one of those terms. Their
-// postings add score bounds to the window's documents, and the other terms are probed only for
+// A segment is searched in windows of consecutive documents, by block-max MaxScore. The lists that
+// planWindow selects add score bounds to the window's documents, and the others are probed only for
 // documents whose bound can still reach the threshold.
-const windowSize = 2048
+const windowSize = 4096
 
-// window accumulates the bounds of the driving terms. Its arrays are zero between windows.
+// window accumulates bounds. Its arrays are zero between windows.
 type window struct {
 	start, end uint32 // documents
 	bounds     [windowSize]float64
 	candidates [windowSize / 64]uint64
 }
+
+// fieldBounds bounds a term's weight in the title and in any chunk.
+type fieldBounds struct {
+	title, chunk float64
+}
+
+func (b fieldBounds) getSum() float64 { return b.title + b.chunk }
 
 // searchSegment offers the competitive documents of s.source to the collector.
 func (s *searcher) searchSegment() error {
@@ -28,42 +33,21 @@ func (s *searcher) searchSegment() error {
 			return err
 		}
 		w.end = min(w.start+windowSize, documentCount)
-		if err := s.searchWindow(); err != nil {
+		totalBound := s.planWindow()
+		if totalBound < s.collector.threshold {
+			continue
+		}
+		for _, term := range s.probeOrder {
+			if term.role != probedRole {
+				s.accumulateTerm(term, totalBound-term.windowBound.getSum())
+			}
+		}
+		s.drainWindow(s.collector.threshold - s.setFollowingBounds())
+		if err := s.evaluatePending(); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func (s *searcher) searchWindow() error {
-	driverCount := s.selectDrivers()
-	if driverCount == 0 {
-		return nil
-	}
-	precedingBound := 0.0
-	for _, term := range s.probeOrder[:driverCount] {
-		s.accumulateTerm(term, precedingBound+term.followingBound)
-		precedingBound += term.windowBound
-	}
-	s.drainWindow(s.collector.threshold - s.probeOrder[driverCount-1].followingBound)
-	return s.evaluatePending(driverCount)
-}
-
-// selectDrivers bounds each term in the window, and returns the number of driving terms, which is 0
-// if no document of the window can compete.
-func (s *searcher) selectDrivers() (driverCount int) {
-	totalBound := 0.0
-	for i, term := range slices.Backward(s.probeOrder) {
-		term.followingBound, term.windowBound = totalBound, s.computeWindowBound(term)
-		totalBound += term.windowBound
-		if driverCount == 0 && totalBound >= s.collector.threshold {
-			driverCount = i + 1
-		}
-	}
-	if s.isConjunctive {
-		return min(driverCount, 1)
-	}
-	return driverCount
 }
 
 // drainWindow empties the window, and makes its live candidates whose bound is at least minBound pending.
@@ -82,16 +66,16 @@ func (s *searcher) drainWindow(minBound float64) {
 	s.pending = pending
 }
 
-func (s *searcher) getBlockBound(t *termScorer, block int) float64 {
+func (s *searcher) getBlockBound(t *termScorer, block int) fieldBounds {
 	if block != t.boundedBlock {
 		// Computing a bound costs as much as accumulating the block, so it pays only over several windows.
 		var title, chunk segment.Bound
-		if s.source.segment.GetDocumentCount() <= windowSize {
+		if s.source.segment.GetDocumentCount() <= 2*windowSize {
 			title, chunk = t.cursor.EstimateBlockBounds(block)
 		} else {
 			title, chunk = t.cursor.GetBlockBounds(block)
 		}
-		t.boundedBlock, t.blockBound = block, t.title.computeBlockBound(title)+t.chunk.computeBlockBound(chunk)
+		t.boundedBlock, t.blockBound = block, fieldBounds{t.title.computeBlockBound(title), t.chunk.computeBlockBound(chunk)}
 	}
 	return t.blockBound
 }
@@ -102,45 +86,58 @@ func (t *termScorer) findBlocks(start, end uint32) (first, limit int) {
 }
 
 // computeWindowBound bounds the term's contribution to the documents of the window.
-func (s *searcher) computeWindowBound(t *termScorer) float64 {
-	start, end := s.window.start, s.window.end
-	first, limit := t.findBlocks(start, end)
-	if limit == first+1 && t.cursor.GetBlockCount() == 1 && t.cursor.Seek(start) >= end {
-		return 0
+func (s *searcher) computeWindowBound(t *termScorer) fieldBounds {
+	first, limit := t.findBlocks(s.window.start, s.window.end)
+	switch {
+	case first >= limit:
+		return fieldBounds{}
+	case t.cursor.GetBlockCount() > 1:
+		title, chunk := t.cursor.MergeBlockBounds(first, limit)
+		return fieldBounds{t.title.computeBlockBound(title), t.chunk.computeBlockBound(chunk)}
+	case s.source.segment.GetDocumentCount() > windowSize && t.cursor.Seek(s.window.start) >= s.window.end:
+		return fieldBounds{}
 	}
-	bound := 0.0
-	for block := first; block < limit; block++ {
-		bound = max(bound, s.getBlockBound(t, block))
-	}
-	return bound
+	return s.getBlockBound(t, 0)
 }
 
-// accumulateTerm adds the term's posting bounds to the window. It skips a block whose documents stay
-// below the threshold even with otherBound, the bound of all other terms.
+// accumulateTerm adds the bounds of the term's role to the window. It skips a block whose documents
+// stay below the threshold even with otherBound, the bound of all other terms.
 func (s *searcher) accumulateTerm(term *termScorer, otherBound float64) {
-	w := &s.window
+	w, source := &s.window, s.source.segment
 	for block, limit := term.findBlocks(w.start, w.end); block < limit; block++ {
-		if s.getBlockBound(term, block)+otherBound >= s.collector.threshold {
-			postings := term.cursor.LoadPostings(block)
-			w.addPostings(&postings, &term.termWeight, s.source.segment)
+		switch bound := s.getBlockBound(term, block); {
+		case bound.getSum()+otherBound < s.collector.threshold:
+		case term.role == fullRole:
+			w.addChunks(term.cursor.LoadPostings(block), &term.chunk, source)
+			fallthrough
+		case bound.title > 0:
+			documents, frequencies := term.cursor.LoadTitlePostings(block)
+			w.addTitles(documents, frequencies, &term.title, source)
 		}
 	}
 }
 
-// addPostings is the innermost loop of a search, so it repeats computeChunkBound, which the compiler does not inline.
-func (w *window) addPostings(postings *segment.Postings, weight *termWeight, source *segment.Segment) {
+// addChunks is the innermost loop of a search, so it repeats computeChunkBound, which the compiler does not inline.
+func (w *window) addChunks(postings segment.Postings, weight *fieldWeight, source *segment.Segment) {
 	for i, document := range postings.Documents {
 		offset := document - w.start
 		if offset >= windowSize {
 			continue
 		}
-		posting := postings.Get(i)
-		titleLength, maxChunkLength := source.GetLengths(document)
-		bound := weight.computeTitleWeight(posting, titleLength)
-		if frequency, peak := posting.GetChunkBound(); frequency != 0 {
-			bound += weight.chunk.computeBound(float64(frequency), float64(peak), float64(maxChunkLength))
+		if frequency, peak := postings.Get(i).GetChunkBound(); frequency != 0 {
+			_, maxChunkLength := source.GetLengths(document)
+			w.bounds[offset] += weight.computeBound(float64(frequency), float64(peak), float64(maxChunkLength))
 		}
-		w.bounds[offset] += bound
 		w.candidates[offset/64] |= 1 << (offset % 64)
+	}
+}
+
+func (w *window) addTitles(documents, frequencies []uint32, weight *fieldWeight, source *segment.Segment) {
+	for i, document := range documents {
+		if offset := document - w.start; offset < windowSize {
+			titleLength, _ := source.GetLengths(document)
+			w.bounds[offset] += weight.computeWeight(frequencies[i], titleLength)
+			w.candidates[offset/64] |= 1 << (offset % 64)
+		}
 	}
 }

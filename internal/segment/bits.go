@@ -57,6 +57,19 @@ func (a *packedArray) unpack(values []uint32) {
 		return
 	}
 	mask := uint32(uint64(1)<<width - 1)
+	if 8*width <= maxRunBits {
+		for ; len(values) >= 8; values = values[8:] {
+			low := loadBits(data, bitOffset)
+			high := low >> (4 * width & 63)
+			values[0], values[4] = uint32(low)&mask, uint32(high)&mask
+			low, high = low>>width, high>>width
+			values[1], values[5] = uint32(low)&mask, uint32(high)&mask
+			low, high = low>>width, high>>width
+			values[2], values[6] = uint32(low)&mask, uint32(high)&mask
+			values[3], values[7] = uint32(low>>width)&mask, uint32(high>>width)&mask
+			bitOffset += 8 * width
+		}
+	}
 	if 4*width <= maxRunBits {
 		for ; len(values) >= 4; values = values[4:] {
 			word := loadBits(data, bitOffset)
@@ -73,6 +86,34 @@ func (a *packedArray) unpack(values []uint32) {
 		values[i] = uint32(loadBits(data, bitOffset)) & mask
 		bitOffset += width
 	}
+}
+
+// unpackGaps fills values with an increasing sequence that starts at or after first, and in which the
+// array's elements count the numbers that are skipped. It returns the last value.
+func (a *packedArray) unpackGaps(values []uint32, first uint32) (last uint32) {
+	data, bitOffset, width := a.data, a.bitOffset, a.width&63
+	mask := uint32(uint64(1)<<width - 1)
+	last = first - 1
+	if 4*width <= maxRunBits {
+		for ; len(values) >= 4; values = values[4:] {
+			word := loadBits(data, bitOffset)
+			last += uint32(word)&mask + 1
+			values[0], word = last, word>>width
+			last += uint32(word)&mask + 1
+			values[1], word = last, word>>width
+			last += uint32(word)&mask + 1
+			values[2] = last
+			last += uint32(word>>width)&mask + 1
+			values[3] = last
+			bitOffset += 4 * width
+		}
+	}
+	for i := range values {
+		last += uint32(loadBits(data, bitOffset))&mask + 1
+		values[i] = last
+		bitOffset += width
+	}
+	return last
 }
 
 // getFollowing returns the array of the given width that starts after length elements of a.

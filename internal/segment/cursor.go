@@ -1,6 +1,9 @@
 package segment
 
-import "math"
+import (
+	"math"
+	"math/bits"
+)
 
 // NoDocument is above every document number.
 const NoDocument = math.MaxUint32
@@ -33,6 +36,7 @@ type Cursor struct {
 
 	documents                            [BlockSize + seekStride]uint32 // followed by NoDocument
 	frequencies, titleFrequencies, peaks [BlockSize]uint32
+	titleDocuments, titleValues          [BlockSize]uint32
 }
 
 // Positions is the increasing sequence of a term's positions in one document.
@@ -62,13 +66,19 @@ func (p *Positions) unpack(buffer []uint32) []uint32 {
 	return buffer
 }
 
-// Reset moves c to the first posting of term in s.
+// Reset makes c read term in s. It has no current posting until Seek.
 func (c *Cursor) Reset(s *Segment, term Term) {
 	c.segment = s
 	c.postingCount, c.counts, c.data = s.readTermHeader(term)
 	c.blockCount = (c.postingCount + BlockSize - 1) / BlockSize
-	c.loadBlock(0)
-	c.lastDocument = c.GetBlockLastDocument(c.blockCount - 1)
+	if c.blockCount == 1 {
+		c.loadBlock(0)
+		c.lastDocument = c.blockLast
+		return
+	}
+	// No block is loaded yet, and no target is inside this range.
+	c.block, c.blockStart, c.blockLast = -1, 1, 0
+	c.lastDocument = c.getSkipField(c.blockCount-1, skipLastDocument)
 }
 
 // Release drops c's references to its segment.
@@ -87,12 +97,19 @@ func (c *Cursor) getSkipField(block, field int) uint32 {
 	return getUint32(c.data, block*skipFieldCount+field)
 }
 
-// GetBlockLastDocument returns the highest document in block.
-func (c *Cursor) GetBlockLastDocument(block int) uint32 {
-	if c.blockCount == 1 {
-		return c.blockLast
+// GetTitleCount returns the number of documents whose title contains the term.
+func (c *Cursor) GetTitleCount() int { return int(c.counts.Titles) }
+
+// MergeBlockBounds returns bounds of all blocks from first to limit. The term must have several blocks.
+func (c *Cursor) MergeBlockBounds(first, limit int) (title, chunk Bound) {
+	// The halves of an encoded bound are ordered like their values.
+	var titleFrequency, titleDensity, chunkFrequency, chunkDensity uint32
+	for block := first; block < limit; block++ {
+		titleBound, chunkBound := c.getSkipField(block, skipTitleBound), c.getSkipField(block, skipChunkBound)
+		titleFrequency, titleDensity = max(titleFrequency, titleBound&0xffff), max(titleDensity, titleBound&^0xffff)
+		chunkFrequency, chunkDensity = max(chunkFrequency, chunkBound&0xffff), max(chunkDensity, chunkBound&^0xffff)
 	}
-	return c.getSkipField(block, skipLastDocument)
+	return decodeBound(titleFrequency | titleDensity), decodeBound(chunkFrequency | chunkDensity)
 }
 
 // GetBlockBounds returns the bounds of block in titles and in chunks. They are stored for a term of
@@ -134,14 +151,7 @@ func (c *Cursor) loadBlock(block int) {
 		column.data, column.bitOffset, column.width = c.data, bitOffset, width
 		bitOffset, widths = bitOffset+uint(length)*width, widths>>widthBits
 	}
-	documents := c.documents[:length]
-	c.columns[gapColumn].unpack(documents)
-	document := c.blockStart - 1
-	for i, gap := range documents {
-		document += gap + 1
-		documents[i] = document
-	}
-	c.blockLast = document
+	c.blockLast = c.columns[gapColumn].unpackGaps(c.documents[:length], c.blockStart)
 	*(*[seekStride]uint32)(c.documents[length:]) = [seekStride]uint32{
 		NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument, NoDocument,
 	}
@@ -182,19 +192,44 @@ func (c *Cursor) LoadPostings(block int) Postings {
 	return Postings{c.documents[:c.length], c.frequencies[:c.length], c.titleFrequencies[:c.length], c.peaks[:c.length]}
 }
 
+// LoadTitlePostings moves c into block, and returns the documents whose title contains the term, with
+// the frequencies there. Both are valid until the next call.
+func (c *Cursor) LoadTitlePostings(block int) (documents, frequencies []uint32) {
+	if block != c.block {
+		c.loadBlock(block)
+	}
+	column, count := &c.columns[titleFrequencyColumn], 0
+	width := column.width & 63
+	if width == 0 {
+		return nil, nil
+	}
+	// Most frequencies are 0, so it searches whole words for set bits.
+	perWord, mask := maxRunBits/width, uint64(1)<<width-1
+	for first := uint(0); first < uint(c.length); first += perWord {
+		word := loadBits(column.data, column.bitOffset+first*width) & (1<<(min(perWord, uint(c.length)-first)*width&63) - 1)
+		for ; word != 0; count++ {
+			index := uint(uint8(bits.TrailingZeros64(word)) / uint8(width))
+			shift := index * width & 63
+			c.titleDocuments[count], c.titleValues[count] = c.documents[first+index], uint32(word>>shift&mask)
+			word &^= mask << shift
+		}
+	}
+	return c.titleDocuments[:count], c.titleValues[:count]
+}
+
 // FindBlock returns the first block whose last document is at least target, or GetBlockCount.
 func (c *Cursor) FindBlock(target uint32) int {
 	if target > c.lastDocument {
 		return c.blockCount
 	}
-	low, high := 0, c.block
-	if target > c.blockLast {
-		low, high = min(c.block+1, c.blockCount-1), c.blockCount-1
-		if target <= c.GetBlockLastDocument(low) {
+	low, high := 0, c.blockCount-1
+	switch {
+	case c.blockStart <= target && target <= c.blockLast:
+		return c.block
+	case c.block < high && target > c.blockLast:
+		if low = c.block + 1; target <= c.getSkipField(low, skipLastDocument) {
 			return low
 		}
-	} else if target >= c.blockStart {
-		return c.block
 	}
 	for low < high {
 		if middle := int(uint(low+high) >> 1); c.getSkipField(middle, skipLastDocument) < target {
