@@ -9,8 +9,8 @@ import (
 const (
 	// minIndexedDocuments is the size below which checking every match costs less than an index.
 	minIndexedDocuments = 128
-	// A principal is common, and has no list, if more than one document in commonShare allows it.
-	commonShare = 16
+	// A principal is common, and has a bitmap in place of a list, if more than one document in commonShare allows it.
+	commonShare = 32
 	// The index is built again after one grant for every documentsPerRecentGrant documents, and
 	// dropped after abandonFactor times as many.
 	documentsPerRecentGrant = 32
@@ -24,15 +24,24 @@ type grant struct {
 	ordinal   Ordinal
 }
 
-// grantLists is the documents that allow each uncommon principal at one revision. It is immutable.
+// grantLists is the documents that allow each principal at one revision. It is immutable.
 type grantLists struct {
 	revision keyspace.Timestamp
 	// The list of principal i is ordinals[starts[i]:starts[i+1]].
 	starts   []uint32
 	ordinals []Ordinal
-	// common is sorted.
-	common []principalID
+	common   map[principalID]*grantBitmap
 }
+
+// grantBitmap has a bit for each ordinal.
+type grantBitmap struct {
+	words []uint64
+	count uint32
+}
+
+func setBit(words []uint64, ordinal Ordinal) { words[ordinal/64] |= 1 << (ordinal % 64) }
+
+func (v *View) getBitmapLength() int { return (int(v.documents.length) + 63) / 64 }
 
 // grantIndex finds the documents of a user who reads few. Nothing is ever removed from it between
 // builds, so it names a superset of the readable documents of every view from lists.revision on.
@@ -102,10 +111,10 @@ func (v *View) buildGrantLists() *grantLists {
 		}
 		counts[next.principal]++
 	})
-	lists := &grantLists{revision: v.Revision, starts: make([]uint32, len(counts)+1)}
+	lists := &grantLists{revision: v.Revision, starts: make([]uint32, len(counts)+1), common: map[principalID]*grantBitmap{}}
 	for id, count := range counts {
 		if int64(count) > v.Size.DocumentCount/commonShare {
-			lists.common, counts[id] = append(lists.common, principalID(id)), 0
+			lists.common[principalID(id)], counts[id] = &grantBitmap{make([]uint64, v.getBitmapLength()), count}, 0
 		}
 		lists.starts[id+1] = lists.starts[id] + counts[id]
 	}
@@ -114,6 +123,8 @@ func (v *View) buildGrantLists() *grantLists {
 		if counts[next.principal] > 0 {
 			lists.ordinals[lists.starts[next.principal+1]-counts[next.principal]] = next.ordinal
 			counts[next.principal]--
+		} else {
+			setBit(lists.common[next.principal].words, next.ordinal)
 		}
 	})
 	return lists
@@ -126,19 +137,26 @@ func (l *grantLists) getList(id principalID) []Ordinal {
 	return l.ordinals[l.starts[id]:l.starts[id+1]]
 }
 
+// getGrants returns nil if the view has no usable index.
+func (v *View) getGrants() (*grantLists, []grant) {
+	if v.Size.DocumentCount >= minIndexedDocuments {
+		if lists, recent := v.org.getGrants(); lists != nil && lists.revision <= v.Revision {
+			return lists, recent
+		}
+	}
+	return nil, nil
+}
+
 // ListReadable returns every document that subject can read, possibly repeated. isComplete is false,
 // and the list empty, if that would mean checking more than maxCount documents or the index is not ready.
 func (v *View) ListReadable(subject *Subject, maxCount int) (ordinals []Ordinal, isComplete bool) {
-	if v.Size.DocumentCount < minIndexedDocuments {
-		return nil, false
-	}
-	lists, recent := v.org.getGrants()
-	if lists == nil || lists.revision > v.Revision {
+	lists, recent := v.getGrants()
+	if lists == nil {
 		return nil, false
 	}
 	for _, id := range subject.ids {
 		maxCount -= len(lists.getList(id))
-		if _, isCommon := slices.BinarySearch(lists.common, id); isCommon || maxCount < 0 {
+		if lists.common[id] != nil || maxCount < 0 {
 			return nil, false
 		}
 	}
@@ -156,4 +174,43 @@ func (v *View) ListReadable(subject *Subject, maxCount int) (ordinals []Ordinal,
 		document := v.GetDocument(ordinal)
 		return !subject.CanRead(&document)
 	}), true
+}
+
+// MaskReadable returns, in buffer, a bitmap of ordinals that has at least the documents that subject
+// can read. It returns nil if that takes more than maxWriteCount writes to the bitmap, one principal
+// allows most documents, or the index is not ready.
+func (v *View) MaskReadable(subject *Subject, maxWriteCount int, buffer []uint64) []uint64 {
+	lists, recent := v.getGrants()
+	if lists == nil {
+		return nil
+	}
+	writeCount := v.getBitmapLength() + len(recent)
+	for _, id := range subject.ids {
+		if bitmap := lists.common[id]; bitmap == nil {
+			writeCount += len(lists.getList(id))
+		} else if writeCount += len(bitmap.words); int64(bitmap.count) > v.Size.DocumentCount/2 {
+			return nil
+		}
+	}
+	if writeCount > maxWriteCount {
+		return nil
+	}
+	// A table never shrinks while it has documents, so the lists' ordinals are within this view's.
+	mask := append(buffer[:0], make([]uint64, v.getBitmapLength())...)
+	for _, id := range subject.ids {
+		for _, ordinal := range lists.getList(id) {
+			setBit(mask, ordinal)
+		}
+		if bitmap := lists.common[id]; bitmap != nil {
+			for i, word := range bitmap.words {
+				mask[i] |= word
+			}
+		}
+	}
+	for _, next := range recent {
+		if subject.holdsID(next.principal) && uint32(next.ordinal) < v.documents.length {
+			setBit(mask, next.ordinal)
+		}
+	}
+	return mask
 }

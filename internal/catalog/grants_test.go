@@ -17,10 +17,11 @@ func TestListReadableEqualsAScanOfAnyView(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const idCount, readerCount = 600, 100
 		documents, random := catalog.New(), rand.New(rand.NewPCG(1, 1))
-		drawUser := func() string { return fmt.Sprint("u", random.IntN(readerCount)) }
+		// The user u0 is common.
+		drawUser := func() string { return fmt.Sprint("u", random.IntN(readerCount)*min(random.IntN(8), 1)) }
 		var textTimestamps [idCount]keyspace.Timestamp
 		var views []*catalog.View
-		completeCount := 0
+		completeCount, maskCount := 0, 0
 		for timestamp := uint64(1); timestamp < 12_000; timestamp++ {
 			id := random.IntN(idCount)
 			stored := &pb.StoredDocument{
@@ -52,6 +53,12 @@ func TestListReadableEqualsAScanOfAnyView(t *testing.T) {
 					expected = append(expected, ordinal)
 				}
 			}
+			if mask := view.MaskReadable(subject, 1<<20, nil); mask != nil {
+				maskCount++
+				if index := slices.IndexFunc(expected, func(o catalog.Ordinal) bool { return mask[o/64]>>(o%64)&1 == 0 }); index >= 0 {
+					t.Fatalf("timestamp=%d: the mask lacks ordinal %d", timestamp, expected[index])
+				}
+			}
 			if slices.Sort(listed); isComplete {
 				if completeCount++; !slices.Equal(slices.Compact(listed), expected) {
 					t.Fatalf("timestamp=%d: listed %v, expected %v", timestamp, listed, expected)
@@ -61,8 +68,8 @@ func TestListReadableEqualsAScanOfAnyView(t *testing.T) {
 				synctest.Wait()
 			}
 		}
-		if completeCount < len(views)/2 {
-			t.Errorf("%d of %d lists were complete, expected at least half", completeCount, len(views))
+		if completeCount < len(views)/2 || maskCount <= completeCount {
+			t.Errorf("%d lists and %d masks for %d views, expected at least half and more masks", completeCount, maskCount, len(views))
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) (a
 			o.recordTextChangeLocked(ordinal, timestamp)
 		}
 	}
-	if firstHash == 0 {
+	if o.grants = nil; firstHash == 0 {
 		o.documents, o.memberships, o.ordinals, o.freeOrdinals = table[identity]{}, table[halves]{}, hashIndex{}, nil
 	}
 	o.view, o.revision = nil, timestamp

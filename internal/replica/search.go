@@ -194,6 +194,9 @@ func (e *searchExecution) setFilters(options *search.Options) error {
 		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
 	}
 	options.Prefetch = func(ordinal search.Ordinal) { matcher.Prefetch(catalog.Ordinal(ordinal)) }
+	options.MaskAccepted = func(maxWriteCount int, buffer []uint64) []uint64 {
+		return documents.MaskReadable(subject, maxWriteCount, buffer)
+	}
 	options.ListAccepted = func(maxCount int) ([]search.Ordinal, bool) {
 		readable, isComplete := documents.ListReadable(subject, maxCount)
 		ordinals := make([]search.Ordinal, len(readable))

@@ -73,10 +73,18 @@ func BenchmarkLargeOrg(b *testing.B) {
 		matchAny := random.IntN(10) < 3 || strings.Count(text, " ") >= 8
 		for _, name := range []string{"mix", searcher, classifyQuery(text, matchAny)} {
 			searches[name] = append(searches[name], func() {
-				matcher := documents.NewMatcher(documents.ResolveUser(user), nil)
-				searchView(b, view, ParseQuery(scheme, text, matchAny), Options{Limit: 11, Prefetch: func(ordinal Ordinal) { matcher.Prefetch(catalog.Ordinal(ordinal)) }, Accept: func(ordinal Ordinal, timestamp uint64) bool {
-					return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(timestamp))
-				}})
+				subject := documents.ResolveUser(user)
+				matcher := documents.NewMatcher(subject, nil)
+				searchView(b, view, ParseQuery(scheme, text, matchAny), Options{
+					Limit: 11,
+					Accept: func(ordinal Ordinal, timestamp uint64) bool {
+						return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(timestamp))
+					},
+					Prefetch: func(ordinal Ordinal) { matcher.Prefetch(catalog.Ordinal(ordinal)) },
+					MaskAccepted: func(maxWriteCount int, buffer []uint64) []uint64 {
+						return documents.MaskReadable(subject, maxWriteCount, buffer)
+					},
+				})
 			})
 		}
 	}

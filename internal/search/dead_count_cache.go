@@ -2,6 +2,7 @@ package search
 
 import (
 	"sync"
+	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/segment"
 )
@@ -22,11 +23,13 @@ type deadCountEntry struct {
 
 // deadCountSet holds entries from the most to the least recently used.
 type deadCountSet struct {
-	mutex   sync.Mutex
-	entries [deadCountWays]deadCountEntry
+	mutex sync.Mutex
+	// prefetchTarget is never written. Unlike mutex and entries, it can be read without the lock.
+	prefetchTarget atomic.Uint32
+	entries        [deadCountWays]deadCountEntry
 }
 
-// deadCountCache is a set-associative cache of 8.5 MiB without pointers. Membership IDs are never
+// deadCountCache is a set-associative cache of 9 MiB without pointers. Membership IDs are never
 // reused, so the entries of a dropped segment need no invalidation.
 type deadCountCache [1 << deadCountSetBits]deadCountSet
 
@@ -51,6 +54,11 @@ func (s *deadCountSet) promoteEntry(membershipID uint64, term segment.Term) *dea
 	copy(s.entries[1:way+1], s.entries[:way])
 	s.entries[0] = entry
 	return &s.entries[0]
+}
+
+// prefetchEntry loads the start of a set into the CPU cache. Consecutive calls overlap their cache misses.
+func (c *deadCountCache) prefetchEntry(membershipID uint64, term segment.Term) {
+	c.getSet(membershipID, term).prefetchTarget.Load()
 }
 
 func (c *deadCountCache) getEntry(membershipID uint64, term segment.Term) deadCountEntry {

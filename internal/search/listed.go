@@ -12,7 +12,7 @@ import (
 const (
 	// postingsPerListedDocument is the number of postings that can be searched for the cost of
 	// listing one document, locating it and probing the terms in it.
-	postingsPerListedDocument = 6
+	postingsPerListedDocument = 32
 	minListedDocuments        = 8
 )
 

@@ -142,6 +142,15 @@ func (s modelState) searchViews(t *testing.T, query *Query, options Options, lis
 	}
 	var hits []Hit
 	for _, view := range s.views {
+		options.MaskAccepted = func(maxWriteCount int, _ []uint64) (mask []uint64) {
+			for document := range view.GetDocuments() {
+				if maxWriteCount%7 < 4 && (options.Accept(document.Ordinal, document.TextTimestamp) || document.Ordinal%3 == 0) {
+					mask = append(mask, make([]uint64, max(int(document.Ordinal/64)+1-len(mask), 0))...)
+					mask[document.Ordinal/64] |= 1 << (document.Ordinal % 64)
+				}
+			}
+			return mask
+		}
 		if listsAccepted {
 			// Every second document is listed even if it is not accepted.
 			options.ListAccepted = func(int) (ordinals []Ordinal, isComplete bool) {

@@ -66,7 +66,7 @@ func (s *searcher) evaluateBand() error {
 			return err
 		}
 		batch = slices.DeleteFunc(batch, func(next pendingDocument) bool { return next.bound < s.collector.threshold })
-		for _, next := range s.filterBatch(batch) {
+		for _, next := range s.filter.selectAccepted(s.source, batch) {
 			if next.bound >= s.collector.threshold {
 				if err := s.evaluateDocument(next); err != nil {
 					return err
@@ -75,27 +75,6 @@ func (s *searcher) evaluateBand() error {
 		}
 	}
 	return nil
-}
-
-// filterBatch removes the documents that are not accepted.
-func (s *searcher) filterBatch(batch []pendingDocument) []pendingDocument {
-	if s.accept == nil {
-		return batch
-	}
-	ordinals, timestamps, accepted := s.source.ordinals, s.timestamps[:0], batch[:0]
-	for _, next := range batch {
-		timestamps = append(timestamps, s.source.segment.GetTextTimestamp(int(next.document)))
-		if s.prefetch != nil {
-			s.prefetch(ordinals[next.document])
-		}
-	}
-	for i, next := range batch {
-		if s.accept(ordinals[next.document], timestamps[i]) {
-			accepted = append(accepted, next)
-		}
-	}
-	s.timestamps = timestamps
-	return accepted
 }
 
 // probePending adds the term to the bounds, and returns the documents that can still compete.

@@ -30,6 +30,9 @@ type Options struct {
 	// ListAccepted, if set, may return a superset of the documents that Accept accepts, with about
 	// maxCount elements at most. The search is then driven by that list instead of by postings.
 	ListAccepted func(maxCount int) (ordinals []Ordinal, isComplete bool)
+	// MaskAccepted, if set, may return such a superset as a bitmap of ordinals, built in buffer with
+	// about maxWriteCount writes at most. Documents outside it are dropped before any term is probed.
+	MaskAccepted func(maxWriteCount int, buffer []uint64) []uint64
 }
 
 // Hit is a matching document.
@@ -77,8 +80,7 @@ type termScorer struct {
 type searcher struct {
 	ctx       context.Context
 	query     *Query
-	accept    func(Ordinal, uint64) bool
-	prefetch  func(Ordinal)
+	filter    documentFilter
 	collector collector
 	terms     []termScorer // parallel to query.terms
 	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
@@ -91,7 +93,6 @@ type searcher struct {
 	isConjunctive bool          // probeOrder[0] is required
 	window        window
 	pending, band []pendingDocument // in document order
-	timestamps    []uint64          // of the documents that are being filtered
 
 	// The document that is being evaluated.
 	present        []*termScorer // the scored terms in its body, by rank
@@ -145,7 +146,8 @@ func (s *searcher) searchView(l *Lookup, listAccepted func(int) ([]Ordinal, bool
 }
 
 func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options) {
-	s.ctx, s.query, s.accept, s.prefetch = ctx, q, options.Accept, options.Prefetch
+	s.ctx, s.query = ctx, q
+	s.filter.reset(*options)
 	s.collector.reset(options.Limit, options.After)
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
@@ -173,7 +175,8 @@ func (s *searcher) release() {
 	}
 	s.layout.Release()
 	s.collector.reset(0, nil)
-	s.ctx, s.query, s.accept, s.prefetch, s.source = nil, nil, nil, nil, nil
+	s.filter.reset(Options{})
+	s.ctx, s.query, s.source = nil, nil, nil
 	searcherPool.Put(s)
 }
 

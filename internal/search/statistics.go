@@ -33,6 +33,13 @@ func (l *Lookup) CollectStatistics() (Statistics, error) {
 	defer counter.release()
 	return statistics, l.readSegments(func() error {
 		for i := range v.segments {
+			for _, location := range l.getLocations(i)[:q.scoredCount] {
+				if s := &v.segments[i]; location != segment.NoTerm && len(s.deleted) > 0 {
+					deadCounts.prefetchEntry(s.id, location)
+				}
+			}
+		}
+		for i := range v.segments {
 			for index, location := range l.getLocations(i)[:q.scoredCount] {
 				if location != segment.NoTerm {
 					counts := counter.countLivePostings(&v.segments[i], location)

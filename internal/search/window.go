@@ -50,20 +50,20 @@ func (s *searcher) searchSegment() error {
 	return nil
 }
 
-// drainWindow empties the window, and makes its live candidates whose bound is at least minBound pending.
+// drainWindow empties the window, and makes its candidates whose bound is at least minBound pending.
 func (s *searcher) drainWindow(minBound float64) {
 	w, pending := &s.window, s.pending[:0]
 	for wordIndex, word := range w.candidates[:(w.end-w.start+63)/64] {
 		w.candidates[wordIndex] = 0
 		for ; word != 0; word &= word - 1 {
 			offset := uint32(64*wordIndex+bits.TrailingZeros64(word)) % windowSize
-			if bound := w.bounds[offset]; bound >= minBound && s.source.isLive(w.start+offset) {
+			if bound := w.bounds[offset]; bound >= minBound {
 				pending = append(pending, pendingDocument{w.start + offset, bound})
 			}
 			w.bounds[offset] = 0
 		}
 	}
-	s.pending = pending
+	s.pending = s.filter.selectPlausible(s.source, pending)
 }
 
 func (s *searcher) getBlockBound(t *termScorer, block int) fieldBounds {
