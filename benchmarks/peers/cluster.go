@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -42,14 +43,14 @@ func (c *clusterComparison) newCommand() *cobra.Command {
 
 	flags.IntVar(&r.peer.BasePort, "base-port", 19200, "first of two ports for each node (peer)")
 	flags.IntVar(&r.peer.HeapGiB, "heap-gib", 6, "heap of each node (peer)")
-	flags.IntVar(&r.peer.ProcessorCount, "processors", 0, "CPUs for which each node sizes its thread pools (peer; default cores / nodes)")
-	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", false, "use the parallel garbage collector instead of G1 (peer)")
+	flags.IntVar(&r.peer.ProcessorCount, "processors", 12, "CPUs for which each node sizes its thread pools, at most --cores (peer)")
+	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", true, "use the parallel garbage collector instead of G1 (peer)")
 	flags.IntVar(&c.rehearsalDocumentCount, "rehearsal-documents", c.rehearsalDocumentCount, "size of a discarded run that warms the JVMs (peer)")
 	flags.DurationVar(&c.peerWarmUpDuration, "peer-warm-up", c.peerWarmUpDuration, "time under traffic before the measurement (peer; default as for genswitch)")
 	flags.IntVar(&index.ShardCount, "shards", index.ShardCount, "primary shards of each index (peer)")
 	flags.IntVar(&index.SliceCount, "slices", index.SliceCount, "slices of the reindex (peer)")
 	flags.BoolVar(&index.IsSorted, "sorted", index.IsSorted, "sort segments by organization (peer)")
-	flags.BoolVar(&index.HasOffsets, "offsets", index.HasOffsets, "store offsets in the postings, for snippets (peer)")
+	flags.BoolVar(&index.HasTermVectors, "term-vectors", index.HasTermVectors, "store term vectors, for snippets (peer)")
 	flags.BoolVar(&index.UsesSegmentReplication, "segment-replication", index.UsesSegmentReplication, "copy segments to replicas (peer)")
 	flags.BoolVar(&index.ReindexesWithReplicas, "reindex-with-replicas", index.ReindexesWithReplicas, "keep replicas during the reindex (peer)")
 	flags.BoolVar(&index.MergesAfterReindex, "force-merge", index.MergesAfterReindex, "merge each shard into one segment after the reindex (peer)")
@@ -79,7 +80,7 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 		return "", fmt.Errorf("%d CPUs for %d nodes: expected Linux, at least 1 CPU and at least %d nodes", len(peer.CPUs), config.Profile.NodeCount, r.index.CopyCount)
 	}
 	peer.NodeCount, config.Profile.CoreCount = config.Profile.NodeCount, len(peer.CPUs)
-	peer.ProcessorCount = cmp.Or(peer.ProcessorCount, max(2, (len(peer.CPUs)+peer.NodeCount-1)/peer.NodeCount))
+	peer.ProcessorCount = min(peer.ProcessorCount, len(peer.CPUs))
 	config.Profile.WarmUpDuration = cmp.Or(r.peerWarmUpDuration, config.Profile.WarmUpDuration)
 	r.index.UsesPlainAnalysis = r.usesPlainAnalysis
 
@@ -92,6 +93,7 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 	if r.rehearsalDocumentCount > 0 {
 		rehearsal := config
 		rehearsal.CorpusPath, rehearsal.Profile.DocumentCount, rehearsal.Seed = "", r.rehearsalDocumentCount, config.Seed+1
+		rehearsal.Profile.ServeDuration = time.Second
 		figures, err := r.measureThroughGateway(ctx, cluster, rehearsal)
 		if err != nil {
 			return "", fmt.Errorf("rehearsal: %w", err)

@@ -28,20 +28,21 @@ func listClusterComparisons() []*clusterComparison {
 	small := bench.Profile{Name: "peers", DocumentCount: 50_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 3 * time.Second, ServeDuration: 4 * time.Second}
 	writes := small
-	writes.ServeDuration = 8 * time.Second
-	job := bench.Profile{Name: "peers", DocumentCount: 200_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
+	writes.DocumentCount, writes.ServeDuration = 30_000, 8*time.Second
+	job := bench.Profile{Name: "peers", DocumentCount: 100_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 5 * time.Second, ServeDuration: 2 * time.Second}
 	return []*clusterComparison{
 		{name: "reindex", summary: "MB per CPU-second of a rebuild without traffic", measure: measureReindex, profile: small,
 			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 1, SliceCount: 3}, rehearsalDocumentCount: 20_000},
 		{name: "job", summary: "Seconds from the start of a rebuild to the switch, under the live load", measure: measureJob, profile: job,
-			index: opensearch.IndexConfig{ShardCount: 6, CopyCount: 3, SliceCount: 24, IsSorted: true}, rehearsalDocumentCount: 30_000,
-			peerWarmUpDuration: 10 * time.Second},
+			index:                  opensearch.IndexConfig{ShardCount: 6, CopyCount: 3, SliceCount: 24, IsSorted: true, HasTermVectors: true, UsesSegmentReplication: true},
+			rehearsalDocumentCount: 10_000, peerWarmUpDuration: 15 * time.Second},
 		{name: "queries", summary: "Highest query rate at a p99 of 150 ms, with live edits", measure: measureQueries, profile: small,
-			index:              opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 12, IsSorted: true, HasOffsets: true, MergesAfterReindex: true},
+			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 12, IsSorted: true, HasTermVectors: true,
+				UsesSegmentReplication: true, MergesAfterReindex: true},
 			peerWarmUpDuration: 30 * time.Second},
 		{name: "writes", summary: "Bulk MB/s and durable single edits a second, with two indexes", measure: measureWrites, profile: writes,
-			index: opensearch.IndexConfig{ShardCount: 6, CopyCount: 3, SliceCount: 1}, rehearsalDocumentCount: 10_000},
+			index: opensearch.IndexConfig{ShardCount: 12, CopyCount: 3, SliceCount: 1}, rehearsalDocumentCount: 5_000, peerWarmUpDuration: 15 * time.Second},
 	}
 }
 

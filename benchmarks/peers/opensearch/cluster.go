@@ -20,6 +20,7 @@ import (
 
 const (
 	startTimeout = 5 * time.Minute
+	pollInterval = 100 * time.Millisecond
 	// unprivilegedID is the user and group "nobody". OpenSearch refuses to run as root.
 	unprivilegedID = 65534
 	logTailBytes   = 1500
@@ -208,7 +209,7 @@ func (c *Cluster) waitUntilFormed(ctx context.Context) error {
 			select {
 			case <-ctx.Done():
 				return fmt.Errorf("wait for %d nodes: %w; last error: %w", c.config.NodeCount, context.Cause(ctx), err)
-			case <-time.After(100 * time.Millisecond):
+			case <-time.After(pollInterval):
 			}
 		}
 	}

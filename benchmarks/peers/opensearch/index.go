@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"time"
 )
 
 const (
@@ -24,8 +25,8 @@ type IndexConfig struct {
 	SliceCount int
 	// IsSorted sorts each segment by organization, which makes queries faster and indexing slower.
 	IsSorted bool
-	// HasOffsets stores offsets in the postings, which makes snippets faster and indexing slower.
-	HasOffsets bool
+	// HasTermVectors enables the fast vector highlighter, which makes snippets faster and indexing slower.
+	HasTermVectors bool
 	// UsesSegmentReplication copies segments to the replicas instead of indexing on each.
 	UsesSegmentReplication bool
 	// ReindexesWithReplicas keeps the replicas during a reindex. Otherwise they recover afterwards.
@@ -86,8 +87,8 @@ func (c *IndexConfig) buildDefinition(isInitial bool) object {
 		settings["replication.type"] = "SEGMENT"
 	}
 	keyword, body := object{"type": "keyword", "doc_values": false}, object{"type": "text"}
-	if c.HasOffsets {
-		body["index_options"] = "offsets"
+	if c.HasTermVectors {
+		body["term_vector"] = "with_positions_offsets"
 	}
 	return object{"settings": settings, "mappings": object{
 		"dynamic":  "strict",
@@ -120,10 +121,33 @@ func (g *Gateway) refreshIndex(ctx context.Context, name string) error {
 	return g.rest.call(ctx, http.MethodPost, "/"+name+"/_refresh", nil, nil)
 }
 
+// waitUntilSegmentsCopied returns once each replica has been seen level with its primary. With
+// segment replication, a refresh does not wait for the replicas, from which a reindex may read.
+func (g *Gateway) waitUntilSegmentsCopied(ctx context.Context, name string) error {
+	type replicaKey struct{ shard, node string }
+	levelReplicas := map[replicaKey]bool{}
+	for g.config.UsesSegmentReplication && len(levelReplicas) < g.config.ShardCount*(g.config.CopyCount-1) {
+		time.Sleep(pollInterval)
+		var rows []map[string]string
+		if err := g.rest.call(ctx, http.MethodGet, "/_cat/segment_replication/"+name+"?format=json", nil, &rows); err != nil {
+			return err
+		}
+		for _, row := range rows {
+			if row["checkpoints_behind"] == "0" {
+				levelReplicas[replicaKey{row["shardId"], row["target_node"]}] = true
+			}
+		}
+	}
+	return nil
+}
+
 // copyDocuments reindexes source into destination, which must be receiving every write already.
 // External versions make the newer of a copy and a live write win.
 func (g *Gateway) copyDocuments(ctx context.Context, source, destination string) error {
 	if err := g.refreshIndex(ctx, source); err != nil {
+		return err
+	}
+	if err := g.waitUntilSegmentsCopied(ctx, source); err != nil {
 		return err
 	}
 	var response struct{ Failures []json.RawMessage }

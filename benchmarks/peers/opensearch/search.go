@@ -13,7 +13,21 @@ import (
 	"github.com/genswitch/genswitch/client"
 )
 
-const snippetLength = 200
+const (
+	snippetLength = 200
+	// maxHighlightedPhrases bounds the matches that the fast vector highlighter considers in a document.
+	maxHighlightedPhrases = 16
+)
+
+// buildHighlight avoids the default, unified highlighter, whose search for sentence boundaries
+// costs several times as much as the rest of a query.
+func (c *IndexConfig) buildHighlight() object {
+	body := object{"type": "plain", "number_of_fragments": 1, "fragment_size": snippetLength}
+	if c.HasTermVectors {
+		body["type"], body["phrase_limit"] = "fvh", maxHighlightedPhrases
+	}
+	return object{"fields": object{"body": body}}
+}
 
 // queryItemPattern captures the exclusion sign, and the phrase or the word.
 var queryItemPattern = regexp.MustCompile(`(-?)(?:"([^"]*)"?|([^\s"]+))`)
@@ -86,7 +100,7 @@ func (g *Gateway) handleSearch(request *http.Request) (any, error) {
 	err = g.rest.call(request.Context(), http.MethodPost, path, object{
 		"from": offset, "size": search.Limit, "track_total_hits": false, "_source": []string{"title", "version"},
 		"query":     buildQuery(org, &search, g.state.listPrincipals(org, search.User)),
-		"highlight": object{"fields": object{"body": object{"number_of_fragments": 1, "fragment_size": snippetLength}}},
+		"highlight": g.config.buildHighlight(),
 	}, &found)
 	if err != nil {
 		return nil, err
