@@ -49,6 +49,11 @@ type Check struct {
 	Name   string `json:"name"`
 	Passed bool   `json:"passed"`
 	Detail string `json:"detail"`
+	// Measured is nil if the check could not measure it.
+	Measured  *float64 `json:"measured"`
+	Threshold float64  `json:"threshold"`
+	// Unit is "seconds" or "failures".
+	Unit string `json:"unit"`
 }
 
 // Verification is the verdict of the gate.
@@ -66,12 +71,24 @@ type Route struct {
 	// PendingPartitions have not committed the route yet. A cutover or a rollback is complete only
 	// if it returns none.
 	PendingPartitions []uint32 `json:"pending_partitions"`
+	// Rollout is nil if Active answers all organizations.
+	Rollout *Rollout `json:"rollout,omitempty"`
+}
+
+// Rollout names the organizations that another generation than the active one answers.
+type Rollout struct {
+	Generation string   `json:"generation"`
+	Percent    float64  `json:"percent"`
+	Orgs       []string `json:"orgs"`
 }
 
 // CutoverRequest holds the options of a cutover.
 type CutoverRequest struct {
 	// IfEpoch, if set, must equal the route's epoch.
 	IfEpoch *uint64 `json:"if_epoch,omitempty"`
+	// Percent and Orgs add organizations to a rollout. If both are nil, the cutover moves all.
+	Percent *float64 `json:"percent,omitzero"`
+	Orgs    []string `json:"orgs,omitzero"`
 }
 
 // RollbackRequest names the generation to switch away from.

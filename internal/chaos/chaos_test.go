@@ -45,7 +45,7 @@ func TestTwoHundredSeedsPutEveryFaultInEveryPhase(t *testing.T) {
 			}
 		}
 	}
-	if expected := len(allKinds) * len(phaseWindows); len(covered) != expected {
+	if expected := len(allKinds) * (len(phaseWindows) + len(rolloutWindows)); len(covered) != expected {
 		t.Errorf("%d pairs of fault and phase are covered, expected %d", len(covered), expected)
 	}
 }

@@ -35,7 +35,10 @@ func TestRegressionSeedsBreakNoPromise(t *testing.T) {
 	for _, regression := range regressionSeeds {
 		for _, seed := range regression.seeds {
 			t.Run(fmt.Sprint(regression.cause, "/", seed), func(t *testing.T) {
-				requirePassingRun(t, DrawSchedule(seed, allKinds[:regression.kindCount]))
+				schedule := DrawSchedule(seed, allKinds[:regression.kindCount])
+				// The defects were found without a rollout, which would delay the last phases.
+				schedule.StagePercents = nil
+				requirePassingRun(t, schedule)
 			})
 		}
 	}

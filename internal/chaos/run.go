@@ -64,6 +64,7 @@ type run struct {
 	workload *workload.Workload
 	// trafficMutex is held by a step that stops the traffic and starts it again.
 	trafficMutex sync.Mutex
+	stages       []history.Stage
 	stopTraffic  func()
 	// lastStatus is the most recent status that named a control leader.
 	lastStatus atomic.Pointer[client.Cluster]
@@ -125,9 +126,16 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 	s := r.schedule
 	r.logger.Info("run started", "seed", s.Seed, "node_count", s.NodeCount, "partition_count", s.PartitionCount,
 		"loses_unsynced_writes", s.LosesUnsyncedWrites, "network_delay", s.NetworkDelay,
-		"dead_node_timeout", s.DeadNodeTimeout, "hot_reads_per_second", s.HotReadsPerSecond)
+		"stage_percents", s.StagePercents, "dead_node_timeout", s.DeadNodeTimeout, "hot_reads_per_second", s.HotReadsPerSecond)
 	documents := corpus.Config{
 		Seed: s.Seed, DocumentCount: s.DocumentCount, OrgCount: orgCount, MeanBytes: meanDocumentBytes, MaxBytes: maxDocumentBytes,
+	}
+	largestOrg := corpus.NewSynthetic(documents).GetOrgs()[0].Name
+	if len(s.StagePercents) > 0 {
+		r.stages = []history.Stage{{Orgs: []string{largestOrg}}}
+	}
+	for _, percent := range s.StagePercents {
+		r.stages = append(r.stages, history.Stage{Percent: percent})
 	}
 	var err error
 	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
@@ -135,7 +143,7 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 		DataDirectory:  filepath.Join(r.directory, clusterName),
 		NodeCount:      s.NodeCount,
 		PartitionCount: s.PartitionCount,
-		SplitOrgs:      map[string]int{corpus.NewSynthetic(documents).GetOrgs()[0].Name: s.LargestOrgPartitionCount},
+		SplitOrgs:      map[string]int{largestOrg: s.LargestOrgPartitionCount},
 		NodeArguments:  []string{"--log-retention-mib", "1"},
 		SpareNodeCount: 1,
 		InitArguments: append(s.getSplitArguments(),
@@ -192,7 +200,7 @@ func (r *run) runJob(ctx context.Context) error {
 
 	sleepFor(ctx, r.schedule.WarmUpDuration)
 	_, err := r.workload.RunMainJob(ctx, workload.Job{
-		Generation: newGeneration, ProbeGate: true, ServeDuration: r.schedule.ServeDuration,
+		Generation: newGeneration, ProbeGate: true, ServeDuration: r.schedule.ServeDuration, Stages: r.stages,
 		OnPhase: func(phase workload.Phase) { r.startPhase(stepCtx, phase) },
 	})
 	if err != nil {

@@ -41,7 +41,9 @@ type Schedule struct {
 	WarmUpDuration, ServeDuration time.Duration
 	// CoolDownDuration is the time for which traffic goes on after the recovery.
 	CoolDownDuration time.Duration
-	Phases           map[workload.Phase]PhaseSchedule
+	// StagePercents are those of a rollout, if the job has one. Its first stage names the largest organization.
+	StagePercents []float64
+	Phases        map[workload.Phase]PhaseSchedule
 }
 
 // PhaseSchedule holds the faults that start with one phase of the job.
@@ -61,13 +63,20 @@ type Step struct {
 	Seed uint64
 }
 
-// phaseWindows holds, for each phase, about how long it takes without a fault, and whether it is a
-// call that a fault should race with.
-var phaseWindows = []struct {
+// phaseWindow says about how long a phase takes without a fault, and whether it is a call that a
+// fault should race with.
+type phaseWindow struct {
 	phase    workload.Phase
 	duration time.Duration
 	isCall   bool
-}{
+}
+
+var rolloutWindows = []phaseWindow{
+	{workload.PhaseRollout, time.Second, true},
+	{workload.PhaseRolloutRollback, 30 * time.Millisecond, true},
+}
+
+var phaseWindows = []phaseWindow{
 	{workload.PhaseBuild, time.Second, true},
 	{workload.PhaseCutover, 200 * time.Millisecond, true},
 	{workload.PhaseServe, time.Second, false},
@@ -96,26 +105,36 @@ func DrawSchedule(seed uint64, kinds []*Kind) Schedule {
 		Phases:           map[workload.Phase]PhaseSchedule{},
 	}
 	for _, window := range phaseWindows {
-		phase := PhaseSchedule{OverlapsEarlierSteps: !window.isCall || random.IntN(4) == 0}
-		for range drawElement(random, []int{1, 1, 2, 2, 3}) {
-			step := Step{
-				Kind:     drawKind(random, kinds),
-				Offset:   drawDuration(random, 0, window.duration),
-				Duration: drawDuration(random, minFaultDuration, maxFaultDuration),
-				Seed:     random.Uint64(),
-			}
-			if window.isCall && random.IntN(2) == 0 {
-				step.Offset = drawLogUniform(random, time.Millisecond, window.duration)
-			} else if window.isCall && random.IntN(3) > 0 {
-				step.Offset = -drawLogUniform(random, 10*time.Millisecond, min(maxLeadTime, step.Duration))
-			}
-			phase.Steps = append(phase.Steps, step)
-		}
-		schedule.Phases[window.phase] = phase
+		schedule.Phases[window.phase] = drawPhase(random, window, kinds)
 	}
 	schedule.DeadNodeTimeout = drawElement(random, []time.Duration{2 * time.Second, time.Hour})
 	schedule.HotReadsPerSecond = drawElement(random, []int{5, 1000})
+	if random.IntN(2) == 0 {
+		schedule.StagePercents = []float64{float64(1 + random.IntN(49)), float64(50 + random.IntN(50))}
+		for _, window := range rolloutWindows {
+			schedule.Phases[window.phase] = drawPhase(random, window, kinds)
+		}
+	}
 	return schedule
+}
+
+func drawPhase(random *rand.Rand, window phaseWindow, kinds []*Kind) PhaseSchedule {
+	phase := PhaseSchedule{OverlapsEarlierSteps: !window.isCall || random.IntN(4) == 0}
+	for range drawElement(random, []int{1, 1, 2, 2, 3}) {
+		step := Step{
+			Kind:     drawKind(random, kinds),
+			Offset:   drawDuration(random, 0, window.duration),
+			Duration: drawDuration(random, minFaultDuration, maxFaultDuration),
+			Seed:     random.Uint64(),
+		}
+		if window.isCall && random.IntN(2) == 0 {
+			step.Offset = drawLogUniform(random, time.Millisecond, window.duration)
+		} else if window.isCall && random.IntN(3) > 0 {
+			step.Offset = -drawLogUniform(random, 10*time.Millisecond, min(maxLeadTime, step.Duration))
+		}
+		phase.Steps = append(phase.Steps, step)
+	}
+	return phase
 }
 
 func drawKind(random *rand.Rand, kinds []*Kind) *Kind {

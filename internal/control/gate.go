@@ -64,6 +64,8 @@ type gate struct {
 	failures    map[checkName][]string
 	// passedTimestamp is the least timestamp of the last round's records.
 	passedTimestamp uint64
+	// replicaCount and documentCount are what the round with a verification ID compared.
+	replicaCount, documentCount uint64
 }
 
 // nodeMonitor watches one node during a gate.
@@ -238,6 +240,7 @@ func (g *gate) verifyNodes(batches map[clustermap.Node][]*pb.VerifyRequest) map[
 // voters to answer.
 func (g *gate) judgePartition(partition *clustermap.Partition, verificationID uint64, results map[replicaKey]*pb.VerifyResult) {
 	voterCount := 0
+	var documentCount uint64
 	var silent, digests []string
 	distinctDigests := map[uint64]bool{}
 	for _, node := range partition.GetServingNodes() {
@@ -263,10 +266,12 @@ func (g *gate) judgePartition(partition *clustermap.Partition, verificationID ui
 			}
 		}
 		if verificationID != 0 && response.PermissionsFailure == "" {
+			g.replicaCount, documentCount = g.replicaCount+1, response.DocumentCount
 			distinctDigests[response.PermissionsDigest] = true
 			digests = append(digests, fmt.Sprintf("%016x on %s", response.PermissionsDigest, address))
 		}
 	}
+	g.documentCount += documentCount
 	if len(distinctDigests) > 1 {
 		g.recordFailure(fmt.Sprintf("partition %d: the digests of ACLs and memberships differ: %s", partition.ID, strings.Join(digests, ", ")), checkPermissions)
 	}
@@ -288,14 +293,23 @@ func (g *gate) buildResult() *pb.GateResult {
 	result := &pb.GateResult{Passed: true}
 	for _, name := range allChecks {
 		failures := g.failures[name]
-		if age := time.Since(g.roundStart); name == checkLag && len(g.failures) == 0 && age >= maxGateLag {
-			failures = []string{fmt.Sprintf("the last record that all replicas passed is %s old, expected under %s", age.Round(time.Millisecond), maxGateLag)}
+		check := &pb.GateCheck{Name: string(name), Measured: new(float64(len(failures))), Unit: "failures"}
+		if name == checkLag {
+			check.Measured, check.Threshold, check.Unit = nil, maxGateLag.Seconds(), "seconds"
+			if age := time.Since(g.roundStart); len(g.failures) == 0 || len(failures) == 0 && age < maxGateLag {
+				check.Measured = new(age.Truncate(time.Millisecond).Seconds())
+				if age >= maxGateLag {
+					failures = []string{fmt.Sprintf("the last record that all replicas passed is %s old, expected under %s", age.Round(time.Millisecond), maxGateLag)}
+				}
+			}
 		}
 		if extraCount := len(failures) - maxListedFailures; extraCount > 0 {
 			failures = append(slices.Clone(failures[:maxListedFailures]), fmt.Sprintf("and %d more", extraCount))
 		}
-		check := &pb.GateCheck{Name: string(name), Passed: len(failures) == 0, Detail: strings.Join(failures, "; ")}
-		if check.Passed {
+		check.Passed, check.Detail = len(failures) == 0, strings.Join(failures, "; ")
+		if check.Passed && len(g.failures) == 0 && name == checkDocuments {
+			check.Detail = fmt.Sprintf("%d documents match on %d replicas", g.documentCount, g.replicaCount)
+		} else if check.Passed {
 			check.Detail = "passed on every reachable replica"
 		}
 		result.Checks = append(result.Checks, check)

@@ -172,10 +172,13 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 	return true, nil
 }
 
-// checkUnused refuses the active generation, and the rollback target unless force is set.
+// checkUnused refuses the generations that answer organizations, and the rollback target unless force is set.
 func checkUnused(route *pb.Route, generation *pb.Generation, force bool) error {
 	if generation.Id == route.ActiveGenerationId {
 		return apierror.New(apierror.GenerationInUse, "generation %q is active", generation.Name)
+	}
+	if generation.Id == route.Rollout.GetGenerationId() {
+		return apierror.New(apierror.GenerationInUse, "generation %q is being rolled out", generation.Name)
 	}
 	if generation.Id == route.PreviousGenerationId && !force {
 		return apierror.New(apierror.GenerationInUse, "generation %q is the rollback target", generation.Name)

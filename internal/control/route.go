@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -30,6 +31,7 @@ func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
 		Active:            findGenerationByID(m.Configuration, route.ActiveGenerationId).GetName(),
 		Previous:          findGenerationByID(m.Configuration, route.PreviousGenerationId).GetName(),
 		Epoch:             route.Epoch,
+		Rollout:           route.Rollout,
 		PendingPartitions: c.getPendingPartitions(m, m.RouteChange.Revision),
 	}
 }
@@ -49,11 +51,10 @@ func (c *controller) waitForRoute(ctx context.Context, m *pb.ClusterMap) (*pb.Ro
 	return info, ctx.Err()
 }
 
-// switchRoute makes targetID active, and the active generation the rollback target.
-func switchRoute(next *pb.ClusterMap, targetID uint64, change *pb.RouteChange) {
-	route := next.Configuration.Route
-	next.Configuration.Route = &pb.Route{Epoch: route.Epoch + 1, ActiveGenerationId: targetID, PreviousGenerationId: route.ActiveGenerationId}
-	next.RouteChange = change
+// switchRoute gives route the next epoch and installs it.
+func switchRoute(next *pb.ClusterMap, route *pb.Route, change *pb.RouteChange) {
+	route.Epoch = next.Configuration.Route.Epoch + 1
+	next.Configuration.Route, next.RouteChange = route, change
 	change.Revision = next.Configuration.Revision + 1
 }
 
@@ -94,13 +95,11 @@ func applyRollback(next *pb.ClusterMap, request *pb.RollbackRequest) error {
 	if err := checkEpoch(next, request.IfEpoch, isRepeated); err != nil || isRepeated {
 		return err
 	}
-	if from.Id != route.ActiveGenerationId {
-		return apierror.New(apierror.NoRollbackTarget, "generation %q is not active", from.Name)
+	planned, err := planRollback(route, from)
+	if err != nil {
+		return err
 	}
-	if route.PreviousGenerationId == 0 {
-		return apierror.New(apierror.NoRollbackTarget, "no generation that was active before %q exists", from.Name)
-	}
-	switchRoute(next, route.PreviousGenerationId, &pb.RouteChange{IsRollback: true, IfEpoch: request.IfEpoch})
+	switchRoute(next, planned, &pb.RouteChange{IsRollback: true, IfEpoch: request.IfEpoch})
 	return nil
 }
 
@@ -110,7 +109,7 @@ func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.
 		var updated *pb.ClusterMap
 		var failedGate *pb.GateResult
 		err := c.runInGateSlot(ctx, request.Name, func(g *gate) (err error) {
-			updated, failedGate, err = c.attemptCutover(ctx, g, request.IfEpoch)
+			updated, failedGate, err = c.attemptCutover(ctx, g, request)
 			return err
 		})
 		if err != nil || failedGate != nil {
@@ -121,10 +120,11 @@ func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.
 	})
 }
 
-// attemptCutover returns either a map in which the candidate is active, or the gate that refused.
-func (c *controller) attemptCutover(ctx context.Context, g *gate, ifEpoch *uint64) (*pb.ClusterMap, *pb.GateResult, error) {
-	isActive := g.candidate.Id == g.route.ActiveGenerationId
-	if err := checkEpoch(g.startMap, ifEpoch, isActive && !g.startMap.RouteChange.IsRollback); err != nil || isActive {
+// attemptCutover returns either a map in which the cutover has taken effect, or the gate that refused.
+func (c *controller) attemptCutover(ctx context.Context, g *gate, request *pb.CutoverRequest) (*pb.ClusterMap, *pb.GateResult, error) {
+	planned, planErr := planCutover(g.route, g.candidate, request.Stage)
+	isRepeated := planned == nil && planErr == nil && !g.startMap.RouteChange.IsRollback
+	if err := cmp.Or(checkEpoch(g.startMap, request.IfEpoch, isRepeated), planErr); err != nil || planned == nil {
 		return g.startMap, nil, err
 	}
 	isSkipped := fault.IsPlanted(fault.SkipGate)
@@ -149,14 +149,19 @@ func (c *controller) attemptCutover(ctx context.Context, g *gate, ifEpoch *uint6
 		candidate := findGenerationByID(next.Configuration, g.candidate.Id)
 		candidate.Ready = true
 		candidate.RequiredTimestamp = max(candidate.RequiredTimestamp, g.passedTimestamp)
-		switchRoute(next, candidate.Id, &pb.RouteChange{IfEpoch: ifEpoch})
+		// The plan is made again because a drop clears the rollback target without a new epoch.
+		planned, err := planCutover(next.Configuration.Route, candidate, request.Stage)
+		if err != nil {
+			return err
+		}
+		switchRoute(next, planned, &pb.RouteChange{IfEpoch: request.IfEpoch})
 		return nil
 	})
 	if errors.Is(err, errGateFailed) {
 		return nil, g.buildResult(), nil
 	}
 	if err == nil {
-		c.Logger.Info("cut over", "generation", g.candidate.Name, "epoch", updated.Configuration.Route.Epoch)
+		c.Logger.Info("cut over", "generation", g.candidate.Name, "is_staged", request.Stage != nil, "epoch", updated.Configuration.Route.Epoch)
 	}
 	return updated, nil, err
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -26,15 +27,18 @@ func (c *checker) checkGeneration(s subject, search *Search) {
 		return
 	}
 	route, completed := c.timeline.findCompletedSwitch(search.Start)
-	isAllowed := name == route.Active || c.timeline.maySwitchTo(name, route.Epoch, search.End)
-	wasRouted := name == c.header.Route.Active || c.timeline.maySwitchTo(name, c.header.Route.Epoch, search.End)
+	org := c.header.Orgs[search.Org].Name
+	isAllowed := name == route.getGeneration(org) || c.timeline.maySwitchTo(name, org, route.Epoch, search.End)
+	wasRouted := name == c.header.Route.getGeneration(org) || c.timeline.maySwitchTo(name, org, c.header.Route.Epoch, search.End)
 	switch {
 	case !wasRouted:
-		s.checkRule(RuleGate, false, func() string { return "every cutover to that generation was refused or not yet sent" })
+		s.checkRule(RuleGate, false, func() string {
+			return "every cutover of the organization to that generation was refused or not yet sent"
+		})
 	case completed != nil:
 		s.checkRule(RuleNoEarlierRoute, isAllowed, func() string {
-			return fmt.Sprintf("the %s that made %s active in epoch %d was acknowledged at %s",
-				completed.Op, route.Active, route.Epoch, formatTime(completed.End))
+			return fmt.Sprintf("the %s that routed the organization to %s in epoch %d was acknowledged at %s",
+				completed.Op, route.getGeneration(org), route.Epoch, formatTime(completed.End))
 		})
 	}
 }
@@ -47,6 +51,9 @@ func (c *checker) checkAdmins(counts tally) {
 	for _, call := range c.admins {
 		if call.Route != nil {
 			c.checkEpoch(newSubject(call), call)
+		}
+		if call.Route != nil && (call.Op == AdminCutover || call.Op == AdminRollback) {
+			c.checkSwitchEffect(newSubject(call), call)
 		}
 		if call.Op == AdminCutover && call.Outcome != OutcomeUnknown {
 			c.checkCutover(newSubject(call), call)
@@ -73,7 +80,8 @@ func (c *checker) checkEpoch(s subject, call *Admin) {
 			known = *earlier.Route
 		}
 	}
-	holds := call.Route.Epoch > known.Epoch || call.Route.Epoch == known.Epoch && call.Route.Active == known.Active
+	holds := call.Route.Epoch > known.Epoch ||
+		call.Route.Epoch == known.Epoch && call.Route.Active == known.Active && reflect.DeepEqual(call.Route.Rollout, known.Rollout)
 	s.checkRule(RuleNoEarlierRoute, holds, func() string {
 		return fmt.Sprintf("it returned the route %+v after another call had returned %+v", *call.Route, known)
 	})

@@ -147,7 +147,7 @@ func (c *checker) checkProbe(s subject, search *Search, user *access) {
 	if !c.timeline.overlapsFault(search.Start-VisibilityLimit, search.End) {
 		s.checkRule(RuleVisibility, isShown || search.Start-floor.settled <= VisibilityLimit, explain)
 	}
-	if horizon, found := c.timeline.findGateHorizon(search); found && floor.settled < horizon {
+	if horizon, found := c.timeline.findGateHorizon(search, c.header.Orgs[search.Org].Name); found && floor.settled < horizon {
 		s.checkRule(RuleGate, isShown, func() string {
 			return fmt.Sprintf("%s; the gate covered all writes before %s", explain(), formatTime(horizon))
 		})

@@ -256,7 +256,20 @@ type Route struct {
 	Active string `json:"active"`
 	Epoch  uint64 `json:"epoch"`
 	// Pending means that some partition had not committed the route (status 202).
-	Pending bool `json:"pending,omitempty"`
+	Pending bool     `json:"pending,omitempty"`
+	Rollout *Rollout `json:"rollout,omitempty"`
+}
+
+// Stage selects the organizations of a partial cutover. Percent is below 100.
+type Stage struct {
+	Percent float64  `json:"percent,omitempty"`
+	Orgs    []string `json:"orgs,omitempty"`
+}
+
+// Rollout is the sum of the stages in effect.
+type Rollout struct {
+	Generation string `json:"generation"`
+	Stage
 }
 
 // Admin is one attempt of an administrative request.
@@ -268,6 +281,7 @@ type Admin struct {
 	Scheme     json.RawMessage `json:"scheme,omitempty"`
 	Paused     bool            `json:"paused,omitempty"`
 	IfEpoch    *uint64         `json:"if_epoch,omitempty"`
+	Stage      *Stage          `json:"stage,omitempty"`
 	// FirstStart is when the client began the rollback that this attempt, or this lookup of the
 	// epoch for it, is part of. It is 0 for other calls.
 	FirstStart Time `json:"first_start,omitempty"`

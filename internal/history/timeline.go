@@ -168,16 +168,16 @@ func (t *timeline) findCompletedSwitch(at Time) (Route, *Admin) {
 	return route, completed
 }
 
-// maySwitchTo reports whether a switch that started by time at can have made name active after
+// maySwitchTo reports whether a switch that started by time at can have routed org to name after
 // epoch. A switch with an unknown outcome stays possible forever, unless its if_epoch has passed.
-func (t *timeline) maySwitchTo(name string, epoch uint64, at Time) bool {
+func (t *timeline) maySwitchTo(name, org string, epoch uint64, at Time) bool {
 	return slices.ContainsFunc(t.switches, func(call *Admin) bool {
-		isTarget := (call.Op == AdminCutover) == (call.Generation == name)
+		isTarget := call.movesOrg(name, org) || call.Op == AdminRollback && call.Generation != name
 		switch {
 		case call.Start > at:
 			return false
 		case call.Route != nil:
-			return call.Route.Epoch > epoch && (call.Route.Active == name || call.Op == AdminCutover && isTarget)
+			return call.Route.Epoch > epoch && (call.Route.getGeneration(org) == name || call.Op == AdminCutover && isTarget)
 		default:
 			return isTarget && (call.IfEpoch == nil || *call.IfEpoch >= epoch)
 		}
@@ -185,18 +185,18 @@ func (t *timeline) maySwitchTo(name string, epoch uint64, at Time) bool {
 }
 
 // findGateHorizon returns the time before which the gate guarantees that the generation of search
-// has every write, if a completed cutover had made that generation active.
-func (t *timeline) findGateHorizon(search *Search) (Time, bool) {
+// has every write, if a completed cutover had routed org to that generation.
+func (t *timeline) findGateHorizon(search *Search, org string) (Time, bool) {
 	route, completed := t.findCompletedSwitch(search.Start)
-	if completed == nil || completed.Op != AdminCutover || route.Active != search.Generation {
+	if completed == nil || completed.Op != AdminCutover || completed.Generation != search.Generation || route.getGeneration(org) != search.Generation {
 		return 0, false
 	}
 	first := slices.IndexFunc(t.switches, func(call *Admin) bool {
-		return call.Op == AdminCutover && call.Generation == route.Active && (call.Route == nil || call.Route.Epoch == route.Epoch)
+		return call.Op == AdminCutover && call.Generation == search.Generation && (call.Route == nil || call.Route.Epoch == route.Epoch)
 	})
-	if first < 0 || len(t.declarations[route.Active]) == 0 {
+	if first < 0 || len(t.declarations[search.Generation]) == 0 {
 		return 0, false
 	}
 	// The check "built" covers the writes before the snapshot, and the check "lag" most later ones.
-	return max(t.declarations[route.Active][0].from, t.switches[first].Start-gateLagLimit), true
+	return max(t.declarations[search.Generation][0].from, t.switches[first].Start-gateLagLimit), true
 }

@@ -2006,9 +2006,13 @@ func (x *VerifyGenerationRequest) GetName() string {
 type GateCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// "built", "lag", "documents" or "permissions".
-	Name          string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Passed        bool   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
-	Detail        string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Passed bool   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Unset if the check could not measure it.
+	Measured      *float64 `protobuf:"fixed64,4,opt,name=measured,proto3,oneof" json:"measured,omitempty"`
+	Threshold     float64  `protobuf:"fixed64,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Unit          string   `protobuf:"bytes,6,opt,name=unit,proto3" json:"unit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2060,6 +2064,27 @@ func (x *GateCheck) GetPassed() bool {
 func (x *GateCheck) GetDetail() string {
 	if x != nil {
 		return x.Detail
+	}
+	return ""
+}
+
+func (x *GateCheck) GetMeasured() float64 {
+	if x != nil && x.Measured != nil {
+		return *x.Measured
+	}
+	return 0
+}
+
+func (x *GateCheck) GetThreshold() float64 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *GateCheck) GetUnit() string {
+	if x != nil {
+		return x.Unit
 	}
 	return ""
 }
@@ -2117,9 +2142,11 @@ func (x *GateResult) GetChecks() []*GateCheck {
 }
 
 type CutoverRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	IfEpoch       *uint64                `protobuf:"varint,2,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	IfEpoch *uint64                `protobuf:"varint,2,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	// Unset to move all organizations.
+	Stage         *Stage `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2168,6 +2195,66 @@ func (x *CutoverRequest) GetIfEpoch() uint64 {
 	return 0
 }
 
+func (x *CutoverRequest) GetStage() *Stage {
+	if x != nil {
+		return x.Stage
+	}
+	return nil
+}
+
+// The organizations that a cutover adds to a rollout.
+type Stage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Percent       float64                `protobuf:"fixed64,1,opt,name=percent,proto3" json:"percent,omitempty"`
+	Orgs          []string               `protobuf:"bytes,2,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stage) Reset() {
+	*x = Stage{}
+	mi := &file_control_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stage) ProtoMessage() {}
+
+func (x *Stage) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stage.ProtoReflect.Descriptor instead.
+func (*Stage) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Stage) GetPercent() float64 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+func (x *Stage) GetOrgs() []string {
+	if x != nil {
+		return x.Orgs
+	}
+	return nil
+}
+
 // Exactly one field is set.
 type CutoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2180,7 +2267,7 @@ type CutoverResponse struct {
 
 func (x *CutoverResponse) Reset() {
 	*x = CutoverResponse{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2192,7 +2279,7 @@ func (x *CutoverResponse) String() string {
 func (*CutoverResponse) ProtoMessage() {}
 
 func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2205,7 +2292,7 @@ func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverResponse.ProtoReflect.Descriptor instead.
 func (*CutoverResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CutoverResponse) GetRoute() *RouteInfo {
@@ -2232,7 +2319,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2331,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2344,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RollbackRequest) GetFrom() string {
@@ -2282,7 +2369,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2381,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2394,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 type SplitOrgRequest struct {
@@ -2320,7 +2407,7 @@ type SplitOrgRequest struct {
 
 func (x *SplitOrgRequest) Reset() {
 	*x = SplitOrgRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2332,7 +2419,7 @@ func (x *SplitOrgRequest) String() string {
 func (*SplitOrgRequest) ProtoMessage() {}
 
 func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2345,7 +2432,7 @@ func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgRequest.ProtoReflect.Descriptor instead.
 func (*SplitOrgRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *SplitOrgRequest) GetOrg() string {
@@ -2372,7 +2459,7 @@ type SplitOrgResponse struct {
 
 func (x *SplitOrgResponse) Reset() {
 	*x = SplitOrgResponse{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2384,7 +2471,7 @@ func (x *SplitOrgResponse) String() string {
 func (*SplitOrgResponse) ProtoMessage() {}
 
 func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2397,7 +2484,7 @@ func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgResponse.ProtoReflect.Descriptor instead.
 func (*SplitOrgResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *SplitOrgResponse) GetPartitionIds() []uint32 {
@@ -2415,13 +2502,14 @@ type RouteInfo struct {
 	Epoch    uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The partitions that have not committed this epoch. If any, cutover and rollback return 202.
 	PendingPartitions []uint32 `protobuf:"varint,4,rep,packed,name=pending_partitions,json=pendingPartitions,proto3" json:"pending_partitions,omitempty"`
+	Rollout           *Rollout `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2521,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2534,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RouteInfo) GetActive() string {
@@ -2477,6 +2565,13 @@ func (x *RouteInfo) GetPendingPartitions() []uint32 {
 	return nil
 }
 
+func (x *RouteInfo) GetRollout() *Rollout {
+	if x != nil {
+		return x.Rollout
+	}
+	return nil
+}
+
 type AppendBatchRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Without partition_id and initial_range.
@@ -2489,7 +2584,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2501,7 +2596,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2514,7 +2609,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *AppendBatchRequest) GetRecord() *AppendRequest {
@@ -2541,7 +2636,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2648,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2661,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *AppendBatchResponse) GetResponses() map[uint32]*AppendResponse {
@@ -2585,7 +2680,7 @@ type VerifyBatchRequest struct {
 
 func (x *VerifyBatchRequest) Reset() {
 	*x = VerifyBatchRequest{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2597,7 +2692,7 @@ func (x *VerifyBatchRequest) String() string {
 func (*VerifyBatchRequest) ProtoMessage() {}
 
 func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2610,7 +2705,7 @@ func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
@@ -2631,7 +2726,7 @@ type VerifyResult struct {
 
 func (x *VerifyResult) Reset() {
 	*x = VerifyResult{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2643,7 +2738,7 @@ func (x *VerifyResult) String() string {
 func (*VerifyResult) ProtoMessage() {}
 
 func (x *VerifyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2656,7 +2751,7 @@ func (x *VerifyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
 func (*VerifyResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *VerifyResult) GetResponse() *VerifyResponse {
@@ -2683,7 +2778,7 @@ type VerifyBatchResponse struct {
 
 func (x *VerifyBatchResponse) Reset() {
 	*x = VerifyBatchResponse{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2695,7 +2790,7 @@ func (x *VerifyBatchResponse) String() string {
 func (*VerifyBatchResponse) ProtoMessage() {}
 
 func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2708,7 +2803,7 @@ func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
@@ -2729,7 +2824,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +2836,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +2849,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2783,7 +2878,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2795,7 +2890,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2808,7 +2903,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *DrainStatus) GetNode() *NodeInfo {
@@ -2841,7 +2936,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2853,7 +2948,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2866,7 +2961,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *RegisterNodeRequest) GetNode() *NodeInfo {
@@ -2887,7 +2982,7 @@ type RemoveNodesRequest struct {
 
 func (x *RemoveNodesRequest) Reset() {
 	*x = RemoveNodesRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2899,7 +2994,7 @@ func (x *RemoveNodesRequest) String() string {
 func (*RemoveNodesRequest) ProtoMessage() {}
 
 func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2912,7 +3007,7 @@ func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *RemoveNodesRequest) GetNodeIds() []uint64 {
@@ -3086,19 +3181,27 @@ const file_control_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x18\n" +
 	"\x16DropGenerationResponse\"-\n" +
 	"\x17VerifyGenerationRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"O\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xaf\x01\n" +
 	"\tGateCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\"U\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1f\n" +
+	"\bmeasured\x18\x04 \x01(\x01H\x00R\bmeasured\x88\x01\x01\x12\x1c\n" +
+	"\tthreshold\x18\x05 \x01(\x01R\tthreshold\x12\x12\n" +
+	"\x04unit\x18\x06 \x01(\tR\x04unitB\v\n" +
+	"\t_measured\"U\n" +
 	"\n" +
 	"GateResult\x12\x16\n" +
 	"\x06passed\x18\x01 \x01(\bR\x06passed\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.genswitch.v1.GateCheckR\x06checks\"Q\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.genswitch.v1.GateCheckR\x06checks\"|\n" +
 	"\x0eCutoverRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
-	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"{\n" +
+	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12)\n" +
+	"\x05stage\x18\x03 \x01(\v2\x13.genswitch.v1.StageR\x05stageB\v\n" +
+	"\t_if_epoch\"5\n" +
+	"\x05Stage\x12\x18\n" +
+	"\apercent\x18\x01 \x01(\x01R\apercent\x12\x12\n" +
+	"\x04orgs\x18\x02 \x03(\tR\x04orgs\"{\n" +
 	"\x0fCutoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.genswitch.v1.RouteInfoR\x05route\x129\n" +
 	"\vfailed_gate\x18\x02 \x01(\v2\x18.genswitch.v1.GateResultR\n" +
@@ -3112,12 +3215,13 @@ const file_control_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
 	"\x10SplitOrgResponse\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\x84\x01\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xb5\x01\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
-	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\"\x86\x01\n" +
+	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\x12/\n" +
+	"\arollout\x18\x05 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\"\x86\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
 	"\n" +
@@ -3184,7 +3288,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 51)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_control_proto_goTypes = []any{
 	(*NodeInfo)(nil),                   // 0: genswitch.v1.NodeInfo
 	(*Placement)(nil),                  // 1: genswitch.v1.Placement
@@ -3221,43 +3325,45 @@ var file_control_proto_goTypes = []any{
 	(*GateCheck)(nil),                  // 32: genswitch.v1.GateCheck
 	(*GateResult)(nil),                 // 33: genswitch.v1.GateResult
 	(*CutoverRequest)(nil),             // 34: genswitch.v1.CutoverRequest
-	(*CutoverResponse)(nil),            // 35: genswitch.v1.CutoverResponse
-	(*RollbackRequest)(nil),            // 36: genswitch.v1.RollbackRequest
-	(*GetRouteRequest)(nil),            // 37: genswitch.v1.GetRouteRequest
-	(*SplitOrgRequest)(nil),            // 38: genswitch.v1.SplitOrgRequest
-	(*SplitOrgResponse)(nil),           // 39: genswitch.v1.SplitOrgResponse
-	(*RouteInfo)(nil),                  // 40: genswitch.v1.RouteInfo
-	(*AppendBatchRequest)(nil),         // 41: genswitch.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),        // 42: genswitch.v1.AppendBatchResponse
-	(*VerifyBatchRequest)(nil),         // 43: genswitch.v1.VerifyBatchRequest
-	(*VerifyResult)(nil),               // 44: genswitch.v1.VerifyResult
-	(*VerifyBatchResponse)(nil),        // 45: genswitch.v1.VerifyBatchResponse
-	(*DrainNodeRequest)(nil),           // 46: genswitch.v1.DrainNodeRequest
-	(*DrainStatus)(nil),                // 47: genswitch.v1.DrainStatus
-	(*RegisterNodeRequest)(nil),        // 48: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),         // 49: genswitch.v1.RemoveNodesRequest
-	nil,                                // 50: genswitch.v1.AppendBatchResponse.ResponsesEntry
-	(*KeyRange)(nil),                   // 51: genswitch.v1.KeyRange
-	(*Configuration)(nil),              // 52: genswitch.v1.Configuration
-	(*SplitLimits)(nil),                // 53: genswitch.v1.SplitLimits
-	(*AppendRequest)(nil),              // 54: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 55: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 56: genswitch.v1.VerifyResponse
-	(*AppendResponse)(nil),             // 57: genswitch.v1.AppendResponse
+	(*Stage)(nil),                      // 35: genswitch.v1.Stage
+	(*CutoverResponse)(nil),            // 36: genswitch.v1.CutoverResponse
+	(*RollbackRequest)(nil),            // 37: genswitch.v1.RollbackRequest
+	(*GetRouteRequest)(nil),            // 38: genswitch.v1.GetRouteRequest
+	(*SplitOrgRequest)(nil),            // 39: genswitch.v1.SplitOrgRequest
+	(*SplitOrgResponse)(nil),           // 40: genswitch.v1.SplitOrgResponse
+	(*RouteInfo)(nil),                  // 41: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),         // 42: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),        // 43: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),         // 44: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),               // 45: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),        // 46: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),           // 47: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                // 48: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),        // 49: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),         // 50: genswitch.v1.RemoveNodesRequest
+	nil,                                // 51: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                   // 52: genswitch.v1.KeyRange
+	(*Configuration)(nil),              // 53: genswitch.v1.Configuration
+	(*SplitLimits)(nil),                // 54: genswitch.v1.SplitLimits
+	(*Rollout)(nil),                    // 55: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 56: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 57: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 58: genswitch.v1.VerifyResponse
+	(*AppendResponse)(nil),             // 59: genswitch.v1.AppendResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
-	51, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	52, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
 	1,  // 2: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
 	0,  // 3: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
 	4,  // 4: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
 	1,  // 5: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	52, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	52, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	53, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	53, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
 	5,  // 8: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
 	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	53, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	54, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	6,  // 12: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
 	8,  // 13: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
 	8,  // 14: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
@@ -3273,61 +3379,63 @@ var file_control_proto_depIdxs = []int32{
 	22, // 24: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
 	22, // 25: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
 	32, // 26: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	40, // 27: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	33, // 28: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	54, // 29: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 30: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	50, // 31: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	55, // 32: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	56, // 33: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	44, // 34: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	0,  // 35: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 36: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 37: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	57, // 38: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 39: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 40: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 41: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	19, // 42: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	41, // 43: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	43, // 44: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	23, // 45: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	25, // 46: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	27, // 47: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	28, // 48: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	29, // 49: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	31, // 50: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	34, // 51: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	36, // 52: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	37, // 53: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	38, // 54: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	48, // 55: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	46, // 56: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	49, // 57: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	13, // 58: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 59: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 60: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	20, // 61: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	42, // 62: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	45, // 63: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	24, // 64: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	26, // 65: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	22, // 66: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	22, // 67: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	30, // 68: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	33, // 69: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	35, // 70: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	40, // 71: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	40, // 72: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	39, // 73: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 74: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	47, // 75: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 76: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	58, // [58:77] is the sub-list for method output_type
-	39, // [39:58] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	35, // 27: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	41, // 28: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	33, // 29: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	55, // 30: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	56, // 31: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 32: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	51, // 33: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	57, // 34: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	58, // 35: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	45, // 36: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	0,  // 37: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 38: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 39: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	59, // 40: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 41: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 42: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 43: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	19, // 44: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	42, // 45: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	44, // 46: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	23, // 47: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	25, // 48: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	27, // 49: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	28, // 50: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	29, // 51: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	31, // 52: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	34, // 53: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	37, // 54: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	38, // 55: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	39, // 56: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	49, // 57: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	47, // 58: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	50, // 59: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	13, // 60: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 61: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 62: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	20, // 63: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	43, // 64: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	46, // 65: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	24, // 66: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	26, // 67: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	22, // 68: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	22, // 69: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	30, // 70: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	33, // 71: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	36, // 72: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	41, // 73: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	41, // 74: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	40, // 75: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 76: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	48, // 77: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 78: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	60, // [60:79] is the sub-list for method output_type
+	41, // [41:60] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3339,15 +3447,16 @@ func file_control_proto_init() {
 	file_record_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_control_proto_msgTypes[21].OneofWrappers = []any{}
+	file_control_proto_msgTypes[32].OneofWrappers = []any{}
 	file_control_proto_msgTypes[34].OneofWrappers = []any{}
-	file_control_proto_msgTypes[36].OneofWrappers = []any{}
+	file_control_proto_msgTypes[37].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   51,
+			NumMessages:   52,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

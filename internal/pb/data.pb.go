@@ -898,7 +898,9 @@ type SearchRequest struct {
 	Statistics *Statistics  `protobuf:"bytes,13,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	After      *SearchAfter `protobuf:"bytes,14,opt,name=after,proto3" json:"after,omitempty"`
 	// Return text references in place of titles and snippets.
-	DeferTexts    bool `protobuf:"varint,15,opt,name=defer_texts,json=deferTexts,proto3" json:"defer_texts,omitempty"`
+	DeferTexts bool `protobuf:"varint,15,opt,name=defer_texts,json=deferTexts,proto3" json:"defer_texts,omitempty"`
+	// Neither read nor fill the result cache.
+	BypassCache   bool `protobuf:"varint,40,opt,name=bypass_cache,json=bypassCache,proto3" json:"bypass_cache,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1036,13 @@ func (x *SearchRequest) GetAfter() *SearchAfter {
 func (x *SearchRequest) GetDeferTexts() bool {
 	if x != nil {
 		return x.DeferTexts
+	}
+	return false
+}
+
+func (x *SearchRequest) GetBypassCache() bool {
+	if x != nil {
+		return x.BypassCache
 	}
 	return false
 }
@@ -2393,7 +2402,7 @@ const file_data_proto_rawDesc = "" +
 	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"3\n" +
 	"\vSearchAfter\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\x92\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"\xb5\x04\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2415,7 +2424,8 @@ const file_data_proto_rawDesc = "" +
 	"statistics\x12/\n" +
 	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\x12\x1f\n" +
 	"\vdefer_texts\x18\x0f \x01(\bR\n" +
-	"deferTexts\"\x90\x01\n" +
+	"deferTexts\x12!\n" +
+	"\fbypass_cache\x18( \x01(\bR\vbypassCache\"\x90\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +

@@ -293,6 +293,7 @@ func (m *SearchRequest) CloneVT() *SearchRequest {
 	r.Statistics = m.Statistics.CloneVT()
 	r.After = m.After.CloneVT()
 	r.DeferTexts = m.DeferTexts
+	r.BypassCache = m.BypassCache
 	if rhs := m.Filter; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1106,6 +1107,9 @@ func (this *SearchRequest) EqualVT(that *SearchRequest) bool {
 		return false
 	}
 	if this.DeferTexts != that.DeferTexts {
+		return false
+	}
+	if this.BypassCache != that.BypassCache {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2443,6 +2447,18 @@ func (m *SearchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BypassCache {
+		i--
+		if m.BypassCache {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.DeferTexts {
 		i--
@@ -4029,6 +4045,9 @@ func (m *SearchRequest) SizeVT() (n int) {
 	}
 	if m.DeferTexts {
 		n += 2
+	}
+	if m.BypassCache {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6528,6 +6547,26 @@ func (m *SearchRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeferTexts = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassCache", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassCache = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -519,9 +519,12 @@ type Route struct {
 	Epoch              uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	ActiveGenerationId uint64                 `protobuf:"varint,2,opt,name=active_generation_id,json=activeGenerationId,proto3" json:"active_generation_id,omitempty"`
 	// The rollback target, or 0.
-	PreviousGenerationId uint64 `protobuf:"varint,3,opt,name=previous_generation_id,json=previousGenerationId,proto3" json:"previous_generation_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	PreviousGenerationId uint64   `protobuf:"varint,3,opt,name=previous_generation_id,json=previousGenerationId,proto3" json:"previous_generation_id,omitempty"`
+	Rollout              *Rollout `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// The previous generation answered only the organizations of a rollout, so no rollback leads to it.
+	PreviousWasNeverActive bool `protobuf:"varint,5,opt,name=previous_was_never_active,json=previousWasNeverActive,proto3" json:"previous_was_never_active,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -575,6 +578,90 @@ func (x *Route) GetPreviousGenerationId() uint64 {
 	return 0
 }
 
+func (x *Route) GetRollout() *Rollout {
+	if x != nil {
+		return x.Rollout
+	}
+	return nil
+}
+
+func (x *Route) GetPreviousWasNeverActive() bool {
+	if x != nil {
+		return x.PreviousWasNeverActive
+	}
+	return false
+}
+
+// The organizations that another generation than the active one answers. See package rollout.
+type Rollout struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	GenerationId   uint64                 `protobuf:"varint,1,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
+	GenerationName string                 `protobuf:"bytes,2,opt,name=generation_name,json=generationName,proto3" json:"generation_name,omitempty"`
+	Percent        float64                `protobuf:"fixed64,3,opt,name=percent,proto3" json:"percent,omitempty"`
+	// Sorted and distinct.
+	Orgs          []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Rollout) Reset() {
+	*x = Rollout{}
+	mi := &file_record_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Rollout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Rollout) ProtoMessage() {}
+
+func (x *Rollout) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
+func (*Rollout) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Rollout) GetGenerationId() uint64 {
+	if x != nil {
+		return x.GenerationId
+	}
+	return 0
+}
+
+func (x *Rollout) GetGenerationName() string {
+	if x != nil {
+		return x.GenerationName
+	}
+	return ""
+}
+
+func (x *Rollout) GetPercent() float64 {
+	if x != nil {
+		return x.Percent
+	}
+	return 0
+}
+
+func (x *Rollout) GetOrgs() []string {
+	if x != nil {
+		return x.Orgs
+	}
+	return nil
+}
+
 // All generations and the route. The control group commits it, and the controller appends it to
 // every partition, which keeps the highest revision.
 type Configuration struct {
@@ -590,7 +677,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -602,7 +689,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -615,7 +702,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -666,7 +753,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +765,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +778,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -753,7 +840,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +852,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +865,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -827,7 +914,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +926,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +939,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -882,7 +969,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +981,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +994,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -971,11 +1058,18 @@ const file_record_proto_rawDesc = "" +
 	"\x12snapshot_timestamp\x18\x04 \x01(\x06R\x11snapshotTimestamp\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12-\n" +
-	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\"\x85\x01\n" +
+	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\"\xf1\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x14active_generation_id\x18\x02 \x01(\x04R\x12activeGenerationId\x124\n" +
-	"\x16previous_generation_id\x18\x03 \x01(\x04R\x14previousGenerationId\"\xc0\x01\n" +
+	"\x16previous_generation_id\x18\x03 \x01(\x04R\x14previousGenerationId\x12/\n" +
+	"\arollout\x18\x04 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x129\n" +
+	"\x19previous_was_never_active\x18\x05 \x01(\bR\x16previousWasNeverActive\"\x85\x01\n" +
+	"\aRollout\x12#\n" +
+	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
+	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
+	"\apercent\x18\x03 \x01(\x01R\apercent\x12\x12\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xc0\x01\n" +
 	"\rConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
@@ -1026,7 +1120,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),    // 0: genswitch.v1.OperationKind
 	(*Key)(nil),           // 1: genswitch.v1.Key
@@ -1036,11 +1130,12 @@ var file_record_proto_goTypes = []any{
 	(*Operation)(nil),     // 5: genswitch.v1.Operation
 	(*Generation)(nil),    // 6: genswitch.v1.Generation
 	(*Route)(nil),         // 7: genswitch.v1.Route
-	(*Configuration)(nil), // 8: genswitch.v1.Configuration
-	(*Record)(nil),        // 9: genswitch.v1.Record
-	(*Split)(nil),         // 10: genswitch.v1.Split
-	(*Ancestor)(nil),      // 11: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),   // 12: genswitch.v1.SplitLimits
+	(*Rollout)(nil),       // 8: genswitch.v1.Rollout
+	(*Configuration)(nil), // 9: genswitch.v1.Configuration
+	(*Record)(nil),        // 10: genswitch.v1.Record
+	(*Split)(nil),         // 11: genswitch.v1.Split
+	(*Ancestor)(nil),      // 12: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),   // 13: genswitch.v1.SplitLimits
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -1048,18 +1143,19 @@ var file_record_proto_depIdxs = []int32{
 	0,  // 2: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	3,  // 3: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	4,  // 4: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	6,  // 5: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	7,  // 6: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	5,  // 7: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	8,  // 8: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 9: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	10, // 10: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 11: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	8,  // 5: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	6,  // 6: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	7,  // 7: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	5,  // 8: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	9,  // 9: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 10: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	11, // 11: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 12: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1073,7 +1169,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/rollout"
 	"github.com/genswitch/genswitch/internal/search"
 	"github.com/genswitch/genswitch/internal/segment"
 	"github.com/genswitch/genswitch/internal/store"
@@ -38,7 +39,8 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 		}
 		s.indexer.Pacer.RecordWait(time.Since(start))
 		var key cacheKey
-		if s.cache != nil {
+		usesCache := s.cache != nil && !request.BypassCache
+		if usesCache {
 			if key, err = buildCacheKey(current, settings.Id, view.Catalog, request); err != nil {
 				return nil, err
 			}
@@ -71,7 +73,7 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 			}
 			return nil, err
 		}
-		if s.cache != nil && !view.IsStale {
+		if usesCache && !view.IsStale {
 			s.cache.Set(key, execution.response)
 		}
 		return execution.response, nil
@@ -100,7 +102,7 @@ func (s *state) selectGeneration(request *pb.SearchRequest) (*generation.Generat
 		return nil, err
 	}
 	if request.GenerationName == "" {
-		return s.generations[generation.ID(s.configuration.Route.ActiveGenerationId)], nil
+		return s.generations[generation.ID(rollout.GetGenerationID(s.configuration.Route, request.Org))], nil
 	}
 	for _, description := range s.configuration.Generations {
 		if description.Name == request.GenerationName && description.Ready {

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/rollout"
 )
 
 const (
@@ -96,11 +97,11 @@ func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Recor
 }
 
 func (s *state) checkIndexingLag(operations []*pb.Operation, maxLag time.Duration) error {
-	active := s.generations[generation.ID(s.configuration.Route.GetActiveGenerationId())]
 	for i, operation := range operations {
 		if i > 0 && operation.Org == operations[i-1].Org {
 			continue
 		}
+		active := s.generations[generation.ID(rollout.GetGenerationID(s.configuration.Route, operation.Org))]
 		if org := s.catalog.GetOrg(operation.Org); org != nil && active != nil {
 			if lag := active.GetReplayLag(org); lag > maxLag {
 				return apierror.New(apierror.Overloaded, "indexing of organization %q lags by %s, limit %s", org.Name, lag.Round(time.Millisecond), maxLag)

@@ -62,7 +62,7 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: generationPattern + "/pause", class: classAdmin, handle: (*server).handlePauseGeneration},
 	{method: "POST", pattern: generationPattern + "/resume", class: classAdmin, handle: (*server).handleResumeGeneration},
 	{method: "POST", pattern: generationPattern + "/verify", class: classAdmin, handle: (*server).handleVerifyGeneration, isLongRunning: true},
-	{method: "POST", pattern: generationPattern + "/cutover", class: classAdmin, handle: (*server).handleCutover, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "POST", pattern: generationPattern + "/cutover", class: classAdmin, handle: (*server).handleCutover, maxBodyBytes: maxSearchBodyBytes, isLongRunning: true},
 	{method: "POST", pattern: "/v1/rollback", class: classAdmin, handle: (*server).handleRollback, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "GET", pattern: "/v1/route", class: classAdmin, handle: (*server).handleGetRoute},
 	{method: "GET", pattern: "/v1/cluster", class: classAdmin, handle: (*server).handleGetCluster},

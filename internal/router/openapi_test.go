@@ -76,7 +76,7 @@ func TestOpenAPISchemasMatchTypes(t *testing.T) {
 		"BulkItem": bulkItem{}, "BulkResponse": bulkResponseJSON{}, "Changes": changesResponseJSON{}, "SearchRequest": searchRequestJSON{},
 		"Hit": hitJSON{}, "SearchResponse": searchResponseJSON{}, "CreateGeneration": createGenerationJSON{}, "Progress": progressJSON{},
 		"Generation": generationJSON{}, "Check": checkJSON{}, "Verification": verificationJSON{}, "Cutover": cutoverJSON{},
-		"Rollback": rollbackJSON{}, "Route": routeJSON{}, "AnalyzeRequest": analyzeRequestJSON{}, "Analysis": analyzeResponseJSON{},
+		"Rollback": rollbackJSON{}, "Route": routeJSON{}, "Rollout": rolloutJSON{}, "AnalyzeRequest": analyzeRequestJSON{}, "Analysis": analyzeResponseJSON{},
 		"Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
 		"GroupStatus": clustermap.GroupStatus{}, "ReplicaStatus": clustermap.ReplicaStatus{},
 	} {

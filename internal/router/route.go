@@ -2,19 +2,25 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"strings"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/rollout"
 )
 
 type checkJSON struct {
-	Name   string `json:"name"`
-	Passed bool   `json:"passed"`
-	Detail string `json:"detail"`
+	Name      string   `json:"name"`
+	Passed    bool     `json:"passed"`
+	Detail    string   `json:"detail"`
+	Measured  *float64 `json:"measured"`
+	Threshold float64  `json:"threshold"`
+	Unit      string   `json:"unit"`
 }
 
 type verificationJSON struct {
@@ -24,22 +30,32 @@ type verificationJSON struct {
 
 func formatChecks(gate *pb.GateResult) (checks []checkJSON) {
 	for _, check := range gate.GetChecks() {
-		checks = append(checks, checkJSON{check.Name, check.Passed, check.Detail})
+		checks = append(checks, checkJSON{check.Name, check.Passed, check.Detail, check.Measured, check.Threshold, check.Unit})
 	}
 	return checks
 }
 
 type routeJSON struct {
-	Active            string   `json:"active"`
-	Previous          *string  `json:"previous"`
-	Epoch             uint64   `json:"epoch"`
-	PendingPartitions []uint32 `json:"pending_partitions"`
+	Active            string       `json:"active"`
+	Previous          *string      `json:"previous"`
+	Epoch             uint64       `json:"epoch"`
+	PendingPartitions []uint32     `json:"pending_partitions"`
+	Rollout           *rolloutJSON `json:"rollout,omitzero"`
+}
+
+type rolloutJSON struct {
+	Generation string   `json:"generation"`
+	Percent    float64  `json:"percent"`
+	Orgs       []string `json:"orgs"`
 }
 
 func formatRoute(route *pb.RouteInfo) *routeJSON {
 	formatted := &routeJSON{Active: route.GetActive(), Epoch: route.GetEpoch(), PendingPartitions: route.GetPendingPartitions()}
 	if route.GetPrevious() != "" {
 		formatted.Previous = &route.Previous
+	}
+	if current := route.GetRollout(); current != nil {
+		formatted.Rollout = &rolloutJSON{current.GenerationName, current.Percent, current.Orgs}
 	}
 	return formatted
 }
@@ -63,15 +79,37 @@ type cutoverJSON struct {
 	Orgs    jsontext.Value `json:"orgs"`
 }
 
+// parseStage returns nil if the cutover moves all organizations. A null or empty field is an error,
+// so that a client's unset variable does not move them all.
+func parseStage(body cutoverJSON) (*pb.Stage, error) {
+	stage := &pb.Stage{}
+	if body.Percent != nil && (json.Unmarshal(body.Percent, &stage.Percent) != nil || stage.Percent < rollout.MinPercent || stage.Percent > 100) {
+		return nil, newInvalidError("percent is %.40s, expected a number from %v to 100", body.Percent, rollout.MinPercent)
+	}
+	if body.Orgs != nil && (json.Unmarshal(body.Orgs, &stage.Orgs) != nil || len(stage.Orgs) == 0 || len(stage.Orgs) > rollout.MaxOrgCount) {
+		return nil, newInvalidError("orgs must be an array of 1 to %d organizations", rollout.MaxOrgCount)
+	}
+	for i, org := range stage.Orgs {
+		if err := validateIdentifier(fmt.Sprintf("orgs[%d]", i), org); err != nil {
+			return nil, err
+		}
+	}
+	if stage.Percent == 100 || body.Percent == nil && body.Orgs == nil {
+		return nil, nil
+	}
+	return stage, nil
+}
+
 func (s *server) handleCutover(ctx context.Context, x *exchange) (response, error) {
 	var body cutoverJSON
 	if err := decodeOptionalJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
-	if body.Percent != nil || body.Orgs != nil {
-		return response{}, newInvalidError("percent and orgs are not supported: a cutover moves all organizations")
+	stage, err := parseStage(body)
+	if err != nil {
+		return response{}, err
 	}
-	reply, err := callControl(ctx, s, pb.ControlClient.Cutover, &pb.CutoverRequest{Name: x.name, IfEpoch: body.IfEpoch})
+	reply, err := callControl(ctx, s, pb.ControlClient.Cutover, &pb.CutoverRequest{Name: x.name, IfEpoch: body.IfEpoch, Stage: stage})
 	if reply.GetFailedGate() == nil {
 		return formatSwitch(reply.GetRoute()), err
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/rollout"
 )
 
 const generationRetryDelay = 20 * time.Millisecond
@@ -34,7 +35,7 @@ func (d *distributedSearch) run(ctx context.Context, hint *pb.Configuration) (*p
 		return d.scoreWithStableMemberships(ctx, &pb.SearchResponse{GenerationId: d.query.GenerationId, Statistics: d.query.Statistics, Principals: principals})
 	}
 	for {
-		reply, err := d.gatherStatistics(ctx, guessGenerationID(hint, d.query.GenerationName))
+		reply, err := d.gatherStatistics(ctx, guessGenerationID(hint, d.query.Org, d.query.GenerationName))
 		if err == nil {
 			reply, err = d.scoreWithStableMemberships(ctx, reply)
 		}
@@ -50,9 +51,9 @@ func (d *distributedSearch) run(ctx context.Context, hint *pb.Configuration) (*p
 }
 
 // guessGenerationID returns the generation that the home partition will probably name, or 0.
-func guessGenerationID(hint *pb.Configuration, name string) uint64 {
+func guessGenerationID(hint *pb.Configuration, org, name string) uint64 {
 	if name == "" {
-		return hint.GetRoute().GetActiveGenerationId()
+		return rollout.GetGenerationID(hint.GetRoute(), org)
 	}
 	for _, generation := range hint.GetGenerations() {
 		if generation.Name == name {
@@ -68,7 +69,7 @@ func (d *distributedSearch) gatherStatistics(ctx context.Context, guessedID uint
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	buildRequest := func(generationID uint64) *pb.SearchRequest {
-		return &pb.SearchRequest{Org: d.query.Org, Query: d.query.Query, MatchAny: d.query.MatchAny, StatisticsOnly: true, GenerationId: generationID}
+		return &pb.SearchRequest{Org: d.query.Org, Query: d.query.Query, MatchAny: d.query.MatchAny, StatisticsOnly: true, BypassCache: d.query.BypassCache, GenerationId: generationID}
 	}
 	var others []*pb.SearchResponse
 	var speculation errgroup.Group

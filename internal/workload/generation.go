@@ -66,7 +66,22 @@ func convertRoute(route *client.Route) *history.Route {
 	if route == nil {
 		return nil
 	}
-	return &history.Route{Active: route.Active, Epoch: route.Epoch, Pending: len(route.PendingPartitions) > 0}
+	converted := &history.Route{Active: route.Active, Epoch: route.Epoch, Pending: len(route.PendingPartitions) > 0}
+	if rollout := route.Rollout; rollout != nil {
+		converted.Rollout = &history.Rollout{Generation: rollout.Generation, Stage: history.Stage{Percent: rollout.Percent, Orgs: rollout.Orgs}}
+	}
+	return converted
+}
+
+func buildCutoverRequest(call *history.Admin) client.CutoverRequest {
+	request := client.CutoverRequest{IfEpoch: call.IfEpoch}
+	if stage := call.Stage; stage != nil {
+		request.Orgs = stage.Orgs
+		if stage.Percent > 0 {
+			request.Percent = &stage.Percent
+		}
+	}
+	return request
 }
 
 // sendAdmin makes one attempt through the next router and records it. attempt may add to *call.
@@ -191,7 +206,7 @@ func (w *Workload) attemptSwitch(ctx context.Context, call history.Admin) error 
 	err = w.sendAdmin(ctx, &call, func(ctx context.Context, router *client.Client) (err error) {
 		var route *client.Route
 		if call.Op == history.AdminCutover {
-			route, err = router.CutOver(ctx, call.Generation, client.CutoverRequest{IfEpoch: call.IfEpoch})
+			route, err = router.CutOver(ctx, call.Generation, buildCutoverRequest(&call))
 		} else {
 			route, err = router.RollBack(ctx, client.RollbackRequest{From: call.Generation, IfEpoch: call.IfEpoch})
 		}
@@ -219,9 +234,16 @@ func isSwitchIncomplete(err error) bool {
 
 // CutOver retries a cutover, also after a failed gate, until every partition has committed it.
 func (w *Workload) CutOver(ctx context.Context, name string) error {
+	return w.cutOverStage(ctx, name, nil)
+}
+
+// cutOverStage is CutOver for the organizations of stage, or for all if it is nil.
+func (w *Workload) cutOverStage(ctx context.Context, name string, stage *history.Stage) error {
 	return w.retryUntilDone(ctx, "cut over to "+name,
 		func(err error) bool { return isSwitchIncomplete(err) || isGateRefusal(err) },
-		func() error { return w.attemptSwitch(ctx, history.Admin{Op: history.AdminCutover, Generation: name}) })
+		func() error {
+			return w.attemptSwitch(ctx, history.Admin{Op: history.AdminCutover, Generation: name, Stage: stage})
+		})
 }
 
 // RollBack retries a rollback until every partition has committed it.

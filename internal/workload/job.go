@@ -17,15 +17,18 @@ var ErrGateBypassed = errors.New("the cluster accepted a cutover to a paused gen
 // Phase is one step of the main job.
 type Phase string
 
-// The phases of the main job, in order.
+// The phases of the main job, in order. The three of the rollout occur only with Job.Stages.
 const (
-	PhaseBuild         Phase = "build"
-	PhaseCutover       Phase = "cutover"
-	PhaseServe         Phase = "serve"
-	PhaseRollback      Phase = "rollback"
-	PhaseServePrevious Phase = "serve_previous"
-	PhaseSecondCutover Phase = "second_cutover"
-	PhaseServeAgain    Phase = "serve_again"
+	PhaseBuild           Phase = "build"
+	PhaseCutover         Phase = "cutover"
+	PhaseServe           Phase = "serve"
+	PhaseRollback        Phase = "rollback"
+	PhaseServePrevious   Phase = "serve_previous"
+	PhaseRollout         Phase = "rollout"
+	PhaseRolloutRollback Phase = "rollout_rollback"
+	PhaseSecondRollout   Phase = "second_rollout"
+	PhaseSecondCutover   Phase = "second_cutover"
+	PhaseServeAgain      Phase = "serve_again"
 )
 
 // Job describes the main job.
@@ -39,6 +42,9 @@ type Job struct {
 	ProbeGate bool
 	// ServeDuration is the time to wait after each of the three switches.
 	ServeDuration time.Duration
+	// Stages, if any, are rolled out and rolled back before the second cutover, which then completes a
+	// rollout of the first of them. ServeDuration is shared among the stages.
+	Stages []history.Stage
 	// OnPhase, if set, is called at the start of each phase, before that phase's clock starts.
 	OnPhase func(Phase)
 	// OnProgress, if set, is called several times a second during the build.
@@ -76,19 +82,31 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 		}
 		return sleepFor(ctx, job.ServeDuration)
 	}
-	for _, step := range []struct {
+	type jobStep struct {
 		phase    Phase
 		run      func() error
 		duration *time.Duration
-	}{
+	}
+	steps := []jobStep{
 		{PhaseBuild, build, &timings.Build},
 		{PhaseCutover, cutOver, &timings.Cutover},
 		{PhaseServe, serve, nil},
 		{PhaseRollback, rollBack, &timings.Rollback},
 		{PhaseServePrevious, serve, nil},
-		{PhaseSecondCutover, cutOver, &timings.SecondCutover},
-		{PhaseServeAgain, serve, nil},
-	} {
+	}
+	if len(job.Stages) > 0 {
+		stageDuration := job.ServeDuration / time.Duration(len(job.Stages))
+		steps = append(steps,
+			jobStep{PhaseRollout, func() error { return w.rollOut(ctx, job.Generation, job.Stages, stageDuration) }, nil},
+			jobStep{PhaseRolloutRollback, func() error {
+				if err := rollBack(); err != nil {
+					return err
+				}
+				return sleepFor(ctx, stageDuration)
+			}, nil},
+			jobStep{PhaseSecondRollout, func() error { return w.rollOut(ctx, job.Generation, job.Stages[:1], stageDuration) }, nil})
+	}
+	for _, step := range append(steps, jobStep{PhaseSecondCutover, cutOver, &timings.SecondCutover}, jobStep{PhaseServeAgain, serve, nil}) {
 		w.MarkPhase(string(step.phase))
 		if job.OnPhase != nil {
 			job.OnPhase(step.phase)
@@ -105,6 +123,19 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 		}
 	}
 	return timings, nil
+}
+
+// rollOut cuts over each stage in turn, and serves for stageDuration after it.
+func (w *Workload) rollOut(ctx context.Context, name string, stages []history.Stage, stageDuration time.Duration) error {
+	for _, stage := range stages {
+		if err := w.cutOverStage(ctx, name, &stage); err != nil {
+			return err
+		}
+		if err := sleepFor(ctx, stageDuration); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // buildGeneration returns the size of the snapshot once the generation is ready.

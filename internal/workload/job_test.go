@@ -73,7 +73,9 @@ func checkMainJob(t *testing.T, followerCount int) {
 		t.Fatalf("load: progress %+v, error %v", progress, err)
 	}
 	stop := w.StartTraffic(Traffic{QueriesPerSecond: 80, EditsPerSecond: 50, PermissionChangesPerSecond: 20, ProbeShare: 1, StillPeriod: 2 * time.Second})
-	timings, err := w.RunMainJob(ctx, Job{ProbeGate: true, ServeDuration: 2 * time.Second})
+	timings, err := w.RunMainJob(ctx, Job{
+		ProbeGate: true, ServeDuration: 2 * time.Second, Stages: []history.Stage{{Orgs: []string{largestOrg}}, {Percent: 30}, {Percent: 70}},
+	})
 	stop()
 	if err != nil {
 		t.Fatal(err)
