@@ -47,6 +47,19 @@ func (g *Group) GetForkVoters() []uint64 {
 	return voters
 }
 
+// CheckForkVoters returns ReplicaNotReady unless voters are exactly the placement. A founder that the
+// parent is about to remove may never apply the entry, and the fork would count its vote for ever.
+func (g *Group) CheckForkVoters(voters []uint64) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	p := &g.placement
+	if p.version < g.state.Membership.GetPlacementVersion() || len(voters) != len(p.nodes) ||
+		slices.ContainsFunc(voters, func(voter uint64) bool { return !g.isMemberPlaced(voter) }) {
+		return g.newNotReadyError("is changing its voters")
+	}
+	return nil
+}
+
 // isEmpty is true until the first snapshot of a replica that started without the group's state.
 func (g *Group) isEmpty() bool { return g.state.LastIndex == 0 }
 

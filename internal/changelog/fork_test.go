@@ -209,3 +209,22 @@ func (c *testCluster) truncateParentLog(nodeIndexes ...int) {
 		})
 	}
 }
+
+func TestVoterThatIsBeingReplacedFoundsNoFork(t *testing.T) {
+	const spareNode = 3
+	c, _ := startParent(t, 1, 4)
+	group, _ := c.findReplica(nodeA, parentID)
+	isAllowed := func() bool { return group.CheckForkVoters(group.GetForkVoters()) == nil }
+	c.setPlacement(nodeA, nodeB, nodeC)
+	c.waitUntil("a fork is allowed", isAllowed)
+	earlierVoters := group.GetForkVoters()
+
+	c.stopNode(spareNode)
+	c.setPlacement(nodeA, nodeB, spareNode)
+	c.waitUntil("a fork is refused", func() bool { return !isAllowed() })
+	c.startNode(spareNode)
+	c.waitUntil("a fork is allowed again", isAllowed)
+	if group.CheckForkVoters(earlierVoters) == nil {
+		t.Errorf("the voters %x are accepted after C was removed", earlierVoters)
+	}
+}

@@ -70,6 +70,9 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 			return nil, apierror.New(apierror.InvalidRequest, "no key divides partition %d", r.id)
 		}
 		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Voters: group.GetForkVoters()}
+		if err := group.CheckForkVoters(split.Voters); err != nil {
+			return nil, err
+		}
 		result, err := proposeRecord(ctx, group, &pb.Record{Split: split}, changelog.ClassUrgent)
 		if err != nil {
 			return nil, err
