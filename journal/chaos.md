@@ -29,6 +29,8 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 | Seeds | Symptom | Cause | Fix | Focused test |
 | --- | --- | --- | --- | --- |
 | 283 | 89 violations of `no_earlier_route` | **A wrong answer from the Go client.** A rollback was canceled with another request's 409 as the context's cause. net/http wraps the cause, `errors.As` found the 409, and `IsOutcomeUnknown` said "not applied" of a rollback that took effect. Any caller that writes from an errgroup could hit this. | A transport error no longer wraps an `Error`. | `TestWriteCanceledByAnotherRefusalHasUnknownOutcome` |
+| 3048, 3195 | A new partition never gets a leader | A split named the parent's four voters as founders while the parent was removing one. That one never applied the split, or was a retired identity, so the child lost its majority, or its disk proof waited for ever, after a single further fault. | A split is refused until the parent's voters are its placement. | `TestVoterThatIsBeingReplacedFoundsNoFork` |
+| 3037 | A partition loses its majority after one node dies | A node returned with a disk from before it became a voter. The status compared nodes, not members, so the new learner passed for the forgotten voter and the cluster was reported healthy. `cluster --check` would have told an operator to go on. | The status lists one node for each voting member, and a learner never lists its own node. | `TestStatusDistinguishesForgottenVoterFromItsReplacement` |
 | 1, 20 | A node exits at every start | Pebble reports a truncated table with a plain error, so the node did not rejoin. | It counts as corruption. | `TestDamagedFileIsHarmlessOrReportedAsCorruption` |
 | 24, 322 | A node panics at every start | Pebble 2.1.7 passes nil metadata to its own corruption report when a blob file's footer is damaged. | Texts moved to the store's own files, so there are no blob files. | The same |
 | 12 | A node exits on a full disk | `ENOSPC` from a state machine's `Sync` was fatal, though it only has to postpone the log's compaction. | Compaction is retried. After any other fatal `ENOSPC`, the node reopens its data instead of exiting. | `TestFullDiskOnlyPostponesCompaction` |
@@ -44,3 +46,16 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 
 A wrong first guess about seed 283: the run had already been aborted, so the violations looked like an artifact of the abort. The history
 showed the rollback as `refused`, with another request's error text.
+
+## Campaigns
+
+Each on separate 4-core virtual machines, three runs at a time on each.
+
+| Seeds | Kinds | Completed runs | Faults | Failed runs | Violations | Median run |
+| --- | --- | --- | --- | --- | --- | --- |
+| 101 to 352 | 27 | 252 | 2,932 | 23 | 89, all in seed 283 | 39 s |
+| From 1001 | 30, with splits | 249 | 3,117 | 1 | 0 | 48 s |
+| 3001 to 3216 | 33, with moves and drains | 216 | 2,706 | 3 | 0 | 62 s |
+
+The second campaign was cut off after 170 s, and its unfinished runs are not counted, so it could have hidden a slow recovery. Two of its
+runs, among them the failed one, used the race detector, with which a run takes about three minutes.

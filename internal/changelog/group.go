@@ -197,7 +197,7 @@ func (g *Group) GetStatus() GroupStatus {
 	return GroupStatus{
 		ID: g.id, Leader: g.leader.getNodeID(), IsLeader: g.isLeader(),
 		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
-		Voters: collectNodeIDs(membership.GetVoters()), Learners: collectNodeIDs(membership.GetLearners()),
+		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
 		PlacementVersion: membership.GetPlacementVersion(),
 		Unproven:         g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()),
 		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,

@@ -33,6 +33,17 @@ func collectNodeIDs(members []uint64) (nodes []NodeID) {
 	return nodes
 }
 
+// listVoterNodes returns the node of each voter, as local reports them. A member that its node has
+// forgotten must pass neither for its replacement nor for nothing: it still counts in the quorum.
+func listVoterNodes(voters []uint64, local memberID) (nodes []NodeID) {
+	for _, voter := range voters {
+		if nodeID := memberID(voter).getNodeID(); nodeID != local.getNodeID() || slices.Contains(voters, uint64(local)) {
+			nodes = append(nodes, nodeID)
+		}
+	}
+	return nodes
+}
+
 func listMembers(membership *pb.RaftMembership) []uint64 {
 	return slices.Concat(membership.GetVoters(), membership.GetLearners())
 }

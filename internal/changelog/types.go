@@ -78,7 +78,9 @@ type GroupStatus struct {
 	Leader                          NodeID
 	IsLeader                        bool
 	Term, CommitIndex, AppliedIndex uint64
-	// Voters and Learners are empty until a new replica has received its first snapshot.
+	// Voters and Learners are empty until a new replica has received its first snapshot. While a
+	// node's forgotten member is being replaced, Voters can name that node twice. It names this node
+	// only if this replica votes.
 	Voters, Learners []NodeID
 	// PlacementVersion is the version recorded by the last applied membership change.
 	PlacementVersion uint64
