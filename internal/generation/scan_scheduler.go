@@ -3,6 +3,7 @@ package generation
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,6 +17,8 @@ type scanScheduler struct {
 	copySlots chan struct{}
 	// floorSlot is held by the one unit that runs at normal priority because it was starved.
 	floorSlot chan struct{}
+	// finishedCount counts the units that idle-priority workers have finished.
+	finishedCount atomic.Uint64
 
 	mutex  sync.Mutex
 	queues map[*bulkScan]*unitQueue

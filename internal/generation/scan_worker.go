@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// A worker under SCHED_IDLE gets almost no CPU on a saturated node. If its unit takes longer than
-	// starvationTimeout plus its size at starvationBytesPerSecond, it runs again at normal priority,
-	// on at most half of one core per node. That floor makes a build end on any node.
+	// A worker under SCHED_IDLE gets almost no CPU on a saturated node. If none of the node's workers
+	// finishes within starvationTimeout plus a unit's size at starvationBytesPerSecond, that unit runs
+	// again at normal priority, on at most half of one core. That floor makes a build end on any node.
 	starvationTimeout        = time.Second
 	starvationBytesPerSecond = 8 << 20
 )
@@ -99,6 +99,7 @@ func (w *workerSlot) buildUnit(g *Generation, built *unit, file *pendingFile) (e
 		w.stopWorker()
 	}
 	if !isStarved {
+		w.scheduler.finishedCount.Add(1)
 		return err
 	}
 	start := time.Now()
@@ -118,16 +119,18 @@ func (w *workerSlot) buildUnit(g *Generation, built *unit, file *pendingFile) (e
 	return w.scheduler.feedWorker(g.context, worker, g, built, file, &pacedTime)
 }
 
-// waitForStarvation returns true, holding floorSlot, if a unit is overdue before ctx ends. Time
-// that the pacer imposed does not count.
+// waitForStarvation returns true, holding floorSlot, if a unit is overdue before ctx ends. A unit
+// that the pacer holds back is not starved.
 func (c *scanScheduler) waitForStarvation(ctx context.Context, built *unit, pacedTime *atomic.Int64) bool {
-	deadline := time.Now().Add(starvationTimeout + time.Duration(built.bytes)*time.Second/starvationBytesPerSecond)
-	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) + time.Duration(pacedTime.Load()) {
+	timeout := starvationTimeout + time.Duration(built.bytes)*time.Second/starvationBytesPerSecond
+	for isStarved := false; !isStarved; {
+		finishedCount := c.finishedCount.Load()
 		select {
-		case <-time.After(max(remaining, starvationTimeout)):
+		case <-time.After(timeout):
 		case <-ctx.Done():
 			return false
 		}
+		isStarved = time.Duration(pacedTime.Swap(0)) < timeout/4 && c.finishedCount.Load() == finishedCount
 	}
 	select {
 	case c.floorSlot <- struct{}{}:
