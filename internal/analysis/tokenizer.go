@@ -41,12 +41,45 @@ func tokenizeRuns(p *pipeline, start, end int, classes runeClass, isMember bool)
 	}
 }
 
-// tokenizeWords adds each UAX #29 word segment that holds a letter or a number.
+// isolatedRuneBytes is the UTF-8 length of every rune that startsWithIsolatedRune accepts.
+const isolatedRuneBytes = 3
+
+// startsWithIsolatedRune reports whether text starts with a common Han character or a hiragana
+// letter. UAX #29 breaks before each of them, and after it unless a mark or format character follows.
+func startsWithIsolatedRune(text []byte) bool {
+	if len(text) < isolatedRuneBytes || text[0]&0xf0 != 0xe0 {
+		return false
+	}
+	r := rune(text[0]&0x0f)<<12 | rune(text[1]&0x3f)<<6 | rune(text[2]&0x3f)
+	return r >= 0x4e00 && r <= 0x9fff || r >= 0x3041 && r <= 0x3096
+}
+
+// tokenizeWords is tokenizeSegments, without calling the segmenter inside a run of isolated runes.
+func tokenizeWords(p *pipeline, start, end int) {
+	text := p.termBytes[:end]
+	for offset := start; offset < end; {
+		next := offset + isolatedRuneBytes
+		if !startsWithIsolatedRune(text[offset:]) || next < end && !startsWithIsolatedRune(text[next:]) {
+			offset++
+			continue
+		}
+		if start < offset {
+			tokenizeSegments(p, start, offset)
+		}
+		p.addToken(offset, next, classCaseless|classCJK)
+		start, offset = next, next
+	}
+	if start < end {
+		tokenizeSegments(p, start, end)
+	}
+}
+
+// tokenizeSegments adds each UAX #29 word segment that holds a letter or a number.
 //
 // The standard attaches marks to a preceding space, and direction marks and narrow no-break spaces to the adjacent
 // word. No query would contain those, so a token starts at the segment's first letter, number or connector, and
 // excludes trailing spaces and format characters.
-func tokenizeWords(p *pipeline, start, end int) {
+func tokenizeSegments(p *pipeline, start, end int) {
 	segments := words.FromBytes(p.termBytes[start:end])
 	for segments.Next() {
 		tokenStart, tokenEnd := -1, 0
