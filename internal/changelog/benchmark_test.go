@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 )
@@ -77,12 +78,29 @@ func BenchmarkPropose(b *testing.B) {
 	}
 }
 
+// BenchmarkFollowerReadBarrier also reports the CPU time of all three nodes, the writer's included.
 func BenchmarkFollowerReadBarrier(b *testing.B) {
-	for _, clientCount := range []int{1, 64} {
-		b.Run(fmt.Sprint("clients=", clientCount), func(b *testing.B) {
+	for _, load := range []struct{ clientCount, writerCount int }{{1, 0}, {64, 0}, {1, 1}} {
+		b.Run(fmt.Sprintf("clients=%d/writers=%d", load.clientCount, load.writerCount), func(b *testing.B) {
 			c := startBenchmarkCluster(b, 1)
+			leader, _ := c.findReplica(c.waitForLeader(1), 1)
 			group, _ := c.findReplica((c.waitForLeader(1)+1)%3, 1)
-			runClients(b, clientCount, func(int) error { return group.WaitForReadBarrier(context.Background()) })
+			ctx, cancel := context.WithCancel(b.Context())
+			var writers sync.WaitGroup
+			for range load.writerCount {
+				writers.Go(func() {
+					for ctx.Err() == nil {
+						_, _ = leader.Propose(ctx, encodeValue(1, 256), ClassEdit)
+					}
+				})
+			}
+			var before, after unix.Timespec
+			c.requireNoError(unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &before))
+			runClients(b, load.clientCount, func(int) error { return group.WaitForReadBarrier(ctx) })
+			c.requireNoError(unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &after))
+			b.ReportMetric(float64(after.Nano()-before.Nano())/1e3/float64(b.N), "CPU-us/op")
+			cancel()
+			writers.Wait()
 		})
 	}
 }
