@@ -24,6 +24,8 @@ type readRound struct {
 	requestTerm   uint64
 	requestLeader memberID
 	readIndex     uint64
+	// replied holds the voters that have answered.
+	replied []memberID
 	// done is closed once err is set.
 	done chan struct{}
 	err  error
@@ -86,7 +88,7 @@ func (g *Group) findUnreadableReason() string {
 // even before it has committed in its term, and after a restart that index may be too low.
 func (g *Group) canRequestReadIndex() bool {
 	if !g.isLeader() {
-		return g.leader != 0
+		return g.isInitialized()
 	}
 	return len(g.state.Membership.Voters) > 1 || g.log.getTerm(g.state.CommitIndex) == g.state.Term
 }
@@ -109,7 +111,7 @@ func (g *Group) requestReadIndex() {
 			g.wakeAllReplicas()
 		}
 		round.requestLeader, round.requestTerm, round.requestTick = g.leader, g.state.Term, g.tick
-		g.node.ReadIndex(round.requestContext)
+		g.requestLastIndexes(round)
 	}
 }
 
