@@ -7,8 +7,10 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/pb"
 )
 
 // roundTimeoutTicks bounds how long callers wait for one round, and so the number of rounds.
@@ -24,8 +26,6 @@ type readRound struct {
 	requestTerm   uint64
 	requestLeader memberID
 	readIndex     uint64
-	// replied holds the voters that have answered.
-	replied []memberID
 	// done is closed once err is set.
 	done chan struct{}
 	err  error
@@ -88,7 +88,7 @@ func (g *Group) findUnreadableReason() string {
 // even before it has committed in its term, and after a restart that index may be too low.
 func (g *Group) canRequestReadIndex() bool {
 	if !g.isLeader() {
-		return g.isInitialized()
+		return g.leader != 0
 	}
 	return len(g.state.Membership.Voters) > 1 || g.log.getTerm(g.state.CommitIndex) == g.state.Term
 }
@@ -111,8 +111,26 @@ func (g *Group) requestReadIndex() {
 			g.wakeAllReplicas()
 		}
 		round.requestLeader, round.requestTerm, round.requestTick = g.leader, g.state.Term, g.tick
-		g.requestLastIndexes(round)
+		g.node.ReadIndex(round.requestContext)
 	}
+}
+
+// answerReadIndex answers a follower's request at once if the two of them are a majority, and
+// reports whether it did. The request carries the term that the follower had after its round began,
+// so it proves what a heartbeat response would: no later term had a leader by then. This takes two
+// messages in place of six. A quiescent group uses heartbeats, which reset its election timeouts.
+func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage) bool {
+	voters := g.state.Membership.GetVoters()
+	if !g.isLeader() || g.isQuiescent || request.LogTerm != g.state.Term || sender == g.memberID || len(voters)/2+1 > 2 ||
+		!slices.Contains(voters, uint64(sender)) || !slices.Contains(voters, uint64(g.memberID)) ||
+		g.log.getTerm(g.state.CommitIndex) != g.state.Term {
+		return false
+	}
+	response := convertToRaftMessage(g.memberID, sender, &pb.RaftProtocolMessage{
+		Type: int32(raftpb.MsgReadIndexResp), Term: g.state.Term, Index: g.state.CommitIndex, Entries: request.Entries,
+	})
+	g.deliverMessage(response)
+	return true
 }
 
 func (b *readBarrier) confirmRound(readState raft.ReadState, appliedIndex uint64) {

@@ -148,7 +148,6 @@ func (g *Group) adoptMembership(membership *pb.RaftMembership) {
 }
 
 func (g *Group) configureRaft(next *pb.RaftMembership) {
-	g.failRoundsOfOldMembership()
 	for _, change := range listConfChanges(g.state.Membership, next) {
 		g.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
 	}

@@ -55,6 +55,10 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	}
 	body := convertFromRaftMessage(message)
 	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()
+	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil {
+		// See answerReadIndex. Raft does not use this field of the request.
+		body.LogTerm = g.node.BasicStatus().GetTerm()
+	}
 	// A forwarded MsgReadIndex names its origin, not this member.
 	outgoing := &pb.RaftMessage{GroupId: uint32(g.id), FromMemberId: message.GetFrom(), ToMemberId: uint64(recipient), Body: &pb.RaftMessage_Protocol{Protocol: body}}
 	if messageType != raftpb.MsgApp {
@@ -148,7 +152,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 			return
 		}
 	case raftpb.MsgReadIndex:
-		if !g.canRequestReadIndex() {
+		if !g.canRequestReadIndex() || g.answerReadIndex(sender, body) {
 			return
 		}
 	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp:

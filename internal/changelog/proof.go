@@ -124,12 +124,11 @@ func (h *Host) answerQuery(query *pb.RaftMessage) {
 
 func (g *Group) buildStateReply() *pb.RaftStateReply {
 	last := g.log.getLastID()
-	return &pb.RaftStateReply{Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: g.findCommittedMembership(), IsUnproven: g.proof != nil}
+	return &pb.RaftStateReply{Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: g.findCommittedMembership()}
 }
 
 func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 	g.learnMembership(reply.Membership)
-	g.countLastIndex(sender, reply)
 	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce {
 		g.proof.replies[sender] = reply
 		g.evaluateReplies()

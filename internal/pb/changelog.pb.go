@@ -628,12 +628,11 @@ func (x *RaftStateQuery) GetNonce() uint64 {
 }
 
 type RaftStateReply struct {
-	state      protoimpl.MessageState `protogen:"open.v1"`
-	IsUnproven bool                   `protobuf:"varint,30,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
-	Nonce      uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term       uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm   uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex  uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The newest membership that the sender knows to be committed.
 	Membership    *RaftMembership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -668,13 +667,6 @@ func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
 // Deprecated: Use RaftStateReply.ProtoReflect.Descriptor instead.
 func (*RaftStateReply) Descriptor() ([]byte, []int) {
 	return file_changelog_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *RaftStateReply) GetIsUnproven() bool {
-	if x != nil {
-		return x.IsUnproven
-	}
-	return false
 }
 
 func (x *RaftStateReply) GetNonce() uint64 {
@@ -1239,10 +1231,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"&\n" +
 	"\x0eRaftStateQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xd5\x01\n" +
-	"\x0eRaftStateReply\x12\x1f\n" +
-	"\vis_unproven\x18\x1e \x01(\bR\n" +
-	"isUnproven\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xb4\x01\n" +
+	"\x0eRaftStateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +

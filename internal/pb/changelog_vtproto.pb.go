@@ -230,7 +230,6 @@ func (m *RaftStateReply) CloneVT() *RaftStateReply {
 		return (*RaftStateReply)(nil)
 	}
 	r := new(RaftStateReply)
-	r.IsUnproven = m.IsUnproven
 	r.Nonce = m.Nonce
 	r.Term = m.Term
 	r.LastTerm = m.LastTerm
@@ -764,9 +763,6 @@ func (this *RaftStateReply) EqualVT(that *RaftStateReply) bool {
 		return false
 	}
 	if !this.Membership.EqualVT(that.Membership) {
-		return false
-	}
-	if this.IsUnproven != that.IsUnproven {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1556,18 +1552,6 @@ func (m *RaftStateReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.IsUnproven {
-		i--
-		if m.IsUnproven {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
-	}
 	if m.Membership != nil {
 		size, err := m.Membership.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2283,9 +2267,6 @@ func (m *RaftStateReply) SizeVT() (n int) {
 	if m.Membership != nil {
 		l = m.Membership.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.IsUnproven {
-		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3675,26 +3656,6 @@ func (m *RaftStateReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsUnproven", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsUnproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
