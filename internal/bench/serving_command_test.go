@@ -44,3 +44,16 @@ func TestWriteBenchmarkReadsItsWritesBack(t *testing.T) {
 		t.Error("no write was read back")
 	}
 }
+
+func TestLatencyBenchmarkFillsEveryCell(t *testing.T) {
+	var result bench.LatencyResult
+	runServingBenchmark(t, "latencies --queries=3", &result)
+	if len(result.Cells) == 0 || len(result.Cells)%15 != 0 {
+		t.Errorf("%d cells, expected 15 for each organization", len(result.Cells))
+	}
+	for _, cell := range result.Cells {
+		if cell.Latency.Count != 3 || cell.Latency.P50 <= 0 {
+			t.Errorf("cell %+v, expected 3 latencies", cell)
+		}
+	}
+}

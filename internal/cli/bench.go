@@ -15,7 +15,7 @@ import (
 )
 
 func newBenchCommand() *cobra.Command {
-	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
+	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchLatenciesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
 		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
 		newBenchGeneratorCommand())
 }

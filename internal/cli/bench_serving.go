@@ -47,3 +47,23 @@ closed-loop clients. Each clock stops when both generations have indexed the wri
 	command.Flags().IntVar(&clientCount, "clients", 0, "number of edits in flight (default 32 for each core)")
 	return command
 }
+
+func newBenchLatenciesCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "latencies",
+		Short: "Tabulate query latency and CPU time by organization size, searcher and query shape",
+		Long: `Start a cluster, load a corpus, cut over to a second generation and run the live load. Then measure
+each cell of the table with two closed-loop clients, on the otherwise idle cluster and without the
+result cache.`,
+	}
+	var f benchFlags
+	var queryCount int
+	f.attachRun(command, "serving", func(ctx context.Context) (benchResult, error) {
+		if err := checkPositiveFlags(command, "queries"); err != nil {
+			return nil, err
+		}
+		return bench.RunLatencies(ctx, f.config, queryCount)
+	})
+	command.Flags().IntVar(&queryCount, "queries", bench.DefaultCellQueryCount, "number of queries in each cell")
+	return command
+}

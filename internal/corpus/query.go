@@ -15,27 +15,18 @@ const queryWindowBytes = 1024
 func NewQueryText(source Source, random *rand.Rand, org Org) string {
 	words := drawWords(source, random, org)
 	drawWord := func() string { return words[random.IntN(len(words))] }
-	drawRun := func(wordCount int) string {
-		wordCount = min(wordCount, len(words))
-		start := random.IntN(len(words) - wordCount + 1)
-		return strings.Join(words[start:start+wordCount], " ")
-	}
 	switch choice := random.IntN(100); {
 	case choice < 80:
-		queryWords := make([]string, [...]int{1, 1, 1, 2, 2, 2, 3, 4}[random.IntN(8)])
-		for i := range queryWords {
-			queryWords[i] = drawWord()
-		}
-		return strings.Join(queryWords, " ")
+		return drawSample(words, random, [...]int{1, 1, 1, 2, 2, 2, 3, 4}[random.IntN(8)])
 	case choice < 88:
-		return `"` + drawRun(2+random.IntN(3)) + `"`
+		return `"` + drawRun(words, random, 2+random.IntN(3)) + `"`
 	case choice < 92:
-		return drawWord() + ` "` + drawRun(2) + `"`
+		return drawWord() + ` "` + drawRun(words, random, 2) + `"`
 	case choice < 98:
 		otherWords := drawWords(source, random, org)
 		return drawWord() + " -" + otherWords[random.IntN(len(otherWords))]
 	default:
-		return drawRun(20 + random.IntN(41))
+		return drawRun(words, random, 20 + random.IntN(41))
 	}
 }
 

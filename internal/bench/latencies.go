@@ -1,0 +1,145 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/history"
+	"github.com/genswitch/genswitch/internal/workload"
+)
+
+const (
+	// DefaultCellQueryCount makes the p99 of a cell its third slowest query.
+	DefaultCellQueryCount = 300
+
+	cellClientCount = 2
+	// orgSizeFactor is the least ratio between the sizes of two organizations of the table.
+	orgSizeFactor = 10
+)
+
+var searcherKinds = []string{"administrator", "agent", "end user"}
+
+// LatencyCell is the measurement of one kind of query.
+type LatencyCell struct {
+	DocumentCount int               `json:"documents"`
+	Searcher      string            `json:"searcher"`
+	Shape         corpus.QueryShape `json:"shape"`
+	Latency       history.Latency   `json:"latency"`
+	// CPUTime is that of the whole cluster for one query.
+	CPUTime time.Duration `json:"cpu_ns,omitempty"`
+}
+
+// LatencyResult is the outcome of RunLatencies.
+type LatencyResult struct {
+	// Cells is ordered by organization, searcher and shape.
+	Cells []LatencyCell `json:"cells"`
+	ServingResult
+}
+
+// RunLatencies measures each shape of query for each kind of searcher in organizations of every order
+// of magnitude. The live load runs first, and leaves the index with deletes and small segments. Only
+// its answers are checked: the cells are measured after it, without the result cache.
+func RunLatencies(ctx context.Context, config Config, cellQueryCount int) (*LatencyResult, error) {
+	result := new(LatencyResult)
+	config.NodeArguments = append(slices.Clone(config.NodeArguments), "--result-cache-mib=0")
+	return result, runServing(ctx, config, &result.ServingResult, func(ctx context.Context, run *servingRun) error {
+		if _, err := run.loadCorpus(ctx); err != nil {
+			return err
+		}
+		if err := run.addGeneration(ctx); err != nil {
+			return err
+		}
+		if _, err := run.measureStep(ctx, "Live load", workload.GetLiveTraffic(run.coreCount), result.Profile.WarmUpDuration); err != nil {
+			return err
+		}
+		run.monitor.waitUntilIdle(ctx)
+		source, random := run.workload.GetSource(), rand.New(rand.NewPCG(config.Seed, 0))
+		for _, layout := range selectOrgs(source.GetOrgs()) {
+			run.progress.printStep("Searching %d documents", layout.DocumentCount)
+			for _, searcher := range searcherKinds {
+				for _, shape := range corpus.QueryShapes {
+					cell, requests := LatencyCell{DocumentCount: layout.DocumentCount, Searcher: searcher, Shape: shape}, make([]client.SearchRequest, cellQueryCount)
+					for i := range requests {
+						requests[i] = cell.drawRequest(source, random, &layout)
+					}
+					if err := cell.measureRequests(ctx, run, layout.Name, requests); err != nil {
+						return err
+					}
+					result.Cells = append(result.Cells, cell)
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// selectOrgs returns the largest organization, and then one for each lower order of magnitude.
+func selectOrgs(orgs []corpus.Org) (selected []history.OrgLayout) {
+	for index, org := range orgs {
+		if index == 0 || org.DocumentCount*orgSizeFactor <= selected[len(selected)-1].DocumentCount {
+			selected = append(selected, history.NewOrgLayout(history.OrgIndex(index), org))
+		}
+	}
+	return selected
+}
+
+func (c *LatencyCell) drawRequest(source corpus.Source, random *rand.Rand, layout *history.OrgLayout) client.SearchRequest {
+	request, topic := client.SearchRequest{User: history.GetAdminName(0)}, layout.Org
+	switch c.Searcher {
+	case "agent":
+		request.User = history.GetAgentName(random.IntN(layout.AgentCount))
+	case "end user":
+		ticket := layout.DrawDocument(random)
+		request.User, topic.FirstDocument, topic.DocumentCount = layout.GetRequester(ticket), int(ticket), 1
+	}
+	if request.Query = corpus.NewShapedQueryText(source, random, topic, c.Shape); c.Shape.MatchesAny() {
+		request.Operator = client.OperatorOr
+	}
+	return request
+}
+
+func (c *LatencyCell) measureRequests(ctx context.Context, run *servingRun, org string, requests []client.SearchRequest) error {
+	latencies, startCPU := make([]time.Duration, len(requests)), run.monitor.readCPUUsage()
+	clients, ctx := errgroup.WithContext(ctx)
+	for first := range cellClientCount {
+		clients.Go(func() error {
+			for i := first; i < len(requests); i += cellClientCount {
+				start := time.Now()
+				if _, err := run.client.Search(ctx, org, requests[i]); err != nil {
+					return fmt.Errorf("search of shape %q in %s: %w", c.Shape, org, err)
+				}
+				latencies[i] = time.Since(start)
+			}
+			return nil
+		})
+	}
+	err := clients.Wait()
+	c.Latency = history.SummarizeDurations(latencies)
+	c.CPUTime = run.monitor.readCPUUsage().subtract(startCPU).getClusterTime() / time.Duration(len(requests))
+	return err
+}
+
+// WriteText writes one row for each organization and searcher.
+func (r *LatencyResult) WriteText(w io.Writer) error {
+	var text strings.Builder
+	text.WriteString("Milliseconds: p50 / p99 / CPU\n\nDocuments\tSearcher")
+	for _, shape := range corpus.QueryShapes {
+		fmt.Fprintf(&text, "\t%s", shape)
+	}
+	for row := range slices.Chunk(r.Cells, len(corpus.QueryShapes)) {
+		fmt.Fprintf(&text, "\n%d\t%s", row[0].DocumentCount, row[0].Searcher)
+		for _, cell := range row {
+			fmt.Fprintf(&text, "\t%.1f / %.1f / %.1f", 1e3*cell.Latency.P50.Seconds(), 1e3*cell.Latency.P99.Seconds(), 1e3*cell.CPUTime.Seconds())
+		}
+	}
+	return r.writeText(w, text.String()+"\n")
+}
