@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,6 +20,9 @@ type clusterRun struct {
 	commonFlags
 	config bench.Config
 	peer   opensearch.ClusterConfig
+
+	rehearsalDocumentCount int
+	rehearsalDuration      time.Duration
 }
 
 func (c *clusterComparison) newCommand() *cobra.Command {
@@ -45,8 +47,8 @@ func (c *clusterComparison) newCommand() *cobra.Command {
 	flags.IntVar(&r.peer.HeapGiB, "heap-gib", 6, "heap of each node (peer)")
 	flags.IntVar(&r.peer.ProcessorCount, "processors", 12, "CPUs for which each node sizes its thread pools, at most --cores (peer)")
 	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", true, "use the parallel garbage collector instead of G1 (peer)")
-	flags.IntVar(&c.rehearsalDocumentCount, "rehearsal-documents", c.rehearsalDocumentCount, "size of a discarded run that warms the JVMs (peer)")
-	flags.DurationVar(&c.peerWarmUpDuration, "peer-warm-up", c.peerWarmUpDuration, "time under traffic before the measurement (peer; default as for genswitch)")
+	flags.IntVar(&r.rehearsalDocumentCount, "rehearsal-documents", 10_000, "corpus size of the discarded runs that warm the JVMs (peer)")
+	flags.DurationVar(&r.rehearsalDuration, "rehearsal", 20*time.Second, "time under traffic in each of those runs (peer)")
 	flags.IntVar(&index.ShardCount, "shards", index.ShardCount, "primary shards of each index (peer)")
 	flags.IntVar(&index.SliceCount, "slices", index.SliceCount, "slices of the reindex (peer)")
 	flags.BoolVar(&index.IsSorted, "sorted", index.IsSorted, "sort segments by organization (peer)")
@@ -81,7 +83,6 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 	}
 	peer.NodeCount, config.Profile.CoreCount = config.Profile.NodeCount, len(peer.CPUs)
 	peer.ProcessorCount = min(peer.ProcessorCount, len(peer.CPUs))
-	config.Profile.WarmUpDuration = cmp.Or(r.peerWarmUpDuration, config.Profile.WarmUpDuration)
 	r.index.UsesPlainAnalysis = r.usesPlainAnalysis
 
 	slog.Info("starting OpenSearch", "nodes", peer.NodeCount, "cores", len(peer.CPUs))
@@ -90,27 +91,30 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, cluster.Destroy()) }()
-	if r.rehearsalDocumentCount > 0 {
-		rehearsal := config
-		rehearsal.CorpusPath, rehearsal.Profile.DocumentCount, rehearsal.Seed = "", r.rehearsalDocumentCount, config.Seed+1
-		rehearsal.Profile.ServeDuration = time.Second
-		figures, err := r.measureThroughGateway(ctx, cluster, rehearsal)
+	// The clients of one core leave CPU time to the JIT compilers. Under the full load, a cold JVM
+	// starves them and never catches up.
+	rehearsal := config
+	rehearsal.CorpusPath, rehearsal.Seed = "", config.Seed+1
+	rehearsal.Profile.DocumentCount, rehearsal.Profile.CoreCount = r.rehearsalDocumentCount, 1
+	rehearsal.Profile.WarmUpDuration, rehearsal.Profile.ServeDuration = r.rehearsalDuration, 300*time.Millisecond
+	for _, measure := range r.rehearsals {
+		figures, err := r.measureThroughGateway(ctx, cluster, measure, rehearsal)
 		if err != nil {
 			return "", fmt.Errorf("rehearsal: %w", err)
 		}
 		slog.Info("rehearsed", "figures", figures)
 	}
-	return r.measureThroughGateway(ctx, cluster, config)
+	return r.measureThroughGateway(ctx, cluster, r.measure, config)
 }
 
-func (r *clusterRun) measureThroughGateway(ctx context.Context, cluster *opensearch.Cluster, config bench.Config) (_ string, err error) {
+func (r *clusterRun) measureThroughGateway(ctx context.Context, cluster *opensearch.Cluster, measure measureFunc, config bench.Config) (_ string, err error) {
 	gateway, err := opensearch.StartGateway(ctx, cluster, r.index, slog.Default())
 	if err != nil {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, gateway.Close()) }()
 	config.RouterURLs, config.PeerProcessIDs = []string{gateway.URL}, cluster.GetProcessIDs()
-	figures, _, err := r.measure(ctx, config)
+	figures, _, err := measure(ctx, config)
 	if err != nil {
 		return "", err
 	}

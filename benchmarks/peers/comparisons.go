@@ -11,17 +11,17 @@ import (
 	"github.com/genswitch/genswitch/internal/history"
 )
 
+type measureFunc func(context.Context, bench.Config) (figures string, report *history.Report, err error)
+
 // clusterComparison is a measurement of package bench, with the sizes and the peer's settings that
 // its flags default to.
 type clusterComparison struct {
 	name, summary string
 	profile       bench.Profile
 	index         opensearch.IndexConfig
-	// rehearsalDocumentCount, if not 0, is the corpus size of a discarded run that warms the JVMs.
-	rehearsalDocumentCount int
-	// peerWarmUpDuration, if not 0, replaces the profile's on the peer.
-	peerWarmUpDuration time.Duration
-	measure            func(context.Context, bench.Config) (figures string, report *history.Report, err error)
+	measure       measureFunc
+	// rehearsals warm the peer's JVMs. Their figures are discarded.
+	rehearsals []measureFunc
 }
 
 func listClusterComparisons() []*clusterComparison {
@@ -33,16 +33,16 @@ func listClusterComparisons() []*clusterComparison {
 		LargestOrgPartitionCount: 4, WarmUpDuration: 5 * time.Second, ServeDuration: 2 * time.Second}
 	return []*clusterComparison{
 		{name: "reindex", summary: "MB per CPU-second of a rebuild without traffic", measure: measureReindex, profile: small,
-			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 1, SliceCount: 3}, rehearsalDocumentCount: 20_000},
+			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 1, SliceCount: 3}, rehearsals: []measureFunc{measureReindex}},
 		{name: "job", summary: "Seconds from the start of a rebuild to the switch, under the live load", measure: measureJob, profile: job,
-			index:                  opensearch.IndexConfig{ShardCount: 6, CopyCount: 3, SliceCount: 24, IsSorted: true, HasTermVectors: true, UsesSegmentReplication: true},
-			rehearsalDocumentCount: 10_000, peerWarmUpDuration: 15 * time.Second},
+			index:      opensearch.IndexConfig{ShardCount: 6, CopyCount: 3, SliceCount: 24, IsSorted: true, HasTermVectors: true, UsesSegmentReplication: true},
+			rehearsals: []measureFunc{measureWrites, measureQueries}},
 		{name: "queries", summary: "Highest query rate at a p99 of 150 ms, with live edits", measure: measureQueries, profile: small,
 			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 12, IsSorted: true, HasTermVectors: true,
 				UsesSegmentReplication: true, MergesAfterReindex: true},
-			peerWarmUpDuration: 30 * time.Second},
+			rehearsals: []measureFunc{measureQueries}},
 		{name: "writes", summary: "Bulk MB/s and durable single edits a second, with two indexes", measure: measureWrites, profile: writes,
-			index: opensearch.IndexConfig{ShardCount: 12, CopyCount: 3, SliceCount: 1}, rehearsalDocumentCount: 5_000, peerWarmUpDuration: 15 * time.Second},
+			index: opensearch.IndexConfig{ShardCount: 12, CopyCount: 3, SliceCount: 1}, rehearsals: []measureFunc{measureWrites}},
 	}
 }
 
