@@ -226,6 +226,21 @@ func TestOverloadRefusesClassesInOrder(t *testing.T) {
 	}
 }
 
+func TestProposalDoesNotOvertakeAWaiterOfItsClass(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, 1, 1, func(*Config) {})
+	c.appendValues(1, 1, 0)
+	group, _ := c.findReplica(nodeA, 1)
+	group.admissionTurns[ClassEdit] <- struct{}{}
+	_, behindErr := group.Propose(t.Context(), encodeValue(0, 0), ClassEdit)
+	_, urgentErr := group.Propose(t.Context(), encodeValue(0, 0), ClassUrgent)
+	<-group.admissionTurns[ClassEdit]
+	_, laterErr := group.Propose(t.Context(), encodeValue(0, 0), ClassEdit)
+	if !apierror.HasCode(behindErr, apierror.Overloaded) || urgentErr != nil || laterErr != nil {
+		t.Errorf("errors are %v, %v and %v, expected only the first, Overloaded", behindErr, urgentErr, laterErr)
+	}
+}
+
 // sizedFS reports a given amount of free space.
 type sizedFS struct {
 	vfs.FS

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -21,11 +22,12 @@ type fakeNode struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedNodeServer
 	pb.UnimplementedControlServer
-	id        uint64
-	leader    *atomic.Uint64
-	silent    atomic.Bool
-	refusal   atomic.Pointer[apierror.Error]
-	callCount atomic.Int64
+	id            uint64
+	leader        *atomic.Uint64
+	silent        atomic.Bool
+	refusal       atomic.Pointer[apierror.Error]
+	callCount     atomic.Int64
+	describeCount atomic.Int64
 }
 
 func (n *fakeNode) admitCall(ctx context.Context) error {
@@ -62,6 +64,7 @@ func (n *fakeNode) VerifyGeneration(ctx context.Context, _ *pb.VerifyGenerationR
 }
 
 func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
+	n.describeCount.Add(1)
 	if n.silent.Load() {
 		<-ctx.Done()
 		return nil, ctx.Err()
@@ -239,5 +242,28 @@ func TestControlCallEndsIfLeaderIsSilent(t *testing.T) {
 	f.nodes[1].silent.Store(true)
 	if _, err := f.callControl(); !apierror.HasCode(err, apierror.Unavailable) {
 		t.Fatalf("error is %v, expected unavailable", err)
+	}
+}
+
+func TestSlowCallsShareTheirLeaderLookups(t *testing.T) {
+	f := startFixture(t)
+	f.expectReply(f.callWrite, 1)
+	start := time.Now()
+	var calls sync.WaitGroup
+	for range 200 {
+		calls.Go(func() {
+			_, err := CallLeader(t.Context(), f.Dispatcher, 1, transport.BulkTraffic, func(context.Context, pb.DataClient) (bool, error) {
+				time.Sleep(3 * lookupInterval)
+				return true, nil
+			})
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	calls.Wait()
+	lookupCount := f.nodes[1].describeCount.Load() + f.nodes[2].describeCount.Load() + f.nodes[3].describeCount.Load()
+	if limit := int64(time.Since(start)/minLookupInterval) + 1; lookupCount > limit {
+		t.Errorf("200 slow calls made %d lookups, expected at most %d", lookupCount, limit)
 	}
 }

@@ -26,7 +26,7 @@ func describeRegisters(t *testing.T, writer *storetest.Writer) (lines []string) 
 		if document.IsLive() {
 			put, err = writer.BuildPut(document)
 		}
-		lines = append(lines, fmt.Sprint(document.Org, document.ID, document.Version, string(put.GetContent().GetText()), string(document.Attributes),
+		lines = append(lines, fmt.Sprintf("%q %q %d %q %q %d %q %q", document.Org, document.ID, document.Version, put.GetContent().GetText(), document.Attributes,
 			document.Acl.GetVersion(), document.Acl.GetAllow(), document.Acl.GetDeny()))
 		return err
 	}))
