@@ -14,6 +14,8 @@ import (
 type Org struct {
 	Name string
 	Hash uint64
+	// firstHash, if not 0, is the least document hash that the partition can hold.
+	firstHash uint64
 
 	principals principalNames
 	// dictionary is shared by the organizations of the catalog.
@@ -61,6 +63,10 @@ func (o *Org) getViewLocked() *View {
 
 // FindDocument returns the document whose current text has the given identity.
 func (o *Org) FindDocument(documentHash uint64, textTimestamp keyspace.Timestamp) (Ordinal, Entry, bool) {
+	// After a split, half of the documents in a child's segments end here.
+	if documentHash < o.firstHash {
+		return 0, Entry{}, false
+	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	ordinal, found := o.findOrdinalLocked(textTimestamp)

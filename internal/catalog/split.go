@@ -50,6 +50,7 @@ func (o *Org) getFirstHash(first keyspace.Key) uint64 {
 
 func (o *Org) copyDocuments(firstHash uint64, dictionary *attribute.Dictionary) *Org {
 	view, copied := o.GetView(), newOrg(o.Name, dictionary)
+	copied.firstHash = firstHash
 	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
 	// With equal principal IDs and dictionary entries, payloads are copied as they are.
 	names := o.principals.getNames()

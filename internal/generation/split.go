@@ -15,10 +15,12 @@ const maxLinkAttempts = 3
 // Fork opens the generation for a new partition whose catalog, documents, is a copy of a part of
 // g's. No text is analyzed again: it shares g's heap segments and hard links to g's files, in which
 // the other documents are dead. Neither catalog may change during the call.
-func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp) (*Generation, error) {
-	child, err := g.indexer.newGeneration(partition, peers, documents, clock, g.GetSettings())
+//
+// The child is usable once attach has returned. Only documents must not change until then.
+func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp) (child *Generation, attach func(), err error) {
+	child, err = g.indexer.newGeneration(partition, peers, documents, clock, g.GetSettings())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	heapSegments, err := g.linkFiles(child)
 	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
@@ -27,29 +29,32 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 	if err != nil {
 		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again", "directory", child.directory, "error", err)
 	}
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	isServing := g.scan.isStarted && g.scan.pendingCount == 0 && g.GetSettings().Ready
+	return child, func() { child.attachInherited(heapSegments, isServing) }, nil
+}
+
+// attachInherited attaches a fork's segments and starts indexing.
+func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool) {
 	heapBytes := 0
 	for _, owned := range heapSegments {
-		child.scan.done.Add(owned.tracker.attachSegment(owned.segment))
+		g.scan.done.Add(owned.tracker.attachSegment(owned.segment))
 		heapBytes += owned.segment.GetSize()
 	}
-	child.loadFiles()
-	child.addUnpersistedBytes(heapBytes)
-
-	g.mutex.RLock()
-	isScanned := g.scan.isStarted && g.scan.pendingCount == 0
-	g.mutex.RUnlock()
-	if isScanned && g.GetSettings().Ready {
-		// Only g's backlog is missing, and queries are waiting: the first rounds do not queue.
-		child.mutex.Lock()
-		child.scan.isStarted = true
-		child.mutex.Unlock()
-		for _, t := range child.getTrackers() {
+	g.loadFiles()
+	g.addUnpersistedBytes(heapBytes)
+	if isServing {
+		// Only the parent's backlog is missing, and queries are waiting: the first rounds do not queue.
+		g.mutex.Lock()
+		g.scan.isStarted = true
+		g.mutex.Unlock()
+		for _, t := range g.getTrackers() {
 			t.startRound()
 		}
 	}
-	child.startIndexing()
-	child.startPersistIfDue()
-	return child, nil
+	g.startIndexing()
+	g.startPersistIfDue()
 }
 
 // linkFiles links the files that hold segments of the child's organizations into its directory, and

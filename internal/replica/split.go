@@ -5,14 +5,12 @@ import (
 	"errors"
 	"io"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/changelog"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
@@ -95,79 +93,88 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	if !isSuffix {
 		return &applyResult{state: previous}, batch.Commit(r.stored)
 	}
-	s, start := r.service, time.Now()
-	s.rangeMutex.Lock()
-	defer s.rangeMutex.Unlock()
-	// The child's leader may have given up on this replica and created an empty one, which waits for a snapshot.
-	keepsChild := s.getReplica(keyspace.PartitionID(split.ChildId)) == nil
+	start := time.Now()
 	split.Index, split.Clock = r.stored.AppliedIndex, uint64(previous.clock+1)
 	r.startedSplitCount.Add(1)
-	storedChild, err := batch.CommitSplit(r.stored, previous.configuration, split, keepsChild)
+	child, err := r.commitSplit(batch, previous, split)
 	if err != nil {
 		return nil, err
 	}
-	var flush errgroup.Group
-	flush.Go(s.store.Sync)
+	var tasks errgroup.Group
+	tasks.Go(r.service.store.Sync)
+	var forked *state
+	if child != nil {
+		defer child.applyMutex.Unlock()
+		forked, err = child.forkState(previous, &tasks)
+	}
 
 	next := *previous
 	next.keys, next.clock, next.splits = remainder, keyspace.Timestamp(split.Clock), r.stored.Splits
 	// Cached replies state the old range.
 	next.catalogNumber = lastCatalogNumber.Add(1)
-	if keepsChild {
-		err = s.forkReplica(keyspace.PartitionID(split.ChildId), storedChild, previous)
-	}
 	changed := next.catalog.RemoveSuffix(keyspace.DecodeKey(split.ChildRange.First), next.clock)
 	for _, g := range next.generations {
 		g.NotifySplit(changed, next.clock)
 	}
 	r.checkpoints.discardAll()
-	memoryDuration := time.Since(start)
+	err = errors.Join(err, tasks.Wait())
 	next.splitTime = time.Now()
 	r.state.Store(&next)
-	if err := errors.Join(err, flush.Wait()); err != nil {
+	if forked != nil {
+		forked.splitTime = next.splitTime
+		child.state.Store(forked)
+	}
+	if err != nil {
 		return nil, err
 	}
-	r.ownedRange = r.stored.Range
-	s.config.Logger.Info("applied a split", "partition", r.id, "child", split.ChildId, "kept_documents", next.catalog.GetSize().DocumentCount,
-		"memory_duration", memoryDuration, "duration", time.Since(start))
+	r.publishRange()
+	r.service.config.Logger.Info("applied a split", "partition", r.id, "child", split.ChildId,
+		"kept_documents", next.catalog.GetSize().DocumentCount, "duration", time.Since(start))
 	return &applyResult{state: &next}, nil
 }
 
-// forkReplica builds a child from its parent's memory. It requires rangeMutex.
-func (s *Service) forkReplica(id keyspace.PartitionID, stored *pb.StoredPartition, parent *state) error {
-	// Links can remain from an attempt that a crash interrupted.
-	if err := s.indexer.DeleteFiles(id, func(generation.ID) bool { return true }); err != nil {
-		return err
+// commitSplit changes the store, and returns the child with its applyMutex held. It returns nil if
+// the child's leader has already created an empty replica here, which waits for a snapshot.
+func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Split) (*replica, error) {
+	s, id := r.service, keyspace.PartitionID(split.ChildId)
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	keepsChild := s.getReplica(id) == nil
+	stored, err := batch.CommitSplit(r.stored, previous.configuration, split, keepsChild)
+	if err != nil || !keepsChild {
+		return nil, err
 	}
-	child, keys := &replica{service: s, id: id, stored: stored}, keyspace.DecodeRange(stored.Range)
-	forked := &state{
-		keys: keys, clock: keyspace.Timestamp(stored.Clock), configuration: parent.configuration,
-		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
-	}
-	var err error
-	forked.generations, err = child.forkGenerations(parent.generations, forked.catalog, forked.clock)
-	forked.splitTime = time.Now()
-	child.state.Store(forked)
+	child := &replica{service: s, id: id, stored: stored}
+	child.applyMutex.Lock()
 	s.addReplica(child)
-	return err
+	return child, nil
 }
 
-func (r *replica) forkGenerations(parents map[generation.ID]*generation.Generation, documents *catalog.Catalog, clock keyspace.Timestamp) (map[generation.ID]*generation.Generation, error) {
-	forked := map[generation.ID]*generation.Generation{}
-	var mutex sync.Mutex
-	var forks errgroup.Group
-	for id, parent := range parents {
-		forks.Go(func() error {
-			g, err := parent.Fork(r.id, r, documents, clock)
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				forked[id] = g
-			}
-			return err
+// forkState builds a child's state from its parent's memory. It is complete when tasks have ended,
+// and the parent may change before that.
+func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error) {
+	// Links can remain from an attempt that a crash interrupted.
+	if err := r.service.indexer.DeleteFiles(r.id, func(generation.ID) bool { return true }); err != nil {
+		return nil, err
+	}
+	keys := keyspace.DecodeRange(r.stored.Range)
+	forked := &state{
+		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
+		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
+		generations: map[generation.ID]*generation.Generation{},
+	}
+	for id, g := range parent.generations {
+		child, attach, err := g.Fork(r.id, r, forked.catalog, forked.clock)
+		if err != nil {
+			return forked, err
+		}
+		forked.generations[id] = child
+		tasks.Go(func() error {
+			attach()
+			return nil
 		})
 	}
-	return forked, forks.Wait()
+	return forked, nil
 }
 
 // hasSplitSince reports whether the catalog may lack a part of the range of an earlier state.
