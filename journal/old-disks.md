@@ -64,3 +64,13 @@ If a voter is gone for good, the status names it, and `Host.RecoverGroups` goes 
 The cost of safety is availability: a reboot while another voter is down leaves a group of three without a majority until that
 voter returns or the operator acts. The same holds if that voter's node is up but has lost the replica, and has not been
 replaced yet.
+
+## A disk that is older than its replica
+
+Two chaos runs restored a disk from before a replica had been moved to it, and then rebooted every node. The other voters were
+unproven, and waited for ever for a member that the old disk had never had. No answer was wrong, but the partitions stayed down.
+
+A node with neither the group nor its tombstone now answers a proof with an empty state. Either its disk is old, and it answers as any
+old disk does, or its member has done nothing yet. A tombstone or an uninitialized replica still does not count: its member may have
+held acknowledged entries and been removed in good order, and then an old disk and a stale voter could form the old majority. So a
+disk that was copied while a replica was being created can still block a proof, until `genswitch recover`.

@@ -156,3 +156,25 @@ func TestRecoveryReplacesLostMajority(t *testing.T) {
 		c.requireValues(1, acknowledged, allNodes...)
 	}
 }
+
+// The other voters are unproven too, and must not wait for a member that the old disk never had.
+func TestDiskOlderThanItsReplicaAnswersProof(t *testing.T) {
+	t.Parallel()
+	const addedNode = 3
+	c := startCluster(t, 1, 4, 3, 1, nil)
+	oldDisk := c.copyDisk(addedNode)
+	c.setPlacement(nodeA, nodeB, addedNode)
+	c.waitUntilPlaced(nodeA, nodeB, addedNode)
+	c.setIsolated(nodeB, true)
+	acknowledged := c.appendValues(1, 3, 0)
+	c.stopNode(nodeA, nodeB, addedNode)
+	c.nodes[addedNode].disk = oldDisk
+	for _, nodeIndex := range []int{nodeA, nodeB} {
+		c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeIndex].id))
+	}
+	c.setIsolated(nodeB, false)
+	c.startNode(nodeB, addedNode)
+	c.requireNoService(1, nodeB, addedNode)
+	c.startNode(nodeA)
+	c.requireValues(1, acknowledged, nodeB, nodeA, addedNode)
+}
