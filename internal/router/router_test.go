@@ -162,14 +162,16 @@ func TestCutoverStatus(t *testing.T) {
 	replies := map[string]*pb.CutoverResponse{
 		"done":    {Route: &pb.RouteInfo{Active: "done", Previous: "g1", Epoch: 2}},
 		"pending": {Route: &pb.RouteInfo{Active: "pending", Epoch: 2, PendingPartitions: []uint32{3}}},
-		"behind":  {FailedGate: &pb.GateResult{Checks: []*pb.GateCheck{{Name: "built", Passed: true}, {Name: "lag", Detail: "9 s"}}}},
+		"behind": {FailedGate: &pb.GateResult{Checks: []*pb.GateCheck{
+			{Name: "built", Passed: true, Measured: new(0.0), Unit: "failures"}, {Name: "lag", Detail: "9 s", Measured: new(9.0), Threshold: 5, Unit: "seconds"},
+		}}},
 	}
 	f := startFixture(t, &fakeNode{onCutover: func(request *pb.CutoverRequest) (*pb.CutoverResponse, error) { return replies[request.Name], nil }})
 	for name, expected := range map[string]string{
 		"done":    `200 {"active":"done","previous":"g1","epoch":2,"pending_partitions":[]}`,
 		"pending": `202 {"active":"pending","previous":null,"epoch":2,"pending_partitions":[3]}`,
 		"behind": `409 {"type":"about:blank","title":"Conflict","status":409,"code":"gate_failed","detail":"generation \"behind\" failed these checks: lag",` +
-			`"checks":[{"name":"built","passed":true,"detail":""},{"name":"lag","passed":false,"detail":"9 s"}]}`,
+			`"checks":[{"name":"built","passed":true,"detail":"","measured":0,"threshold":0,"unit":"failures"},{"name":"lag","passed":false,"detail":"9 s","measured":9,"threshold":5,"unit":"seconds"}]}`,
 	} {
 		reply, text := f.sendRequest("POST /v1/generations/"+name+"/cutover", nil)
 		if actual := fmt.Sprint(reply.StatusCode, " ", text); actual != expected {
