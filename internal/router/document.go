@@ -24,19 +24,24 @@ func (s *server) handleGetDocument(ctx context.Context, x *exchange) (response, 
 	if err != nil {
 		return response{}, err
 	}
+	put, err := s.readVisibleDocument(ctx, x, user)
+	return response{body: &documentJSON{x.id, put}}, err
+}
+
+// readVisibleDocument returns the document in the path of x, or NotFound where readDocument returns nil.
+func (s *server) readVisibleDocument(ctx context.Context, x *exchange, user string) (putJSON, error) {
 	found, err := s.readDocument(ctx, x.org, x.id, user)
 	if err != nil {
-		return response{}, err
+		return putJSON{}, err
 	}
 	if found == nil {
 		// One message for all three cases, so that it does not reveal which documents exist.
-		return response{}, apierror.New(apierror.NotFound, "document %q is absent, deleted or not readable", x.id)
+		return putJSON{}, apierror.New(apierror.NotFound, "document %q is absent, deleted or not readable", x.id)
 	}
 	if err := x.ticket.ReserveBytes(textExpansion * int64(found.Content.GetTextBytes())); err != nil {
-		return response{}, err
+		return putJSON{}, err
 	}
-	put, err := formatPut(found)
-	return response{body: &documentJSON{x.id, put}}, err
+	return formatPut(found)
 }
 
 // readDocument returns nil if the document is absent or deleted, or if user is set and may not read

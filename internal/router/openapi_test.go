@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/compare"
 )
 
 type openAPIDescription struct {
@@ -77,6 +78,9 @@ func TestOpenAPISchemasMatchTypes(t *testing.T) {
 		"Hit": hitJSON{}, "SearchResponse": searchResponseJSON{}, "CreateGeneration": createGenerationJSON{}, "Progress": progressJSON{},
 		"Generation": generationJSON{}, "Check": checkJSON{}, "Verification": verificationJSON{}, "Cutover": cutoverJSON{},
 		"Rollback": rollbackJSON{}, "Route": routeJSON{}, "Rollout": rolloutJSON{}, "AnalyzeRequest": analyzeRequestJSON{}, "Analysis": analyzeResponseJSON{},
+		"ComparedQuery": compare.Query{}, "RecentQueries": recentQueriesJSON{}, "CompareRequest": compareRequestJSON{}, "Comparison": compare.Report{},
+		"GenerationSummary": compare.GenerationSummary{}, "QueryChange": compare.QueryChange{}, "OrgChange": compare.OrgChange{},
+		"ExplainRequest": explainRequestJSON{}, "Explanation": explanationJSON{}, "FieldExplanation": fieldExplanationJSON{}, "TermExplanation": termExplanationJSON{},
 		"Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
 		"GroupStatus": clustermap.GroupStatus{}, "ReplicaStatus": clustermap.ReplicaStatus{},
 	} {

@@ -16,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/admission"
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/compare"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/transport"
 )
@@ -85,6 +86,8 @@ type server struct {
 	watcher      *clustermap.Watcher
 	dispatcher   *dispatch.Dispatcher
 	learned      learnedSplits
+	sample       *compare.Sample
+	mirror       *mirror
 	limiters     map[requestClass]*admission.Limiter
 	parseLimiter *admission.Limiter
 
@@ -98,6 +101,8 @@ func newServer(config Config) *server {
 		tokenDigest:  sha256.Sum256([]byte(config.Credentials.AdminToken)),
 		cursors:      newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
 		pool:         transport.NewPool(config.Credentials),
+		sample:       compare.NewSample(),
+		mirror:       newMirror(),
 		limiters:     newLimiters(),
 		parseLimiter: newParseLimiter(),
 	}
@@ -106,6 +111,7 @@ func newServer(config Config) *server {
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
 	s.background.Go(func() { s.watcher.Run(ctx) })
+	s.background.Go(func() { s.runMirror(ctx) })
 	return s
 }
 

@@ -52,12 +52,11 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	reply, err := followSplits(ctx, s, keyspace.GetOrgRange(query.Org), func(current *clustermap.Map) (*pb.SearchResponse, error) {
-		return s.searchOrg(ctx, current, query)
-	})
+	reply, err := s.runSearch(ctx, query)
 	if err != nil {
 		return response{}, err
 	}
+	s.sampleQuery(query, reply.GenerationId)
 	if query.GenerationName != "" && query.GenerationName != reply.GenerationName {
 		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
 	}
@@ -82,6 +81,10 @@ func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
 	if err := decodeJSON(x.body, &body); err != nil {
 		return nil, err
 	}
+	return s.buildSearch(x.org, &body)
+}
+
+func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error) {
 	if body.Query == nil {
 		return nil, newInvalidError("query is required")
 	}
@@ -96,7 +99,7 @@ func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
 	if err := cmp.Or(validateIdentifier("user", body.User), validateLimit(limit), err); err != nil {
 		return nil, err
 	}
-	query := &pb.SearchRequest{Org: x.org, Query: *body.Query, User: body.User, MatchAny: operator == "or",
+	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, MatchAny: operator == "or",
 		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
 	if filter != nil {
 		query.Filter = body.Filter
@@ -129,6 +132,13 @@ func formatHits(hits []*pb.Hit, withSnippets bool) []hitJSON {
 		}
 	}
 	return formatted
+}
+
+// runSearch is searchOrg with the current map, repeated if a partition has split.
+func (s *server) runSearch(ctx context.Context, query *pb.SearchRequest) (*pb.SearchResponse, error) {
+	return followSplits(ctx, s, keyspace.GetOrgRange(query.Org), func(current *clustermap.Map) (*pb.SearchResponse, error) {
+		return s.searchOrg(ctx, current, query)
+	})
 }
 
 // searchOrg answers query from all partitions of its organization. It does not modify query.

@@ -1,0 +1,69 @@
+package compare
+
+import (
+	"fmt"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+func TestReportSummarizesChanges(t *testing.T) {
+	newResult := func(org, query, before, after string, milliseconds time.Duration) Result {
+		return Result{Query: Query{Org: org, Text: query},
+			Baseline: Answer{strings.Fields(before), time.Millisecond}, Candidate: Answer{strings.Fields(after), milliseconds * time.Millisecond}}
+	}
+	report := BuildReport("g1", "g2", []Result{
+		newResult("a", "reordered", "1 2", "2 1", 1),
+		newResult("a", "always empty", "", "", 2),
+		newResult("b", "half", "1 2", "1 2 3 4", 3),
+		newResult("b", "half", "1 2", "1 2 3 4", 4),
+		newResult("b", "gained", "", "1", 5),
+		newResult("c", "lost", "1", "", 6),
+		{IsSkipped: true},
+	})
+	var queries []string
+	for _, change := range report.ChangedQueries {
+		queries = append(queries, fmt.Sprint(change.Text, "=", change.Overlap))
+	}
+	if actual := strings.Join(queries, " "); actual != "lost=0 gained=0 half=0.5" {
+		t.Errorf("changed queries are %s", actual)
+	}
+	report.ChangedQueries = nil
+	expected := &Report{
+		Baseline: GenerationSummary{"g1", 2, 1, 1}, Candidate: GenerationSummary{"g2", 2, 3, 6},
+		QueryCount: 6, SkippedCount: 1, OverlapAt10: new(0.4), TopHitChangedCount: 1, NewlyEmptyCount: 1, NoLongerEmptyCount: 1,
+		ChangedOrgs: []OrgChange{{"b", 3, 1.0 / 3, 0}, {"c", 1, 0, 1}},
+	}
+	if !reflect.DeepEqual(report, expected) {
+		t.Errorf("report is %+v, expected %+v", report, expected)
+	}
+	if empty := BuildReport("g1", "g2", nil); empty.OverlapAt10 != nil {
+		t.Errorf("no results have the overlap %v", *empty.OverlapAt10)
+	}
+}
+
+func TestSampleIsBoundedAndExpires(t *testing.T) {
+	sample, now := NewSample(), time.Unix(1e9, 0)
+	sample.OfferQuery(Query{Text: strings.Repeat("x", maxSampledBytes+1)}, now)
+	if queries := sample.ListQueries(now); len(queries) != 0 {
+		t.Fatalf("the sample holds %d queries, expected none", len(queries))
+	}
+	for i := range 3 * sampleCapacity {
+		sample.OfferQuery(Query{Text: fmt.Sprint(i)}, now)
+	}
+	sample.OfferQuery(Query{Text: "later"}, now.Add(time.Minute))
+	if queries := sample.ListQueries(now.Add(time.Minute)); len(queries) != sampleCapacity || queries[0].Text != "later" || queries[1].Text != fmt.Sprint(sampleCapacity-1) {
+		t.Errorf("the sample holds %d queries, starting with %v", len(queries), queries[:2])
+	}
+	if queries := sample.ListQueries(now.Add(sampleRetention + time.Second)); len(queries) != 1 {
+		t.Errorf("%d queries are left after the retention, expected 1", len(queries))
+	}
+}
+
+func BenchmarkOfferQuery(b *testing.B) {
+	sample := NewSample()
+	for b.Loop() {
+		sample.OfferQuery(Query{Text: "vpn"}, time.Now())
+	}
+}

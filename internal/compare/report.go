@@ -1,0 +1,184 @@
+// Package compare samples recent queries, and summarizes how two generations answer them.
+package compare
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+const (
+	// HitCount is the number of hits that are compared.
+	HitCount = 10
+	// listedCount bounds each list of a Report.
+	listedCount = 20
+)
+
+// Query is a search without its paging and presentation options.
+type Query struct {
+	Org      string         `json:"org"`
+	User     string         `json:"user"`
+	Text     string         `json:"query"`
+	Operator string         `json:"operator,omitzero"`
+	Filter   jsontext.Value `json:"filter,omitzero"`
+}
+
+// Answer is what one generation returned for a query.
+type Answer struct {
+	IDs     []string
+	Latency time.Duration
+}
+
+// Result holds both answers to a query. IsSkipped means that one is stale or missing.
+type Result struct {
+	Query               Query
+	Baseline, Candidate Answer
+	IsSkipped           bool
+}
+
+// Report summarizes results. Queries that neither generation finds anything for have no overlap.
+type Report struct {
+	Baseline  GenerationSummary `json:"baseline"`
+	Candidate GenerationSummary `json:"candidate"`
+	// QueryCount does not include SkippedCount.
+	QueryCount   int `json:"query_count"`
+	SkippedCount int `json:"skipped_count"`
+	// OverlapAt10 is the mean overlap, or nil if no query has one.
+	OverlapAt10        *float64      `json:"overlap_at_10"`
+	TopHitChangedCount int           `json:"top_hit_changed_count"`
+	NewlyEmptyCount    int           `json:"newly_empty_count"`
+	NoLongerEmptyCount int           `json:"no_longer_empty_count"`
+	ChangedQueries     []QueryChange `json:"changed_queries"`
+	ChangedOrgs        []OrgChange   `json:"changed_orgs"`
+}
+
+// GenerationSummary describes the answers of one generation.
+type GenerationSummary struct {
+	Generation      string  `json:"generation"`
+	EmptyCount      int     `json:"empty_count"`
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
+}
+
+// QueryChange is a query whose hits differ.
+type QueryChange struct {
+	Query
+	Overlap      float64  `json:"overlap"`
+	BaselineIDs  []string `json:"baseline_ids"`
+	CandidateIDs []string `json:"candidate_ids"`
+}
+
+// OrgChange summarizes the queries of an organization that have an overlap.
+type OrgChange struct {
+	Org             string  `json:"org"`
+	QueryCount      int     `json:"query_count"`
+	Overlap         float64 `json:"overlap"`
+	NewlyEmptyCount int     `json:"newly_empty_count"`
+}
+
+// computeOverlap returns the number of common IDs over the length of the longer list, which must not be empty.
+func computeOverlap(left, right []string) float64 {
+	commonCount := 0
+	for _, id := range left {
+		if slices.Contains(right, id) {
+			commonCount++
+		}
+	}
+	return float64(commonCount) / float64(max(len(left), len(right)))
+}
+
+// BuildReport summarizes results. A repeated query counts each time, and is listed once.
+func BuildReport(baselineName, candidateName string, results []Result) *Report {
+	compared := slices.DeleteFunc(slices.Clone(results), func(result Result) bool { return result.IsSkipped })
+	report := &Report{
+		Baseline:   summarizeGeneration(baselineName, compared, func(result *Result) *Answer { return &result.Baseline }),
+		Candidate:  summarizeGeneration(candidateName, compared, func(result *Result) *Answer { return &result.Candidate }),
+		QueryCount: len(compared), SkippedCount: len(results) - len(compared),
+	}
+	var changes []QueryChange
+	for _, result := range compared {
+		before, after := result.Baseline.IDs, result.Candidate.IDs
+		switch {
+		case len(before) == 0 && len(after) == 0:
+			continue
+		case len(after) == 0:
+			report.NewlyEmptyCount++
+		case len(before) == 0:
+			report.NoLongerEmptyCount++
+		case before[0] != after[0]:
+			report.TopHitChangedCount++
+		}
+		changes = append(changes, QueryChange{result.Query, computeOverlap(before, after), before, after})
+	}
+	if len(changes) > 0 {
+		sum := 0.0
+		for _, change := range changes {
+			sum += change.Overlap
+		}
+		report.OverlapAt10 = new(sum / float64(len(changes)))
+	}
+	report.ChangedOrgs, report.ChangedQueries = listChangedOrgs(changes), listChangedQueries(changes)
+	return report
+}
+
+func summarizeGeneration(name string, results []Result, getAnswer func(*Result) *Answer) GenerationSummary {
+	summary := GenerationSummary{Generation: name}
+	var latencies []float64
+	for i := range results {
+		answer := getAnswer(&results[i])
+		latencies = append(latencies, float64(answer.Latency.Microseconds())/1000)
+		if len(answer.IDs) == 0 {
+			summary.EmptyCount++
+		}
+	}
+	if count := len(latencies); count > 0 {
+		slices.Sort(latencies)
+		summary.P50Milliseconds, summary.P99Milliseconds = latencies[(count-1)/2], latencies[(99*count+99)/100-1]
+	}
+	return summary
+}
+
+// listChangedQueries orders by overlap, and then by the number of hits lost.
+func listChangedQueries(changes []QueryChange) (listed []QueryChange) {
+	changes = slices.Clone(changes)
+	slices.SortStableFunc(changes, func(a, b QueryChange) int {
+		return cmp.Or(cmp.Compare(a.Overlap, b.Overlap), cmp.Compare(len(a.CandidateIDs)-len(a.BaselineIDs), len(b.CandidateIDs)-len(b.BaselineIDs)))
+	})
+	for _, change := range changes {
+		if change.Overlap == 1 || len(listed) == listedCount {
+			break
+		}
+		if !slices.ContainsFunc(listed, func(other QueryChange) bool {
+			return other.Org == change.Org && other.Text == change.Text
+		}) {
+			listed = append(listed, change)
+		}
+	}
+	return listed
+}
+
+// listChangedOrgs orders by the sum of the overlap lost, so that one odd query does not put an
+// organization before one whose many queries all changed.
+func listChangedOrgs(changes []QueryChange) (listed []OrgChange) {
+	sums := map[string]OrgChange{}
+	for _, change := range changes {
+		sum := sums[change.Org]
+		sum.Org, sum.QueryCount, sum.Overlap = change.Org, sum.QueryCount+1, sum.Overlap+change.Overlap
+		if len(change.CandidateIDs) == 0 {
+			sum.NewlyEmptyCount++
+		}
+		sums[change.Org] = sum
+	}
+	for _, org := range sums {
+		if org.Overlap /= float64(org.QueryCount); org.Overlap < 1 {
+			listed = append(listed, org)
+		}
+	}
+	getLoss := func(org OrgChange) float64 { return float64(org.QueryCount) * (1 - org.Overlap) }
+	slices.SortFunc(listed, func(a, b OrgChange) int {
+		return cmp.Or(cmp.Compare(getLoss(b), getLoss(a)), cmp.Compare(a.Org, b.Org))
+	})
+	return listed[:min(len(listed), listedCount)]
+}

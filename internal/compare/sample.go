@@ -1,0 +1,60 @@
+package compare
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	sampleCapacity = 1000
+	// samplesPerSecond makes the sample of a busy router span 200 s, and not its last moment.
+	samplesPerSecond = 5
+	// maxSampledBytes bounds the query and the filter of an entry.
+	maxSampledBytes = 4 << 10
+	// sampleRetention bounds how long users' words are available.
+	sampleRetention = time.Hour
+)
+
+// Sample holds some recent queries in memory. It is safe for concurrent use.
+type Sample struct {
+	limiter *rate.Limiter
+
+	mutex sync.Mutex
+	// entries is a ring, in which next is the oldest.
+	entries [sampleCapacity]sampleEntry
+	next    int
+}
+
+type sampleEntry struct {
+	query Query
+	time  time.Time
+}
+
+// NewSample returns an empty sample, which takes every query until it is full.
+func NewSample() *Sample { return &Sample{limiter: rate.NewLimiter(samplesPerSecond, sampleCapacity)} }
+
+// OfferQuery may add query, which it copies, in place of the oldest one.
+func (s *Sample) OfferQuery(query Query, now time.Time) {
+	if len(query.Text)+len(query.Filter) > maxSampledBytes || !s.limiter.AllowN(now, 1) {
+		return
+	}
+	query.Filter = slices.Clone(query.Filter)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.entries[s.next], s.next = sampleEntry{query, now}, (s.next+1)%sampleCapacity
+}
+
+// ListQueries returns the queries of the last hour, newest first.
+func (s *Sample) ListQueries(now time.Time) (queries []Query) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range sampleCapacity {
+		if entry := &s.entries[(s.next+sampleCapacity-1-i)%sampleCapacity]; now.Sub(entry.time) <= sampleRetention {
+			queries = append(queries, entry.query)
+		}
+	}
+	return queries
+}

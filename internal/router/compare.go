@@ -1,0 +1,136 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/compare"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const (
+	maxComparedQueries  = 10_000
+	maxCompareBodyBytes = 16 << 20
+	// compareParallelism bounds the load that a comparison adds to live traffic.
+	compareParallelism = 4
+	// compareTimeout keeps the response within the timeouts of clients and proxies. Later queries are skipped.
+	compareTimeout = 40 * time.Second
+)
+
+type recentQueriesJSON struct {
+	Queries []compare.Query `json:"queries"`
+}
+
+func (s *server) handleListRecentQueries(context.Context, *exchange) (response, error) {
+	return response{body: &recentQueriesJSON{s.sample.ListQueries(time.Now())}}, nil
+}
+
+// sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation.
+func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
+	if query.GenerationId != 0 || query.GenerationName != "" {
+		return
+	}
+	sampled, now := compare.Query{Org: query.Org, User: query.User, Text: query.Query, Filter: query.Filter}, time.Now()
+	if query.MatchAny {
+		sampled.Operator = "or"
+	}
+	s.sample.OfferQuery(sampled, now)
+	s.mirror.offerQuery(query, answeringID, now)
+}
+
+type compareRequestJSON struct {
+	Baseline  string          `json:"baseline"`
+	Candidate string          `json:"candidate"`
+	Queries   []compare.Query `json:"queries"`
+}
+
+func (s *server) handleCompare(ctx context.Context, x *exchange) (response, error) {
+	var body compareRequestJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	if err := cmp.Or(validateIdentifier("baseline", body.Baseline), validateIdentifier("candidate", body.Candidate)); err != nil {
+		return response{}, err
+	}
+	if body.Queries == nil {
+		body.Queries = s.sample.ListQueries(time.Now())
+	}
+	requests, err := s.parseComparedQueries(body.Queries)
+	if err != nil {
+		return response{}, err
+	}
+	results := make([]compare.Result, len(requests))
+	searches, searchContext := errgroup.WithContext(ctx)
+	searches.SetLimit(compareParallelism)
+	start := time.Now()
+	for i := range requests {
+		result := &results[i]
+		result.Query, result.IsSkipped = body.Queries[i], true
+		if searchContext.Err() != nil || time.Since(start) > compareTimeout {
+			continue
+		}
+		names, answers := [2]string{body.Baseline, body.Candidate}, [2]*compare.Answer{&result.Baseline, &result.Candidate}
+		searches.Go(func() error {
+			// The first search warms caches that both share, so the order alternates.
+			for _, side := range [2]int{i % 2, 1 - i%2} {
+				isUsable, err := s.collectAnswer(searchContext, requests[i], names[side], answers[side])
+				if result.IsSkipped = !isUsable; result.IsSkipped {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := cmp.Or(searches.Wait(), ctx.Err()); err != nil {
+		return response{}, err
+	}
+	return response{body: compare.BuildReport(body.Baseline, body.Candidate, results)}, nil
+}
+
+func (s *server) parseComparedQueries(queries []compare.Query) ([]*pb.SearchRequest, error) {
+	switch {
+	case len(queries) == 0:
+		return nil, newInvalidError("queries is required: there is no recent query to compare")
+	case len(queries) > maxComparedQueries:
+		return nil, newInvalidError("queries has %d elements, the limit is %d", len(queries), maxComparedQueries)
+	}
+	requests := make([]*pb.SearchRequest, len(queries))
+	for i, query := range queries {
+		request, err := s.buildSearch(query.Org, &searchRequestJSON{
+			Query: &query.Text, User: query.User, Operator: new(cmp.Or(query.Operator, "and")), Filter: query.Filter, Limit: new(int64(compare.HitCount)),
+		})
+		if err := cmp.Or(validateIdentifier("org", query.Org), err); err != nil {
+			converted := apierror.Convert(err)
+			return nil, apierror.New(converted.Code, "queries[%d]: %s", i, converted.Detail)
+		}
+		// A recent query is cached in one generation only, which would distort the latencies.
+		request.BypassCache = true
+		requests[i] = request
+	}
+	return requests, nil
+}
+
+// collectAnswer fills answer. It returns false without an error if the answer was stale or refused
+// for overload, which says nothing about the generation's scheme.
+func (s *server) collectAnswer(ctx context.Context, template *pb.SearchRequest, generationName string, answer *compare.Answer) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	request := template.CloneVT()
+	request.GenerationName = generationName
+	start := time.Now()
+	reply, err := s.runSearch(ctx, request)
+	if apierror.HasCode(err, apierror.Overloaded) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	answer.Latency = time.Since(start)
+	for _, hit := range reply.Hits {
+		answer.IDs = append(answer.IDs, hit.Id)
+	}
+	return !reply.Stale, nil
+}

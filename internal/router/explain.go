@@ -1,0 +1,121 @@
+package router
+
+import (
+	"context"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/search"
+)
+
+// indexExpansion estimates the memory of indexing one byte of text.
+const indexExpansion = 24
+
+type explainRequestJSON struct {
+	Query      *string `json:"query"`
+	User       string  `json:"user"`
+	Operator   *string `json:"operator"`
+	Generation *string `json:"generation"`
+}
+
+type explanationJSON struct {
+	Generation string               `json:"generation"`
+	Stale      bool                 `json:"stale"`
+	ID         string               `json:"id"`
+	Version    int64                `json:"version"`
+	Scorer     string               `json:"scorer"`
+	Matches    bool                 `json:"matches"`
+	Score      float64              `json:"score"`
+	Title      fieldExplanationJSON `json:"title"`
+	Chunk      fieldExplanationJSON `json:"chunk"`
+	ChunkIndex int                  `json:"chunk_index"`
+	ChunkCount int                  `json:"chunk_count"`
+	ChunkStart uint32               `json:"chunk_start"`
+	ChunkEnd   uint32               `json:"chunk_end"`
+}
+
+type fieldExplanationJSON struct {
+	Score         float64               `json:"score"`
+	Boost         float64               `json:"boost"`
+	Length        int                   `json:"length"`
+	AverageLength float64               `json:"average_length"`
+	UnitCount     uint64                `json:"n"`
+	Terms         []termExplanationJSON `json:"terms"`
+}
+
+type termExplanationJSON struct {
+	Term              string  `json:"term"`
+	Frequency         uint32  `json:"tf"`
+	DocumentFrequency uint64  `json:"df"`
+	IDF               float64 `json:"idf"`
+	Score             float64 `json:"score"`
+}
+
+func formatFieldExplanation(field search.FieldExplanation) fieldExplanationJSON {
+	formatted := fieldExplanationJSON{field.Score, field.Boost, field.Length, field.AverageLength, field.UnitCount, nil}
+	for _, term := range field.Terms {
+		formatted.Terms = append(formatted.Terms, termExplanationJSON(term))
+	}
+	return formatted
+}
+
+// handleExplain scores the stored text with the statistics that a search would use.
+func (s *server) handleExplain(ctx context.Context, x *exchange) (response, error) {
+	var body explainRequestJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	query, err := s.buildSearch(x.org, &searchRequestJSON{Query: body.Query, User: body.User, Operator: body.Operator, Generation: body.Generation})
+	if err != nil {
+		return response{}, err
+	}
+	put, err := s.readVisibleDocument(ctx, x, query.User)
+	if err != nil {
+		return response{}, err
+	}
+	title, text := []byte(getValue(put.Title)), []byte(getValue(put.Body))
+	if err := x.ticket.ReserveBytes(indexExpansion * int64(len(title)+len(text))); err != nil {
+		return response{}, err
+	}
+	reply, scheme, err := s.fetchStatistics(ctx, query)
+	if err != nil {
+		return response{}, err
+	}
+	given := reply.Statistics
+	explanation, err := search.ParseQuery(scheme, query.Query, query.MatchAny).Explain(ctx, title, text, search.Statistics{
+		DocumentCount: given.DocumentCount, TitleTokenCount: given.TitleTokenCount, TitleFrequencies: given.TitleFrequencies,
+		ChunkCount: given.ChunkCount, ChunkTokenCount: given.ChunkTokenCount, ChunkFrequencies: given.ChunkFrequencies,
+	})
+	if err != nil {
+		return response{}, err
+	}
+	return response{body: &explanationJSON{
+		Generation: reply.GenerationName, Stale: reply.Stale, ID: x.id, Version: int64(put.Version), Scorer: scheme.Scorer.Type,
+		Matches: explanation.Matches, Score: explanation.Score,
+		Title: formatFieldExplanation(explanation.Title), Chunk: formatFieldExplanation(explanation.Chunk),
+		ChunkIndex: explanation.ChunkIndex, ChunkCount: explanation.ChunkCount, ChunkStart: explanation.ChunkStart, ChunkEnd: explanation.ChunkEnd,
+	}}, nil
+}
+
+// fetchStatistics returns the generation that would answer query, with its statistics and its scheme.
+func (s *server) fetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.SearchResponse, *analysis.Scheme, error) {
+	orgRange := keyspace.GetOrgRange(query.Org)
+	reply, err := followSplits(ctx, s, orgRange, func(current *clustermap.Map) (*pb.SearchResponse, error) {
+		gatherer := &distributedSearch{server: s, query: query, partitions: current.FindPartitions(orgRange)}
+		return gatherer.gatherStatistics(ctx, guessGenerationID(current.Configuration, query.Org, query.GenerationName))
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	generations := s.getMap().Configuration.GetGenerations()
+	index := slices.IndexFunc(generations, func(generation *pb.Generation) bool { return generation.Id == reply.GenerationId })
+	if index < 0 {
+		return nil, nil, apierror.New(apierror.Unavailable, "the router does not know the scheme of generation %q", reply.GenerationName)
+	}
+	scheme, err := analysis.ParseScheme(generations[index].Scheme)
+	return reply, scheme, err
+}

@@ -1,0 +1,144 @@
+package search
+
+import (
+	"context"
+
+	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/segment"
+)
+
+// Explanation takes the score of one document apart. If Matches, Title.Score + Chunk.Score is Score
+// up to rounding.
+type Explanation struct {
+	// Matches means that the query finds the document. Otherwise Score is 0, and the fields show
+	// which terms are missing.
+	Matches      bool
+	Score        float64
+	Title, Chunk FieldExplanation
+	// Chunk describes the best of ChunkCount chunks, which is the bytes ChunkStart to ChunkEnd of the body.
+	ChunkIndex, ChunkCount int
+	ChunkStart, ChunkEnd   uint32
+}
+
+// FieldExplanation is the contribution of a title or a chunk.
+type FieldExplanation struct {
+	// Score is the sum of the terms' scores.
+	Score float64
+	Boost float64
+	// Length counts tokens, and AverageLength those of the UnitCount titles or chunks of the organization.
+	Length        int
+	AverageLength float64
+	UnitCount     uint64
+	// Terms has an element for each scored term of the query.
+	Terms []TermExplanation
+}
+
+// TermExplanation is the contribution of one term to a field.
+type TermExplanation struct {
+	Term              string
+	Frequency         uint32
+	DocumentFrequency uint64
+	IDF, Score        float64
+}
+
+// Explain scores one document under statistics. Matches and Score come from the same code as a
+// search, on an index of that document alone. The parts are counted from its tokens.
+func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Statistics) (*Explanation, error) {
+	builder, index := segment.NewBuilder(q.scheme), NewIndex()
+	builder.Add(segment.Document{Title: title, Body: body, TextTimestamp: 1})
+	index.Add(builder.Finish(), []Ordinal{0})
+	hits, err := index.GetView().NewLookup(q).Search(ctx, Options{Statistics: statistics, Limit: 1})
+	if err != nil {
+		return nil, err
+	}
+	result := &Explanation{Matches: len(hits) > 0}
+	if result.Matches {
+		result.Score = hits[0].Score
+	}
+
+	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme)}
+	titles := fieldStatistics{scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
+	counter.analyzeField(title)
+	result.Title = titles.explainField(&counter, counter.field.Terms)
+
+	chunks := fieldStatistics{scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
+	counter.analyzeField(body)
+	field := &counter.field
+	var bestTerms []analysis.TermID
+	bestScore := -1.0
+	for i, chunk := range field.Chunks {
+		terms, score := field.Terms[chunk.StartToken:chunk.EndToken], 0.0
+		for term, frequency := range counter.countTerms(terms) {
+			score += chunks.computeScore(term, frequency, len(terms))
+		}
+		if score > bestScore {
+			bestScore, bestTerms = score, terms
+			result.ChunkIndex, result.ChunkStart, result.ChunkEnd = i, field.Starts[chunk.StartToken], field.Ends[chunk.EndToken-1]
+		}
+	}
+	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestTerms), len(field.Chunks)
+	return result, nil
+}
+
+// termCounter counts the scored terms of a query in analyzed text.
+type termCounter struct {
+	query    *Query
+	analyzer *analysis.Analyzer
+	field    analysis.Field
+	// queryTerms lists, for each TermID, the scored terms that it is an occurrence of.
+	queryTerms  [][]int
+	frequencies []uint32
+}
+
+func (c *termCounter) analyzeField(text []byte) {
+	c.analyzer.AnalyzeField(text, &c.field)
+	for id := len(c.queryTerms); id < c.analyzer.GetTermCount(); id++ {
+		var indexes []int
+		if index, found := c.query.termIndexes[string(c.analyzer.GetTerm(analysis.TermID(id)))]; found && index < c.query.scoredCount {
+			indexes = append(indexes, index)
+		}
+		c.queryTerms = append(c.queryTerms, indexes)
+	}
+}
+
+// countTerms returns the frequency of each scored term. The result is valid until the next call.
+func (c *termCounter) countTerms(terms []analysis.TermID) []uint32 {
+	c.frequencies = append(c.frequencies[:0], make([]uint32, c.query.scoredCount)...)
+	for _, id := range terms {
+		for _, index := range c.queryTerms[id] {
+			c.frequencies[index]++
+		}
+	}
+	return c.frequencies
+}
+
+// fieldStatistics is the half of Statistics that concerns titles, or chunks.
+type fieldStatistics struct {
+	scorer                *analysis.ScorerConfig
+	boost                 float64
+	unitCount, tokenCount uint64
+	documentFrequencies   []uint64
+}
+
+func (f *fieldStatistics) computeScore(term int, frequency uint32, length int) float64 {
+	if frequency == 0 {
+		return 0
+	}
+	weight := newFieldWeight(f.scorer, f.boost, f.unitCount, f.tokenCount, f.documentFrequencies[term])
+	return weight.computeWeight(frequency, uint32(length))
+}
+
+func (f *fieldStatistics) explainField(counter *termCounter, terms []analysis.TermID) FieldExplanation {
+	result := FieldExplanation{
+		Boost: f.boost, Length: len(terms), UnitCount: f.unitCount, AverageLength: float64(f.tokenCount) / float64(max(f.unitCount, 1)),
+	}
+	for term, frequency := range counter.countTerms(terms) {
+		part := TermExplanation{
+			Term: string(counter.query.terms[term].text), Frequency: frequency, DocumentFrequency: f.documentFrequencies[term],
+			IDF:   newFieldWeight(f.scorer, 1, f.unitCount, f.tokenCount, f.documentFrequencies[term]).factor,
+			Score: f.computeScore(term, frequency, len(terms)),
+		}
+		result.Terms, result.Score = append(result.Terms, part), result.Score+part.Score
+	}
+	return result
+}
