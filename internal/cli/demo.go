@@ -1,6 +1,8 @@
 package cli
 
 import (
+	"errors"
+
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/internal/bench"
@@ -8,6 +10,7 @@ import (
 
 func newDemoCommand() *cobra.Command {
 	config := bench.Config{Profile: bench.GetDemoProfile()}
+	var output *printer
 	command := &cobra.Command{
 		Use:   "demo",
 		Short: "Rebuild, cut over and roll back under traffic, and check every promise",
@@ -21,9 +24,15 @@ code is 1 if a promise was violated.`,
 				return err
 			}
 			config.Progress = command.OutOrStdout()
+			if output.usesJSON {
+				config.Progress = command.ErrOrStderr()
+			}
 			result, err := bench.RunDemo(command.Context(), config)
 			if err != nil {
 				return err
+			}
+			if output.usesJSON {
+				return errors.Join(output.printResult(result.Report, nil), checkNoViolation(result.Report, config.Seed))
 			}
 			if err := result.WriteText(command.OutOrStdout()); err != nil {
 				return err
@@ -38,5 +47,6 @@ code is 1 if a promise was violated.`,
 	registerRunFlags(command, &config)
 	command.Flags().IntVar(&config.Profile.DocumentCount, "documents", config.Profile.DocumentCount, "number of documents")
 	command.Flags().DurationVar(&config.Profile.ServeDuration, "serve", config.Profile.ServeDuration, "time under traffic after each switch")
+	output = registerJSONFlag(command)
 	return command
 }

@@ -3,11 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
-	"io"
-	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -15,21 +11,20 @@ import (
 	"github.com/genswitch/genswitch/client"
 )
 
-const (
-	buildPollInterval     = 250 * time.Millisecond
-	buildProgressInterval = 2 * time.Second
-)
-
 func newGenerationCommand() *cobra.Command {
-	return newParentCommand("generation", "Build, verify, switch to and drop index generations",
-		newGenerationCreateCommand(),
+	children := []*cobra.Command{
 		newGenerationStatusCommand(),
+		newGenerationCompareCommand(),
 		newGenerationVerifyCommand(),
 		newGenerationCutoverCommand(),
 		newGenerationUpdateCommand("pause", "Stop indexing a generation", (*client.Client).PauseGeneration),
 		newGenerationUpdateCommand("resume", "Restart indexing a paused generation", (*client.Client).ResumeGeneration),
 		newGenerationDropCommand(),
-	)
+	}
+	for _, child := range children {
+		child.ValidArgsFunction = completeGenerations
+	}
+	return newParentCommand("generation", "Build, compare, verify, switch to and drop index generations", append(children, newGenerationCreateCommand())...)
 }
 
 func newGenerationCreateCommand() *cobra.Command {
@@ -41,7 +36,7 @@ func newGenerationCreateCommand() *cobra.Command {
 		Example: "  genswitch generation create g2 --scheme scheme.json --wait --data-dir data",
 		Args:    cobra.ExactArgs(1),
 	}
-	command.Flags().StringVar(&schemeSource, "scheme", "", "the scheme: a JSON `FILE`, - for standard input, or a JSON object")
+	command.Flags().StringVar(&schemeSource, "scheme", "", schemeFlagUsage)
 	command.Flags().BoolVar(&paused, "paused", false, "record the snapshot position without starting to index")
 	command.Flags().BoolVar(&wait, "wait", false, "return once the generation is ready")
 	markFlagsRequired(command, "scheme")
@@ -49,7 +44,7 @@ func newGenerationCreateCommand() *cobra.Command {
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
 		scheme, err := readScheme(schemeSource, command.InOrStdin())
 		if err != nil {
-			return newUsageError("--scheme: %w", err)
+			return err
 		}
 		generation, err := call.client.CreateGeneration(ctx, client.CreateGenerationRequest{Name: call.arguments[0], Scheme: scheme, Paused: paused})
 		if err != nil {
@@ -57,21 +52,6 @@ func newGenerationCreateCommand() *cobra.Command {
 		}
 		return reportGeneration(ctx, call, generation, wait)
 	})
-}
-
-func readScheme(source string, input io.Reader) (scheme json.RawMessage, err error) {
-	switch {
-	case source == "-":
-		scheme, err = io.ReadAll(input)
-	case strings.HasPrefix(strings.TrimSpace(source), "{"):
-		scheme = []byte(source)
-	default:
-		scheme, err = os.ReadFile(source)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return scheme, json.Unmarshal(scheme, new(map[string]any))
 }
 
 func newGenerationStatusCommand() *cobra.Command {
@@ -102,33 +82,11 @@ func newGenerationStatusCommand() *cobra.Command {
 	})
 }
 
-// reportGeneration prints generation. With wait, it first polls until the generation is ready, and
-// shows the progress on standard error.
-func reportGeneration(ctx context.Context, call clientCall, generation *client.Generation, wait bool) error {
-	var lastProgress time.Time
-	for wait && generation.State != client.StateReady && generation.State != client.StateActive {
-		if generation.Paused {
-			return &exitError{exitRefused, fmt.Errorf("generation %s is paused and will not become ready until it is resumed", generation.Name)}
-		}
-		if time.Since(lastProgress) >= buildProgressInterval {
-			lastProgress = time.Now()
-			call.command.PrintErrf("%s: %s, %d of %d documents\n", generation.Name, generation.State,
-				generation.Progress.DocumentsDone, generation.Progress.DocumentsTotal)
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("generation %s is still %s: %w", generation.Name, generation.State, ctx.Err())
-		case <-time.After(buildPollInterval):
-		}
-		// A build takes hours, and the wait outlasts an unavailable cluster.
-		latest, err := call.client.GetGeneration(ctx, generation.Name)
-		switch {
-		case err == nil:
-			generation = latest
-		case !client.IsOutcomeUnknown(err):
+// reportGeneration prints generation. With wait, it first polls until the generation is ready.
+func reportGeneration(ctx context.Context, call clientCall, generation *client.Generation, wait bool) (err error) {
+	if wait {
+		if generation, err = waitUntilReady(ctx, call, generation); err != nil {
 			return err
-		case ctx.Err() == nil:
-			call.command.PrintErrln("Retrying:", err)
 		}
 	}
 	return call.printResult(generation, formatGenerations(*generation))
@@ -163,8 +121,12 @@ func newGenerationVerifyCommand() *cobra.Command {
 		if err := call.printResult(verification, formatChecks(verification.Checks)); err != nil || verification.Passed {
 			return err
 		}
-		return &exitError{exitRefused, fmt.Errorf("generation %s did not pass the gate", call.arguments[0])}
+		return newGateError(call.arguments[0])
 	})
+}
+
+func newGateError(name string) error {
+	return &exitError{exitRefused, fmt.Errorf("generation %s did not pass the gate", name)}
 }
 
 func newGenerationUpdateCommand(name, summary string, update func(*client.Client, context.Context, string) (*client.Generation, error)) *cobra.Command {

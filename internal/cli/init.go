@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,6 +19,7 @@ func newInitCommand() *cobra.Command {
 	var placement placementFlags
 	var replicaCount int
 	var timeout time.Duration
+	var output *printer
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Bootstrap a new cluster, once",
@@ -53,8 +55,8 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 			if !result.Created {
 				return &exitError{exitRefused, errors.New("the cluster is already initialized; its partitions are unchanged")}
 			}
-			command.Printf("Initialized %d partitions with %d replicas each on %d nodes.\n", result.PartitionCount, result.ReplicaCount, result.NodeCount)
-			return nil
+			return output.printResult(map[string]int{"partitions": result.PartitionCount, "replicas": result.ReplicaCount, "nodes": result.NodeCount},
+				table{{fmt.Sprintf("Initialized %d partitions with %d replicas each on %d nodes.", result.PartitionCount, result.ReplicaCount, result.NodeCount)}})
 		},
 	}
 	flags.registerFlags(command)
@@ -62,5 +64,6 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 	placement.registerFlags(command)
 	command.Flags().IntVar(&replicaCount, "replicas", 0, "replicas of each partition (default 3)")
 	command.Flags().DurationVar(&timeout, "timeout", defaultInitTimeout, "how long to wait for the nodes")
+	output = registerJSONFlag(command)
 	return command
 }

@@ -1,9 +1,12 @@
 package cli
 
 import (
+	"bufio"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -18,6 +21,29 @@ type printer struct {
 	usesJSON bool
 }
 
+func registerJSONFlag(command *cobra.Command) *printer {
+	output := &printer{command: command}
+	command.Flags().BoolVar(&output.usesJSON, "json", false, "print the result as JSON")
+	return output
+}
+
+// formatCell shortens text that came from users, and escapes what a terminal would interpret.
+func formatCell(text string) string {
+	const maxRuneCount = 60
+	var cell strings.Builder
+	for i, character := range []rune(text) {
+		switch {
+		case i == maxRuneCount:
+			return cell.String() + "..."
+		case strconv.IsGraphic(character):
+			cell.WriteRune(character)
+		default:
+			cell.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return cell.String()
+}
+
 // table is rows of cells. An empty row separates sections that are aligned independently.
 type table [][]string
 
@@ -29,13 +55,14 @@ func (p *printer) printResult(value any, rows table) error {
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(value)
 	}
-	writer := tabwriter.NewWriter(p.command.OutOrStdout(), 0, 0, 2, ' ', 0)
+	output := bufio.NewWriter(p.command.OutOrStdout())
+	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
 		if _, err := io.WriteString(writer, strings.Join(row, "\t")+"\n"); err != nil {
 			return err
 		}
 	}
-	return writer.Flush()
+	return errors.Join(writer.Flush(), output.Flush())
 }
 
 // printErrorResponse prints the API's error response in err, if there is one, and returns err.
@@ -50,13 +77,20 @@ func formatChecks(checks []client.Check) table {
 	if len(checks) == 0 {
 		return nil
 	}
-	rows := table{{"CHECK", "RESULT", "DETAIL"}}
+	rows := table{{"CHECK", "RESULT", "MEASURED", "THRESHOLD", "DETAIL"}}
 	for _, check := range checks {
 		result := "FAILED"
 		if check.Passed {
 			result = "passed"
 		}
-		rows = append(rows, []string{check.Name, result, check.Detail})
+		measured, threshold := "-", fmt.Sprintf("%v %s", check.Threshold, check.Unit)
+		if check.Measured != nil {
+			measured = fmt.Sprintf("%v %s", *check.Measured, check.Unit)
+		}
+		if check.Threshold > 0 {
+			threshold = "under " + threshold
+		}
+		rows = append(rows, []string{check.Name, result, measured, threshold, check.Detail})
 	}
 	return rows
 }

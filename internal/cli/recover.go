@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,6 +28,7 @@ func newRecoverCommand() *cobra.Command {
 	var lost addressListFlag
 	var confirmed bool
 	var timeout time.Duration
+	var output *printer
 	command := &cobra.Command{
 		Use:   "recover",
 		Short: "Continue without nodes that are permanently lost; may lose acknowledged writes",
@@ -45,7 +47,11 @@ func newRecoverCommand() *cobra.Command {
 			defer cancel()
 			report, err := node.RecoverCluster(ctx, node.RecoverConfig{Join: flags.join, LostAddresses: lost, Credentials: credentials})
 			if report != nil {
-				command.Println(report.String())
+				atRisk := []map[string]any{}
+				for _, group := range report.AtRisk {
+					atRisk = append(atRisk, map[string]any{"id": group.ID, "commit_index": group.CommitIndex})
+				}
+				err = errors.Join(err, output.printResult(map[string]any{"removed": report.RemovedAddresses, "at_risk": atRisk}, table{{report.String()}}))
 			}
 			return err
 		},
@@ -55,5 +61,6 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().BoolVar(&confirmed, confirmationFlag, false, "confirm that acknowledged writes may be lost")
 	command.Flags().DurationVar(&timeout, "timeout", defaultRecoverTimeout, "how long to wait for the surviving nodes")
 	markFlagsRequired(command, "lost")
+	output = registerJSONFlag(command)
 	return command
 }

@@ -48,6 +48,10 @@ func newRootCommand() *cobra.Command {
 		newRouterCommand(),
 		newInitCommand(),
 		newCredentialsCommand(),
+		newRebuildCommand(),
+		newSchemeCommand(),
+		newAnalyzeCommand(),
+		newExplainCommand(),
 		newGenerationCommand(),
 		newRollbackCommand(),
 		newOrgCommand(),
@@ -58,6 +62,7 @@ func newRootCommand() *cobra.Command {
 		newDemoCommand(),
 		newBenchCommand(),
 	)
+	registerCompletions(root)
 	return root
 }
 

@@ -5,16 +5,51 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/rollout"
 )
 
+// stageFlags select the organizations of a cutover.
+type stageFlags struct {
+	percent float64
+	orgs    []string
+}
+
+func (f *stageFlags) registerFlags(command *cobra.Command) {
+	command.Flags().Float64Var(&f.percent, "percent", 0, "move only this `PERCENT` of the organizations, and keep those already moved")
+	command.Flags().StringArrayVar(&f.orgs, "org", nil, "move only `ORG`, and keep those already moved (repeatable)")
+}
+
+func (f *stageFlags) buildRequest(command *cobra.Command) (client.CutoverRequest, error) {
+	request := client.CutoverRequest{Orgs: f.orgs}
+	if command.Flags().Changed("percent") {
+		if request.Percent = &f.percent; !(f.percent >= rollout.MinPercent && f.percent <= 100) {
+			return request, newUsageError("--percent %v: expected %v to 100", f.percent, rollout.MinPercent)
+		}
+	}
+	return request, nil
+}
+
 func newGenerationCutoverCommand() *cobra.Command {
-	command := &cobra.Command{Use: "cutover NAME", Short: "Run the gate, then make a generation active", Args: cobra.ExactArgs(1)}
+	var stage stageFlags
+	command := &cobra.Command{
+		Use:     "cutover NAME",
+		Short:   "Run the gate, then switch some or all organizations to a generation",
+		Example: "  genswitch generation cutover g2 --org acme\n  genswitch generation cutover g2 --percent 10\n  genswitch generation cutover g2",
+		Args:    cobra.ExactArgs(1),
+	}
+	stage.registerFlags(command)
 	return configureSwitchCommand(command, func(ctx context.Context, call clientCall, ifEpoch *uint64) (*client.Route, error) {
-		return call.client.CutOver(ctx, call.arguments[0], client.CutoverRequest{IfEpoch: ifEpoch})
+		request, err := stage.buildRequest(command)
+		if err != nil {
+			return nil, err
+		}
+		request.IfEpoch = ifEpoch
+		return call.client.CutOver(ctx, call.arguments[0], request)
 	})
 }
 
@@ -23,8 +58,8 @@ func newRollbackCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rollback --from NAME",
 		Short: "Switch back to the generation that was active before NAME",
-		Long: `Switch back to the generation that was active before NAME. Naming the generation to leave makes the
-command safe to repeat: a second run changes nothing.`,
+		Long: `Switch back to the generation that was active before NAME, or undo all stages of its rollout. Naming
+the generation to leave makes the command safe to repeat: a second run changes nothing.`,
 		Args: cobra.NoArgs,
 	}
 	command.Flags().StringVar(&from, "from", "", "`NAME` of the generation to leave")
@@ -46,16 +81,37 @@ func configureSwitchCommand(command *cobra.Command, switchRoute func(context.Con
 		if err != nil {
 			return err
 		}
-		if err := call.printResult(route, formatRoute(route)); err != nil || len(route.PendingPartitions) == 0 {
+		if err := call.printResult(route, formatRoute(route)); err != nil {
 			return err
 		}
-		return &exitError{exitIncomplete, fmt.Errorf("partitions %v will switch when they have a quorum; repeat the command to confirm", route.PendingPartitions)}
+		return checkRouteComplete(route)
 	})
+}
+
+func checkRouteComplete(route *client.Route) error {
+	if len(route.PendingPartitions) == 0 {
+		return nil
+	}
+	return &exitError{exitIncomplete, fmt.Errorf("partitions %v will switch when they have a quorum; repeat the command to confirm", route.PendingPartitions)}
 }
 
 func formatRoute(route *client.Route) table {
 	return table{
-		{"ACTIVE", "PREVIOUS", "EPOCH", "PENDING PARTITIONS"},
-		{route.Active, cmp.Or(route.Previous, "-"), strconv.FormatUint(route.Epoch, 10), strconv.Itoa(len(route.PendingPartitions))},
+		{"ACTIVE", "ROLLOUT", "PREVIOUS", "EPOCH", "PENDING PARTITIONS"},
+		{route.Active, formatRollout(route.Rollout), cmp.Or(route.Previous, "-"), strconv.FormatUint(route.Epoch, 10), strconv.Itoa(len(route.PendingPartitions))},
 	}
+}
+
+func formatRollout(current *client.Rollout) string {
+	if current == nil {
+		return "-"
+	}
+	var parts []string
+	if current.Percent > 0 {
+		parts = append(parts, fmt.Sprintf("%v%%", current.Percent))
+	}
+	if len(current.Orgs) > 0 {
+		parts = append(parts, formatCell(strings.Join(current.Orgs, ", ")))
+	}
+	return current.Generation + " for " + strings.Join(parts, " and ")
 }

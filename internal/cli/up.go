@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"fmt"
 	"maps"
+	"path/filepath"
 	"sync"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ const defaultBasePort = 7700
 func newUpCommand() *cobra.Command {
 	config := localcluster.Config{CopyBinary: true}
 	var partitioning partitioningFlags
+	var output *printer
 	command := &cobra.Command{
 		Use:   "up",
 		Short: "Start a whole cluster on loopback, or restart the one in --data-dir",
@@ -27,7 +30,7 @@ cluster.json. SIGINT or SIGTERM stops the processes. One that dies is reported, 
 			}
 			config.PartitionCount, config.SplitOrgs = partitioning.partitionCount, partitioning.splitOrgs
 			config.InitArguments = formatSplitLimits(command)
-			return runCluster(command, config)
+			return runCluster(output, config)
 		},
 	}
 	partitioning.registerFlags(command)
@@ -36,10 +39,12 @@ cluster.json. SIGINT or SIGTERM stops the processes. One that dies is reported, 
 	command.Flags().IntVar(&config.RouterCount, "routers", localcluster.DefaultRouterCount, "number of routers")
 	command.Flags().IntVar(&config.BasePort, "base-port", defaultBasePort, "first of the consecutive ports, routers first; 0 chooses free ports")
 	markFlagsRequired(command, "data-dir")
+	output = registerJSONFlag(command)
 	return command
 }
 
-func runCluster(command *cobra.Command, config localcluster.Config) error {
+func runCluster(output *printer, config localcluster.Config) error {
+	command := output.command
 	var reportMutex sync.Mutex
 	config.OnExit = func(process *localcluster.Process, err error) {
 		reportMutex.Lock()
@@ -57,18 +62,23 @@ func runCluster(command *cobra.Command, config localcluster.Config) error {
 
 	reportMutex.Lock()
 	reportIgnoredFlags(command, config, cluster.Layout)
+	var rows table
 	for _, process := range cluster.GetProcesses() {
-		command.Printf("%-8s %-15s  pid %-7d  %s\n", process.Name, process.Address, process.GetPID(), process.LogPath)
+		rows = append(rows, []string{process.Name, process.Address, fmt.Sprint("pid ", process.GetPID()), process.LogPath})
 	}
-	command.Printf("Ready at %s. The admin token is in %s/%s. Press Ctrl-C to stop.\n",
-		cluster.GetRouterURLs()[0], cluster.Directory, localcluster.ManifestFileName)
+	manifestPath := filepath.Join(cluster.Directory, localcluster.ManifestFileName)
+	rows = append(rows,
+		[]string{fmt.Sprintf("Ready at %s. The admin token is in %s. Press Ctrl-C to stop.", cluster.GetRouterURLs()[0], manifestPath)},
+		[]string{fmt.Sprintf("The console is at %s/console/", cluster.GetRouterURLs()[0])})
+	// A closed standard output is no reason to stop the cluster.
+	_ = output.printResult(map[string]any{"routers": cluster.GetRouterURLs(), "manifest": manifestPath}, rows)
 	reportMutex.Unlock()
 
 	<-ctx.Done()
 	if err := cluster.Stop(); err != nil {
 		return err
 	}
-	command.Println("Stopped. The same command restarts the cluster.")
+	command.PrintErrln("Stopped. The same command restarts the cluster.")
 	return nil
 }
 

@@ -1,0 +1,127 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/analysis"
+)
+
+// analysisColumn is the result of one scheme.
+type analysisColumn struct {
+	Name   string           `json:"name"`
+	Scheme *analysis.Scheme `json:"scheme"`
+	Tokens []analysis.Token `json:"tokens"`
+	Chunks []analysis.Chunk `json:"chunks"`
+}
+
+func newAnalyzeCommand() *cobra.Command {
+	var connection connectionFlags
+	var generationNames, schemeSources []string
+	command := &cobra.Command{
+		Use:   "analyze [TEXT]",
+		Short: "Show the terms and chunks of a text under several schemes, side by side",
+		Long:  "Show the terms and chunks of TEXT, or of standard input, under several schemes. Only --generation needs a cluster.",
+		Example: "  genswitch analyze --scheme simple --scheme technical 'Resetting vpnToken at the café'\n" +
+			"  genswitch analyze --generation g1 --scheme scheme.yaml < ticket.txt",
+		Args:              cobra.MaximumNArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	connection.registerFlags(command)
+	command.Flags().StringArrayVar(&generationNames, "generation", nil, "use the scheme of the generation `NAME` (repeatable)")
+	command.Flags().StringArrayVar(&schemeSources, "scheme", nil, "use a YAML or JSON `FILE`, a preset or a JSON object (repeatable)")
+	command.MarkFlagsOneRequired("generation", "scheme")
+	output := registerJSONFlag(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) == 0 && slices.Contains(schemeSources, "-") {
+			return newUsageError("--scheme - requires TEXT: standard input cannot hold both")
+		}
+		columns, err := loadGenerationColumns(command.Context(), &connection, generationNames)
+		if err != nil {
+			return err
+		}
+		for _, source := range schemeSources {
+			scheme, err := loadScheme(source, command.InOrStdin())
+			if err != nil {
+				return err
+			}
+			columns = append(columns, analysisColumn{Name: source, Scheme: scheme})
+		}
+		text := []byte(strings.Join(arguments, ""))
+		if len(arguments) == 0 {
+			if text, err = io.ReadAll(command.InOrStdin()); err != nil {
+				return err
+			}
+		}
+		for i := range columns {
+			column := &columns[i]
+			column.Tokens = append([]analysis.Token{}, column.Scheme.Analyze(text)...)
+			column.Chunks = append([]analysis.Chunk{}, column.Scheme.SplitChunks(text, column.Tokens)...)
+		}
+		return output.printResult(map[string]any{"analyses": columns}, formatAnalyses(text, columns))
+	}
+	return command
+}
+
+func loadGenerationColumns(ctx context.Context, connection *connectionFlags, names []string) (columns []analysisColumn, err error) {
+	if len(names) == 0 {
+		return nil, nil
+	}
+	generations, err := connection.listGenerations(ctx)
+	if err != nil {
+		return nil, classifyClientError(err)
+	}
+	for _, name := range names {
+		index := slices.IndexFunc(generations, func(generation client.Generation) bool { return generation.Name == name })
+		if index < 0 {
+			return nil, &exitError{exitRefused, fmt.Errorf("generation %q does not exist", name)}
+		}
+		scheme, err := analysis.ParseScheme(generations[index].Scheme)
+		if err != nil {
+			return nil, err
+		}
+		columns = append(columns, analysisColumn{Name: name, Scheme: scheme})
+	}
+	return columns, nil
+}
+
+// formatAnalyses has a row for each run of overlapping tokens, and marks those whose terms differ.
+func formatAnalyses(text []byte, columns []analysisColumn) table {
+	type columnToken struct {
+		analysis.Token
+		column int
+	}
+	var tokens []columnToken
+	heading, counts := []string{" ", "TEXT"}, []string{" ", ""}
+	for i, column := range columns {
+		for _, token := range column.Tokens {
+			tokens = append(tokens, columnToken{token, i})
+		}
+		heading = append(heading, formatCell(column.Name))
+		counts = append(counts, fmt.Sprintf("tokens: %d, chunks: %d", len(column.Tokens), len(column.Chunks)))
+	}
+	slices.SortStableFunc(tokens, func(a, b columnToken) int { return cmp.Compare(a.Start, b.Start) })
+	rows := table{heading}
+	for len(tokens) > 0 {
+		start, end, terms := tokens[0].Start, tokens[0].End, make([][]string, len(columns))
+		for ; len(tokens) > 0 && (tokens[0].Start < end || tokens[0].Start == start); tokens = tokens[1:] {
+			end, terms[tokens[0].column] = max(end, tokens[0].End), append(terms[tokens[0].column], tokens[0].Term)
+		}
+		row := []string{" ", formatCell(string(text[start:end]))}
+		for _, columnTerms := range terms {
+			row = append(row, cmp.Or(formatCell(strings.Join(columnTerms, " ")), "-"))
+			if !slices.Equal(columnTerms, terms[0]) {
+				row[0] = "*"
+			}
+		}
+		rows = append(rows, row)
+	}
+	return append(rows, counts)
+}

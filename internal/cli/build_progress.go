@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+const (
+	buildPollInterval = 250 * time.Millisecond
+	// buildLogInterval separates progress lines when the output is not a terminal.
+	buildLogInterval = 2 * time.Second
+	progressBarWidth = 20
+)
+
+// waitUntilReady polls generation until it is ready or active, and shows its progress on standard error.
+func waitUntilReady(ctx context.Context, call clientCall, generation *client.Generation) (*client.Generation, error) {
+	display := newBuildDisplay(call.command.ErrOrStderr())
+	defer display.endLine()
+	for {
+		if generation.Paused {
+			return nil, &exitError{exitRefused, fmt.Errorf("generation %s is paused: run \"genswitch generation resume %[1]s\" first", generation.Name)}
+		}
+		display.showProgress(generation, time.Now())
+		if generation.State == client.StateReady || generation.State == client.StateActive {
+			return generation, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, fmt.Errorf("stopped waiting (%w); the build of %s continues, and the same command reattaches to it", ctx.Err(), generation.Name)
+		case <-time.After(buildPollInterval):
+		}
+		// A build takes hours, and the wait outlasts an unavailable cluster.
+		latest, err := call.client.GetGeneration(ctx, generation.Name)
+		switch {
+		case err == nil:
+			generation = latest
+		case !client.IsOutcomeUnknown(err):
+			return nil, err
+		case ctx.Err() == nil:
+			display.endLine()
+			call.command.PrintErrln("Retrying:", err)
+		}
+	}
+}
+
+// buildDisplay redraws one line for each state on a terminal, and logs a line now and then elsewhere.
+type buildDisplay struct {
+	output io.Writer
+	// columnCount is 0 unless output is a terminal.
+	columnCount int
+	isLineOpen  bool
+
+	firstTime, lastTime time.Time
+	firstBytes          uint64
+	lastState           string
+}
+
+func newBuildDisplay(output io.Writer) *buildDisplay {
+	display := &buildDisplay{output: output}
+	if file, isFile := output.(*os.File); isFile {
+		// The size is an error, and 0, for anything but a terminal.
+		display.columnCount, _, _ = term.GetSize(int(file.Fd()))
+	}
+	return display
+}
+
+func (d *buildDisplay) showProgress(generation *client.Generation, now time.Time) {
+	if d.firstTime.IsZero() {
+		d.firstTime, d.firstBytes = now, generation.Progress.BytesDone
+	}
+	line := []rune(d.formatProgress(generation, now))
+	switch {
+	case d.columnCount > 0:
+		// A wrapped line could not be redrawn.
+		_, _ = fmt.Fprintf(d.output, "\r%s\x1b[K", string(line[:min(len(line), d.columnCount-1)]))
+		d.isLineOpen = true
+	case generation.State != d.lastState || now.Sub(d.lastTime) >= buildLogInterval:
+		_, _ = fmt.Fprintln(d.output, string(line))
+		d.lastTime, d.lastState = now, generation.State
+	}
+}
+
+func (d *buildDisplay) endLine() {
+	if d.isLineOpen {
+		_, _ = fmt.Fprintln(d.output)
+		d.isLineOpen = false
+	}
+}
+
+func (d *buildDisplay) formatProgress(generation *client.Generation, now time.Time) string {
+	progress := generation.Progress
+	if generation.State != client.StateBuilding {
+		return fmt.Sprintf("%s 100%%  %d documents, %s, lag %s", formatBar(1), progress.DocumentsTotal,
+			strings.ReplaceAll(generation.State, "_", " "), formatSeconds(generation.LagSeconds))
+	}
+	share := min(float64(progress.BytesDone)/float64(max(progress.BytesTotal, 1)), 1)
+	line := fmt.Sprintf("%s %3d%%  %d/%d documents", formatBar(share), int(100*share), progress.DocumentsDone, progress.DocumentsTotal)
+	if progress.BytesDone > d.firstBytes {
+		line += fmt.Sprintf(", %.1f MB/s", float64(progress.BytesDone-d.firstBytes)/1e6/now.Sub(d.firstTime).Seconds())
+	}
+	if progress.ETASeconds > 0 {
+		line += fmt.Sprintf(", %s left", time.Duration(progress.ETASeconds+1)*time.Second)
+	}
+	return line
+}
+
+func formatBar(share float64) string {
+	filledCount := int(share * progressBarWidth)
+	return "[" + strings.Repeat("#", filledCount) + strings.Repeat("-", progressBarWidth-filledCount) + "]"
+}

@@ -1,0 +1,76 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+func newExplainCommand() *cobra.Command {
+	var org, id string
+	var request client.ExplainRequest
+	command := &cobra.Command{
+		Use:               "explain QUERY --org ORG --user USER [--id ID]",
+		Short:             "Take apart the score of a document that a user may read",
+		Example:           "  genswitch explain 'reset vpn' --org acme --user u1 --id t-17 --generation g2",
+		Args:              cobra.ExactArgs(1),
+		ValidArgsFunction: cobra.NoFileCompletions,
+	}
+	command.Flags().StringVar(&org, "org", "", "the `ORG` to search")
+	command.Flags().StringVar(&request.User, "user", "", "the `USER` who searches")
+	command.Flags().StringVar(&id, "id", "", "`ID` of the document (default the first hit)")
+	command.Flags().StringVar(&request.Operator, "operator", "", "and (default) or or")
+	command.Flags().StringVar(&request.Generation, "generation", "", "`NAME` of the generation (default the organization's active one)")
+	markFlagsRequired(command, "org", "user")
+	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
+		request.Query = call.arguments[0]
+		if id == "" {
+			found, err := call.client.Search(ctx, org, client.SearchRequest{
+				Query: request.Query, User: request.User, Operator: request.Operator, Generation: request.Generation, Limit: 1,
+			})
+			if err != nil {
+				return err
+			}
+			if len(found.Hits) == 0 {
+				return fmt.Errorf("the query has no hit in %s: pass --id to see which terms a document lacks", found.Generation)
+			}
+			id, request.Generation = found.Hits[0].ID, found.Generation
+		}
+		explanation, err := call.client.Explain(ctx, org, id, request)
+		if err != nil {
+			return err
+		}
+		return call.printResult(explanation, formatExplanation(explanation))
+	})
+}
+
+func formatExplanation(e *client.Explanation) table {
+	verdict := fmt.Sprintf("scores %.4f = %.4f (title) + %.4f (best chunk)", e.Score, e.Title.Score, e.Chunk.Score)
+	if !e.Matches {
+		verdict = "does not match: it lacks a required term or phrase, or has an excluded one"
+	}
+	rows := table{{fmt.Sprintf("%s version %d in %s (%s) %s", formatCell(e.ID), e.Version, e.Generation, e.Scorer, verdict)}}
+	if e.Stale {
+		rows = append(rows, []string{"The statistics may lack recent writes."})
+	}
+	chunkHeading := fmt.Sprintf("Chunk %d of %d, bytes %d to %d", min(e.ChunkIndex+1, e.ChunkCount), e.ChunkCount, e.ChunkStart, e.ChunkEnd)
+	return slices.Concat(rows, formatField(fmt.Sprintf("Title, boost %g", e.Title.Boost), e.Title), formatField(chunkHeading, e.Chunk))
+}
+
+func formatField(heading string, field client.FieldExplanation) table {
+	rows := table{
+		nil,
+		{fmt.Sprintf("%s: %d tokens (average %.1f, N %d)", heading, field.Length, field.AverageLength, field.UnitCount)},
+		{"  TERM", "TF", "DF", "IDF", "SCORE"},
+	}
+	for _, term := range field.Terms {
+		rows = append(rows, []string{"  " + formatCell(term.Term), fmt.Sprint(term.Frequency), strconv.FormatUint(term.DocumentFrequency, 10),
+			fmt.Sprintf("%.4f", term.IDF), fmt.Sprintf("%.4f", term.Score)})
+	}
+	return rows
+}

@@ -1,0 +1,160 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/analysis"
+)
+
+const gateRetryInterval = time.Second
+
+// rebuildResult is the output of rebuild --json.
+type rebuildResult struct {
+	Generation *client.Generation   `json:"generation"`
+	Gate       *client.Verification `json:"gate"`
+	Route      *client.Route        `json:"route"`
+}
+
+func newRebuildCommand() *cobra.Command {
+	var schemeSource, name string
+	var cutsOver bool
+	var gateTimeout time.Duration
+	var stage stageFlags
+	command := &cobra.Command{
+		Use:   "rebuild --scheme FILE",
+		Short: "Build a generation under a scheme, run the gate, and optionally cut over",
+		Long: `Build a generation under a scheme, wait until it has caught up, and run the gate.
+
+Interrupting the command leaves the build running. Running it again reattaches to the generation that
+has this scheme, so the command is safe to repeat.`,
+		Example: "  genswitch rebuild --scheme english\n  genswitch rebuild --scheme scheme.yaml --cutover --percent 10",
+		Args:    cobra.NoArgs,
+	}
+	command.Flags().StringVar(&schemeSource, "scheme", "", schemeFlagUsage)
+	command.Flags().StringVar(&name, "name", "", "`NAME` of the generation (default the one with this scheme, or the next of g2, g3, ...)")
+	command.Flags().BoolVar(&cutsOver, "cutover", false, "switch to the generation if it passes the gate")
+	command.Flags().DurationVar(&gateTimeout, "gate-timeout", time.Minute, "how long to repeat the gate while a replica is still building or lagging")
+	stage.registerFlags(command)
+	markFlagsRequired(command, "scheme")
+	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
+		cutover, err := stage.buildRequest(command)
+		if err != nil {
+			return err
+		}
+		if !cutsOver && (cutover.Percent != nil || cutover.Orgs != nil) {
+			return newUsageError("--percent and --org require --cutover")
+		}
+		scheme, err := loadScheme(schemeSource, command.InOrStdin())
+		if err != nil {
+			return err
+		}
+		var result rebuildResult
+		if result.Generation, err = attachGeneration(ctx, call, name, scheme); err != nil {
+			return err
+		}
+		if result.Generation, err = waitUntilReady(ctx, call, result.Generation); err != nil {
+			return err
+		}
+		// The epoch is read before the gate, so that the cutover cannot undo a rollback made meanwhile.
+		if result.Route, err = call.client.GetRoute(ctx); err != nil {
+			return err
+		}
+		if result.Gate, err = runGate(ctx, call, result.Generation.Name, gateTimeout); err != nil {
+			return err
+		}
+		if cutsOver && result.Gate.Passed {
+			cutover.IfEpoch = &result.Route.Epoch
+			if result.Route, err = call.client.CutOver(ctx, result.Generation.Name, cutover); err != nil {
+				return err
+			}
+			if latest, err := call.client.GetGeneration(ctx, result.Generation.Name); err == nil {
+				result.Generation = latest
+			}
+		}
+		return reportRebuild(call, result)
+	})
+}
+
+// attachGeneration returns the generation that has scheme, and name unless that is empty. It creates one if there is none.
+func attachGeneration(ctx context.Context, call clientCall, name string, scheme *analysis.Scheme) (*client.Generation, error) {
+	generations, err := call.client.ListGenerations(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lastNumber := 1
+	for _, generation := range slices.Backward(generations) {
+		if (name == "" || name == generation.Name) && isSameScheme(generation.Scheme, scheme) {
+			call.command.PrintErrf("Reattaching to %s, which has this scheme.\n", generation.Name)
+			return &generation, nil
+		}
+		if number, err := strconv.Atoi(strings.TrimPrefix(generation.Name, "g")); err == nil {
+			lastNumber = max(lastNumber, number)
+		}
+	}
+	if name == "" {
+		name = "g" + strconv.Itoa(lastNumber+1)
+	}
+	generation, err := call.client.CreateGeneration(ctx, client.CreateGenerationRequest{Name: name, Scheme: scheme.EncodeJSON()})
+	if err == nil {
+		call.command.PrintErrf("Building %s. Interrupting this command does not stop the build.\n", name)
+	}
+	return generation, err
+}
+
+func isSameScheme(encoded json.RawMessage, scheme *analysis.Scheme) bool {
+	parsed, err := analysis.ParseScheme(encoded)
+	return err == nil && bytes.Equal(parsed.EncodeJSON(), scheme.EncodeJSON())
+}
+
+// runGate repeats the gate until timeout while built or lag fails, which time can cure: a generation
+// is ready before its slowest replica is. A mismatch of documents or permissions is reported at once.
+func runGate(ctx context.Context, call clientCall, name string, timeout time.Duration) (*client.Verification, error) {
+	for deadline := time.Now().Add(timeout); ; {
+		verification, err := call.client.VerifyGeneration(ctx, name)
+		if err != nil {
+			return nil, err
+		}
+		index := slices.IndexFunc(verification.Checks, func(check client.Check) bool {
+			return !check.Passed && (check.Name == "built" || check.Name == "lag")
+		})
+		if index < 0 || time.Now().After(deadline) {
+			return verification, nil
+		}
+		call.command.PrintErrf("Waiting for the check %s: %s\n", verification.Checks[index].Name, verification.Checks[index].Detail)
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(gateRetryInterval):
+		}
+	}
+}
+
+func reportRebuild(call clientCall, result rebuildResult) error {
+	name, route := result.Generation.Name, result.Route
+	rows := slices.Concat(table{nil}, formatChecks(result.Gate.Checks), table{nil}, formatRoute(route))
+	switch {
+	case !result.Gate.Passed:
+		return errors.Join(call.printResult(result, rows), newGateError(name))
+	case route.Active != name:
+		rows = append(rows, nil,
+			[]string{"Compare:", fmt.Sprintf("genswitch generation compare %s %s", route.Active, name)},
+			[]string{"Switch:", fmt.Sprintf("genswitch generation cutover %s [--percent N]", name)})
+	case route.Previous != "":
+		rows = append(rows, nil, []string{"Undo:", "genswitch rollback --from " + name})
+	}
+	if err := call.printResult(result, rows); err != nil {
+		return err
+	}
+	return checkRouteComplete(route)
+}
