@@ -122,7 +122,7 @@ func requireNoError(t testing.TB, err error) {
 	}
 }
 
-func startFixture(t *testing.T, node *fakeNode) *fixture {
+func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *fixture {
 	directory := t.TempDir()
 	requireNoError(t, transport.CreateCredentials(directory))
 	credentials, err := transport.LoadCredentials(directory)
@@ -136,7 +136,7 @@ func startFixture(t *testing.T, node *fakeNode) *fixture {
 	t.Cleanup(nodeServer.Stop)
 
 	placement := &pb.Placement{NodeIds: []uint64{1}}
-	configuration := &pb.Configuration{Route: &pb.Route{ActiveGenerationId: 1}}
+	configuration := &pb.Configuration{Route: &pb.Route{ActiveGenerationId: 1}, Generations: generations}
 	encoded := &pb.ClusterMap{Version: 1, Nodes: []*pb.NodeInfo{{Id: 1, Address: listener.Addr().String()}},
 		Control: placement, Configuration: configuration, DeliveredConfiguration: configuration}
 	for id := uint32(1); id <= partitionCount; id++ {

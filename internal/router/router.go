@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/compare"
+	"github.com/genswitch/genswitch/internal/console"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/transport"
 )
@@ -54,7 +55,7 @@ func Run(ctx context.Context, config Config) error {
 	handler := newServer(config)
 	defer handler.close()
 	httpServer := &http.Server{
-		Handler:                      handler,
+		Handler:                      console.Mount(handler),
 		ReadHeaderTimeout:            headerTimeout,
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,

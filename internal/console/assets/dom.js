@@ -1,0 +1,110 @@
+// Builders of elements. Strings always become text nodes.
+
+import {ApiError} from "./api.js";
+
+/** @typedef {Node | string} Content */
+
+/**
+ * @param {string} selector
+ * @param {ParentNode} [parent]
+ * @returns {any} The first match, which must exist.
+ */
+export function findElement(selector, parent = document) {
+  return parent.querySelector(selector);
+}
+
+/**
+ * @param {string} tag
+ * @param {Record<string, unknown>} properties
+ * @param {...Content} children
+ * @returns {any}
+ */
+export function createElement(tag, properties, ...children) {
+  const element = Object.assign(document.createElement(tag), properties);
+  element.append(...children);
+  return element;
+}
+
+/**
+ * @param {string} text
+ * @param {"" | "good" | "warning" | "bad" | "accent"} tone
+ * @returns {HTMLElement}
+ */
+export function createBadge(text, tone) {
+  return createElement("span", {className: `badge ${tone}`}, text);
+}
+
+/**
+ * @param {string} text
+ * @returns {HTMLElement}
+ */
+export function createNote(text) {
+  return createElement("p", {className: "muted"}, text);
+}
+
+/**
+ * @param {string[]} headings
+ * @param {(Content | number)[][]} rows
+ * @returns {HTMLTableElement}
+ */
+export function createTable(headings, rows) {
+  /** @type {(tag: string, cells: (Content | number)[]) => HTMLElement} */
+  const createRow = (tag, cells) =>
+    createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, typeof cell === "number" ? cell.toLocaleString("en") : cell)));
+  return createElement("table", {}, createRow("th", headings), ...rows.map((row) => createRow("td", row)));
+}
+
+/**
+ * @param {import("./api.js").Check[]} checks
+ * @returns {HTMLTableElement}
+ */
+export function createCheckTable(checks) {
+  return createTable(["Check", "Result", "Measured", "Threshold", "Detail"], checks.map((check) => [
+    check.name,
+    check.passed ? createBadge("passed", "good") : createBadge("failed", "bad"),
+    check.measured === null ? "–" : `${check.measured} ${check.unit}`,
+    `${check.threshold > 0 ? "under " : ""}${check.threshold} ${check.unit}`,
+    createNote(check.detail),
+  ]));
+}
+
+/**
+ * @param {unknown} error
+ * @returns {HTMLElement} The message, and the checks if the gate refused.
+ */
+export function createErrorReport(error) {
+  const report = createElement("div", {}, createElement("p", {className: "error"}, error instanceof Error ? error.message : String(error)));
+  if (error instanceof ApiError && error.checks.length > 0) report.append(createCheckTable(error.checks));
+  return report;
+}
+
+/**
+ * Disables button while action runs, and shows its result or its error in output.
+ * @param {HTMLButtonElement} button
+ * @param {HTMLElement} output
+ * @param {() => Promise<Content[]>} action
+ * @returns {Promise<void>}
+ */
+export async function runAction(button, output, action) {
+  button.disabled = true;
+  output.replaceChildren(createNote("Working…"));
+  output.replaceChildren(...await action().catch((error) => [createErrorReport(error)]));
+  button.disabled = false;
+}
+
+/**
+ * @param {number} seconds
+ * @returns {string}
+ */
+export function formatDuration(seconds) {
+  if (seconds < 120) return `${seconds.toFixed(seconds < 10 ? 1 : 0)} s`;
+  return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+}
+
+/**
+ * @param {number} share From 0 to 1.
+ * @returns {string}
+ */
+export function formatShare(share) {
+  return `${Math.floor(100 * share + 1e-9)}%`;
+}

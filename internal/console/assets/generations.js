@@ -1,0 +1,133 @@
+// The route, and a card for each generation. Cards are updated in place, so that polling does not disturb focus.
+
+import {callApi} from "./api.js";
+import {createChart} from "./chart.js";
+import {openCreateDialog, openCutoverDialog, openDropDialog, openRollbackDialog} from "./dialogs.js";
+import {createCheckTable, createNote, findElement, formatDuration, formatShare, runAction} from "./dom.js";
+
+/**
+ * @typedef {import("./api.js").Generation} Generation
+ * @typedef {import("./api.js").Route} Route
+ * @typedef {{time: number, share: number, bytesDone: number, lag: number}} Sample
+ * @typedef {{element: HTMLElement, samples: Sample[]}} Card
+ */
+
+const MAX_SAMPLE_COUNT = 600;
+const RATE_SAMPLE_COUNT = 10;
+const GATE_LAG_SECONDS = 5;
+
+/** @type {Map<string, Card>} By name and snapshot position, since a name can be used again. */
+const cards = new Map();
+
+/** @param {Route} route */
+export function renderRoute(route) {
+  const {active, previous, rollout, pending_partitions: pendingPartitions} = route;
+  const percent = rollout?.percent ?? 0;
+  const shares = [percent > 0 && `${percent}%`, rollout?.orgs.length && `${rollout.orgs.length} named`].filter(Boolean).join(" and ");
+  const [activeBar, rolloutBar] = [findElement("#route-active"), findElement("#route-rollout")];
+  activeBar.textContent = `${active} · ${rollout ? "all other" : "all"} organizations`;
+  activeBar.style.flexGrow = 100 - percent;
+  Object.assign(rolloutBar, {hidden: !rollout, textContent: `${rollout?.generation} · ${shares}`, title: rollout?.orgs.join("\n")});
+  rolloutBar.style.flexGrow = percent;
+  findElement("#route-summary").textContent = [
+    `epoch ${route.epoch}`,
+    previous && `previous ${previous}`,
+    pendingPartitions.length > 0 && `not complete: partitions ${pendingPartitions.join(", ")} switch once they have a quorum`,
+  ].filter(Boolean).join(" · ");
+  Object.assign(findElement("#roll-back"), {
+    hidden: !rollout && !previous, textContent: `Roll back from ${rollout?.generation ?? active}…`, onclick: () => openRollbackDialog(route),
+  });
+}
+
+/**
+ * @param {Generation[]} generations
+ * @param {Route} route
+ */
+export function renderGenerations(generations, route) {
+  const absentKeys = new Set(cards.keys());
+  for (const generation of generations) {
+    const key = `${generation.snapshot_position} ${generation.name}`;
+    absentKeys.delete(key);
+    const card = cards.get(key) ?? createCard(generation);
+    cards.set(key, card);
+    addSample(card.samples, generation);
+    updateStatus(card, generation);
+    updateActions(card.element, generation, route);
+  }
+  for (const key of absentKeys) {
+    cards.get(key)?.element.remove();
+    cards.delete(key);
+  }
+  findElement("#create").onclick = () => openCreateDialog(generations.map((generation) => generation.name));
+}
+
+/**
+ * @param {Generation} generation
+ * @returns {Card}
+ */
+function createCard({name, scheme}) {
+  const element = findElement("#generation-template").content.firstElementChild.cloneNode(true);
+  element.dataset.name = findElement("h3", element).textContent = name;
+  Object.assign(findElement(".scheme", element), {
+    textContent: [[scheme.analyzer.tokenizer, ...scheme.analyzer.filters].join(", "),
+      [scheme.chunker.type, scheme.chunker.size].join(" ").trim(), scheme.scorer.type].join(" · "),
+    title: JSON.stringify(scheme, null, 2),
+  });
+  findElement("#generations").append(element);
+  return {element, samples: []};
+}
+
+/**
+ * Keeps the whole time since the page opened, by dropping every other sample when there are too many.
+ * @param {Sample[]} samples
+ * @param {Generation} generation
+ */
+function addSample(samples, {state, progress, lag_seconds: lag}) {
+  const share = state === "building" ? Math.min(progress.bytes_done / Math.max(progress.bytes_total, 1), 1) : 1;
+  samples.push({time: performance.now() / 1000, share, bytesDone: progress.bytes_done, lag});
+  if (samples.length > MAX_SAMPLE_COUNT) samples.splice(0, samples.length, ...samples.filter((_, index) => index % 2 === 0));
+}
+
+/**
+ * @param {Card} card
+ * @param {Generation} generation
+ */
+function updateStatus({element, samples}, {state, paused, progress, disk_bytes: diskBytes}) {
+  const [earlier, latest] = [samples[Math.max(samples.length - RATE_SAMPLE_COUNT, 0)], samples[samples.length - 1]];
+  Object.assign(findElement(".state", element), {
+    textContent: paused ? "paused" : state.replace("_", " "), className: `badge state ${{active: "good", ready: "accent"}[state] ?? "warning"}`,
+  });
+  findElement(".charts", element).replaceChildren(
+    createChart("Build progress", formatShare(latest.share), samples.map(({time, share}) => [time, share]), {maximum: 1}),
+    createChart(`Lag (gate: ${GATE_LAG_SECONDS} s)`, formatDuration(latest.lag), samples.map(({time, lag}) => [time, lag]),
+      {maximum: 1.2 * GATE_LAG_SECONDS, limit: GATE_LAG_SECONDS}));
+  const rate = (latest.bytesDone - earlier.bytesDone) / (latest.time - earlier.time);
+  findElement(".counts", element).textContent = [
+    state === "building" && `${progress.documents_done.toLocaleString("en")} of ${progress.documents_total.toLocaleString("en")} documents`,
+    state === "building" && rate > 0 && `${(rate / 1e6).toFixed(1)} MB/s`,
+    progress.eta_seconds && `${formatDuration(progress.eta_seconds)} left`,
+    `${Math.round(diskBytes / 1e6).toLocaleString("en")} MB on disk`,
+  ].filter(Boolean).join(" · ");
+}
+
+/**
+ * @param {HTMLElement} element
+ * @param {Generation} generation
+ * @param {Route} route
+ */
+function updateActions(element, {name, state, paused}, route) {
+  const [isActive, isRolledOut, isPrevious] = [route.active, route.rollout?.generation, route.previous].map((other) => other === name);
+  const [output, verify, pause] = [".gate", ".verify", ".pause"].map((selector) => findElement(selector, element));
+  findElement(".role", element).textContent = isRolledOut ? "being rolled out" : isPrevious ? "previous" : "";
+  Object.assign(findElement(".cut-over", element), {hidden: isActive, disabled: state !== "ready", onclick: () => openCutoverDialog(name, route)});
+  Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(name, route)});
+  Object.assign(pause, {hidden: isActive || isRolledOut || isPrevious, textContent: paused ? "Resume" : "Pause"});
+  pause.onclick = () => runAction(pause, output, async () => {
+    await callApi("POST", ["generations", name, paused ? "resume" : "pause"]);
+    return [];
+  });
+  verify.onclick = () => runAction(verify, output, async () => {
+    const {checks} = await callApi("POST", ["generations", name, "verify"]);
+    return [createCheckTable(checks), createNote(`Checked at ${new Date().toLocaleTimeString()}. Every cutover checks again.`)];
+  });
+}

@@ -1,0 +1,165 @@
+// One query, or the router's recent queries, on two generations.
+
+import {callApi} from "./api.js";
+import {createBadge, createElement, createErrorReport, createNote, createTable, findElement, formatShare, runAction} from "./dom.js";
+
+/**
+ * @typedef {{org: string, user: string, query: string, operator?: string, filter?: object}} Query
+ * @typedef {{id: string, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
+ * @typedef {{generation: string, stale: boolean, hits: Hit[]}} Answer
+ * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
+ */
+
+const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "operator"]);
+
+/** @returns {string[]} The names of the baseline and the candidate. */
+function getSelectedGenerations() {
+  return [findElement("#baseline").value, findElement("#candidate").value];
+}
+
+/**
+ * Offers the generations that answer queries. When that set changes, it selects the active and the newest other one.
+ * @param {import("./api.js").Generation[]} generations
+ * @param {import("./api.js").Route} route
+ */
+export function updateGenerationChoices(generations, route) {
+  const names = generations.filter(({state}) => state === "ready" || state === "active").map(({name}) => name);
+  const [baseline, candidate] = [findElement("#baseline"), findElement("#candidate")];
+  if (JSON.stringify(names) === JSON.stringify([...baseline.options].map((option) => option.value))) return;
+  for (const select of [baseline, candidate]) select.replaceChildren(...names.map((name) => new Option(name, name)));
+  baseline.value = route.active;
+  candidate.value = names.filter((name) => name !== route.active).at(-1) ?? route.active;
+}
+
+export function registerSearchHandlers() {
+  findElement("#search").onsubmit = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    const [org, user, query, operator] = QUERY_FIELDS.map((field) => findElement(`#${field}`).value);
+    showResults({org, user, query, operator});
+  };
+  findElement("#compare").onclick = () => runAction(findElement("#compare"), findElement("#comparison"), compareRecentQueries);
+}
+
+/**
+ * @param {Query} query
+ * @returns {Promise<void>}
+ */
+function showResults(query) {
+  const {org, user, query: text, operator, filter} = query;
+  return runAction(findElement("#search button"), findElement("#results"), async () => {
+    const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) =>
+      callApi("POST", ["orgs", org, "search"], {user, query: text, operator, filter, generation})));
+    const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
+    const candidate = outcomes[1].status === "fulfilled" ? outcomes[1].value : undefined;
+    return outcomes.map((outcome, side) => outcome.status === "rejected"
+      ? createErrorReport(outcome.reason)
+      : createHitList(query, outcome.value, side === 0 ? candidate : baseline));
+  });
+}
+
+/**
+ * @param {Query} query
+ * @param {Answer} answer
+ * @param {Answer} [otherAnswer]
+ * @returns {HTMLElement}
+ */
+function createHitList(query, {generation, stale, hits}, otherAnswer) {
+  const notes = [`${hits.length} ${hits.length === 1 ? "hit" : "hits"}`, query.filter && `filter ${JSON.stringify(query.filter)}`, stale && "stale"];
+  const heading = createElement("div", {className: "heading"}, createElement("h3", {}, generation), createNote(notes.filter(Boolean).join(" · ")));
+  return createElement("div", {className: "hits"}, heading, ...hits.map((hit, rank) => {
+    const explanation = createElement("div", {className: "explanation"});
+    const score = createElement("button", {className: "link", title: "Explain this score"}, hit.score.toFixed(3));
+    score.onclick = () => explanation.hasChildNodes()
+      ? explanation.replaceChildren()
+      : runAction(score, explanation, () => explainHit(query, generation, hit.id));
+    const title = createElement("strong", {title: hit.id}, `${rank + 1}. ${hit.title || hit.id}`);
+    return createElement("div", {className: "hit"},
+      createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score),
+      createSnippet(hit), explanation);
+  }));
+}
+
+/**
+ * @param {string} id
+ * @param {number} rank
+ * @param {Answer} [otherAnswer]
+ * @returns {HTMLElement | string}
+ */
+function describeOtherRank(id, rank, otherAnswer) {
+  const otherRank = otherAnswer?.hits.findIndex((hit) => hit.id === id) ?? rank;
+  if (otherRank === rank) return "";
+  return otherRank < 0 ? createBadge("only here", "warning") : createBadge(`#${otherRank + 1} in ${otherAnswer?.generation}`, "");
+}
+
+/**
+ * @param {Hit} hit Its highlights are offsets in UTF-8.
+ * @returns {HTMLElement}
+ */
+function createSnippet({snippet, highlights}) {
+  const [bytes, decoder] = [new TextEncoder().encode(snippet), new TextDecoder()];
+  const element = createElement("p", {className: "snippet muted"});
+  let offset = 0;
+  for (const [start, end] of highlights) {
+    element.append(decoder.decode(bytes.subarray(offset, start)), createElement("mark", {}, decoder.decode(bytes.subarray(start, end))));
+    offset = end;
+  }
+  element.append(decoder.decode(bytes.subarray(offset)));
+  return element;
+}
+
+/**
+ * @param {Query} query
+ * @param {string} generation
+ * @param {string} id
+ * @returns {Promise<Node[]>}
+ */
+async function explainHit({org, user, query, operator}, generation, id) {
+  const explanation = await callApi("POST", ["orgs", org, "documents", id, "explain"], {user, query, operator, generation});
+  /** @type {(label: string, field: {length: number, terms: TermScore[]}) => (string | number)[][]} */
+  const listRows = (label, {length, terms}) => terms.filter(({tf}) => tf > 0)
+    .map(({term, tf, df, idf, score}) => [term, label, length, tf, df, idf.toFixed(3), score.toFixed(3)]);
+  return [createTable(["Term", "Field", "Tokens", "tf", "df", "idf", "Score"], [
+    ...listRows(`title × ${explanation.title.boost}`, explanation.title),
+    ...listRows(`chunk ${explanation.chunk_index + 1} of ${explanation.chunk_count}`, explanation.chunk),
+  ])];
+}
+
+/**
+ * @param {Query} query
+ * @returns {HTMLElement} A button that runs query on both generations.
+ */
+function createQueryLink(query) {
+  const onclick = () => {
+    for (const field of QUERY_FIELDS) findElement(`#${field}`).value = query[field] ?? "and";
+    showResults(query);
+  };
+  return createElement("button", {className: "link", onclick}, query.query.slice(0, 80));
+}
+
+/** @returns {Promise<Node[]>} */
+async function compareRecentQueries() {
+  const [baseline, candidate] = getSelectedGenerations();
+  const {queries} = await callApi("GET", ["queries", "recent"]);
+  if (queries.length === 0) return [createNote("This router has answered no query in the last hour. Use the search box, or the command line with a file of queries.")];
+  const report = await callApi("POST", ["compare"], {baseline, candidate, queries});
+  /** @type {(field: string) => string} */
+  const formatChange = (field) => [report.baseline, report.candidate].map((side) => Number(side[field].toFixed(1))).join(" → ");
+  const figures = [
+    [report.query_count, `queries, ${report.skipped_count} skipped`],
+    [report.overlap_at_10 === null ? "–" : formatShare(report.overlap_at_10), "overlap at 10"],
+    [formatChange("empty_count"), `empty, ${report.newly_empty_count} newly`],
+    [report.top_hit_changed_count, "top hits changed"],
+    [formatChange("p50_ms"), "ms at p50"],
+    [formatChange("p99_ms"), "ms at p99"],
+  ].map(([value, label]) => createElement("div", {}, createElement("strong", {}, String(value)), createNote(label)));
+  const tables = report.changed_queries.length === 0 ? [] : [
+    createTable(["Most changed queries", "Organization", "Hits", "Overlap"], report.changed_queries.map((/** @type {any} */ change) =>
+      [createQueryLink(change), change.org, `${change.baseline_ids.length} → ${change.candidate_ids.length}`, formatShare(change.overlap)])),
+    createTable(["Most changed organizations", "Queries", "Newly empty", "Overlap"], report.changed_orgs.map((/** @type {any} */ org) =>
+      [org.org, org.query_count, org.newly_empty_count, formatShare(org.overlap)])),
+  ];
+  return [
+    createElement("div", {className: "figures"}, ...figures),
+    createElement("div", {className: "columns"}, ...tables.map((table) => createElement("div", {}, table))),
+  ];
+}
