@@ -23,6 +23,8 @@ const (
 	blockHeaderBytes = 3
 	// maxFrameBytes bounds what a snippet has to decompress. journal/request-path.md compares sizes.
 	maxFrameBytes = 16 << 10
+	// A shorter body would shrink by about a tenth, and need its own Huffman table at every read.
+	maxRawBodyBytes = 255
 )
 
 var errMalformedText = errors.New("stored text has a malformed title length")
@@ -55,7 +57,11 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 	digest := sha256.New()
 	digest.Write(text)
 	digest.Write(body)
-	if len(body) > 0 {
+	switch {
+	case len(body) == 0:
+	case len(body) <= maxRawBodyBytes:
+		text = appendRawFrame(text, body)
+	default:
 		frameCount := (len(body) + maxFrameBytes - 1) / maxFrameBytes
 		for part := range slices.Chunk(body, (len(body)+frameCount-1)/frameCount) {
 			text = getEncoder().EncodeAll(part, text)
@@ -67,6 +73,15 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 		TextDigest: digest.Sum(nil)[:digestBytes],
 		Attributes: attributes,
 	}
+}
+
+// appendRawFrame appends a single-segment zstd frame with one uncompressed block (RFC 8878, 3.1.1).
+// The length of body must fit in one byte.
+func appendRawFrame(output, body []byte) []byte {
+	const magic, singleSegment, lastRawBlock = 0xFD2FB528, 1 << 5, 1
+	blockHeader := len(body)<<3 | lastRawBlock
+	output = append(binary.LittleEndian.AppendUint32(output, magic), singleSegment, byte(len(body)), byte(blockHeader), byte(blockHeader>>8), 0)
+	return append(output, body...)
 }
 
 // DecodeTitle returns the title of an encoded text, as a subslice, and the compressed body.

@@ -51,3 +51,16 @@ func TestExcerptCoversItsRange(t *testing.T) {
 		}
 	}
 }
+
+func TestBodiesAroundTheRawLimitAreRestored(t *testing.T) {
+	for size := 1; size <= maxRawBodyBytes+2; size++ {
+		expected := bytes.Repeat([]byte("ab"), size)[:size]
+		text := EncodeContent([]byte("title"), expected, nil).Text
+		_, body, err := DecodeText(text, nil)
+		_, frames, _ := DecodeTitle(text)
+		excerpt, _, excerptErr := DecodeExcerpt(frames, 0, 1, nil)
+		if err != nil || excerptErr != nil || !bytes.Equal(body, expected) || !bytes.Equal(excerpt, expected) {
+			t.Fatalf("size=%d: body %q, excerpt %q, errors %v and %v", size, body, excerpt, err, excerptErr)
+		}
+	}
+}

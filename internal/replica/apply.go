@@ -101,6 +101,9 @@ func (r *replica) checkRecord(current *state, record *pb.Record) error {
 func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *applyResult) error {
 	next := result.state
 	next.clock = max(next.clock, keyspace.Timestamp(record.Timestamp))
+	if err := batch.PrefetchDocuments(record.Operations); err != nil {
+		return err
+	}
 	for _, operation := range record.Operations {
 		next.clock++
 		written, err := batch.ApplyOperation(operation, next.clock)

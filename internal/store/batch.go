@@ -17,10 +17,11 @@ import (
 // Batch applies one log record of one partition atomically. It reads its own writes.
 type Batch struct {
 	Reader
-	batch     *pebble.Batch
-	partition keyspace.PartitionID
-	texts     pendingTexts
-	garbage   []garbageItem
+	batch      *pebble.Batch
+	partition  keyspace.PartitionID
+	texts      pendingTexts
+	garbage    []garbageItem
+	prefetched map[string]*pb.StoredDocument // by key
 
 	// Ancestors must be set to those of the partition before an operation is applied.
 	Ancestors []*pb.Ancestor
@@ -86,7 +87,7 @@ func resolveWrite(current, incoming registerValue, hasEqualPayload bool) pb.Outc
 }
 
 func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	document, err := b.GetDocument(operation.Org, operation.Id)
+	document, err := b.takeDocument(operation.Org, operation.Id)
 	if err != nil {
 		return nil, err
 	}

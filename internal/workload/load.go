@@ -19,9 +19,12 @@ const (
 	// A bulk request ends at whichever limit it reaches first.
 	batchTextBytes      = 2 << 20
 	batchOperationCount = 2000
-	// blockDocumentCount consecutive documents are loaded together. Blocks are shuffled, so that
-	// concurrent requests go to different organizations and therefore different partitions.
-	blockDocumentCount = 128
+	// A block is consecutive documents that are loaded together, about blockTextBytes of them. Blocks are
+	// shuffled, so that concurrent requests go to different organizations and therefore different partitions.
+	blockTextBytes        = 850_000
+	maxBlockDocumentCount = 1000
+	minBlockCount         = 16
+	sizeSampleCount       = 1000
 )
 
 // LoadOptions tunes Load.
@@ -78,7 +81,7 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 	}
 	workers.Go(func() error {
 		defer close(blocks)
-		for block := range w.events.listInitialBlocks() {
+		for block := range w.events.listInitialBlocks(w.getBlockDocumentCount()) {
 			select {
 			case blocks <- block:
 			case <-ctx.Done():
@@ -91,8 +94,17 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 	return progress, err
 }
 
+func (w *Workload) getBlockDocumentCount() int {
+	sampleBytes := 1
+	for i := range sizeSampleCount {
+		sampleBytes += len(w.source.GetDocument(i*w.source.GetDocumentCount()/sizeSampleCount, 0).Body)
+	}
+	// A small corpus must still make many blocks.
+	return max(1, min(blockTextBytes*sizeSampleCount/sampleBytes, maxBlockDocumentCount, w.source.GetDocumentCount()/minBlockCount))
+}
+
 // listInitialBlocks yields the events of the load.
-func (s *eventSource) listInitialBlocks() iter.Seq[[]event] {
+func (s *eventSource) listInitialBlocks(blockDocumentCount int) iter.Seq[[]event] {
 	return func(yield func([]event) bool) {
 		var ranges []history.DocumentRange
 		for _, org := range s.ownOrgs {
