@@ -124,6 +124,8 @@ type Config struct {
 	NodeArguments []string
 	// RestartsNode kills and restarts one node of a local cluster between the main job and the audit.
 	RestartsNode bool
+	// KillsNode kills one node of a local cluster, for good, when half of the build is done.
+	KillsNode bool
 	// NoTraffic rebuilds an otherwise idle cluster, to measure the cost per CPU-second.
 	NoTraffic bool
 	// EnableProfiling prints the address at which each process serves pprof.

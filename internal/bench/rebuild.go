@@ -49,6 +49,8 @@ type rebuildRun struct {
 	*environment
 	result  *Result
 	monitor *resourceMonitor
+	// killedAddress is set once Config.KillsNode has acted.
+	killedAddress string
 
 	loadCPU, buildStartCPU, rebuildCPU CPUUsage
 }
@@ -134,6 +136,12 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 			r.rebuildCPU = r.monitor.readCPUUsage().subtract(r.buildStartCPU)
 		}
 	}}
+	var killErr error
+	job.OnProgress = func(generation client.Generation) {
+		if progress := generation.Progress; r.config.KillsNode && r.killedAddress == "" && progress.BytesDone > progress.BytesTotal/2 {
+			killErr = r.killNode()
+		}
+	}
 	if r.config.NoTraffic {
 		defer callPeriodically(progressInterval, func() { r.progress.printStatus("") })()
 	} else {
@@ -144,7 +152,18 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 	figures := &r.result.Job
 	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
 	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
-	return cmp.Or(err, replicaErr, routerErr)
+	return cmp.Or(err, killErr, replicaErr, routerErr)
+}
+
+func (r *rebuildRun) killNode() error {
+	node := r.cluster.Nodes[len(r.cluster.Nodes)-1]
+	r.killedAddress = node.Address
+	r.progress.printStep("Killing %s", node.Name)
+	r.result.addNote("%s was killed halfway through the build, so resources are not reported", node.Name)
+	r.monitor.stop()
+	r.monitor = nil
+	defer r.workload.BeginFault("kill " + node.Name)()
+	return node.Kill()
 }
 
 // waitUntilReplicasAnswer returns how long after the call every replica could answer. The gate has
@@ -152,7 +171,7 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 // look, the wait is zero.
 func (r *rebuildRun) waitUntilReplicasAnswer(ctx context.Context) (time.Duration, error) {
 	hasUnhealthyReplica := func(partition client.Partition) bool {
-		return slices.ContainsFunc(partition.Replicas, func(replica client.Replica) bool { return !replica.Healthy })
+		return slices.ContainsFunc(partition.Replicas, func(replica client.Replica) bool { return !replica.Healthy && replica.Address != r.killedAddress })
 	}
 	start := time.Now()
 	for waited := time.Duration(0); waited < replicaTimeout; waited = time.Since(start) {

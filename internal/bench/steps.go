@@ -80,8 +80,14 @@ func (e *environment) startTraffic(ctx context.Context, traffic workload.Traffic
 
 // runMainJob runs job and shows its progress. job.OnPhase may be nil.
 func (e *environment) runMainJob(ctx context.Context, job workload.Job) (workload.JobTimings, error) {
-	onPhase := job.OnPhase
-	job.Generation, job.OnProgress = newGeneration, e.showBuildProgress
+	onPhase, onProgress := job.OnPhase, job.OnProgress
+	job.Generation = newGeneration
+	job.OnProgress = func(generation client.Generation) {
+		e.showBuildProgress(generation)
+		if onProgress != nil {
+			onProgress(generation)
+		}
+	}
 	job.OnPhase = func(phase workload.Phase) {
 		e.progress.printStep("%s", phaseDescriptions[phase])
 		if onPhase != nil {

@@ -73,6 +73,7 @@ which must be new, and leaves its data there.`,
 // registerScaleFlags adds the flags of the benchmarks that can span several machines.
 func (f *benchFlags) registerScaleFlags(command *cobra.Command) {
 	command.Flags().Var((*addressListFlag)(&f.config.GeneratorAddresses), "generators", `processes of "bench generator" that share the load and the traffic`)
+	command.Flags().BoolVar(&f.config.KillsNode, "kill-node", false, "kill one node when half of the build is done")
 	command.Flags().IntVar(&f.config.MeanDocumentBytes, "mean-bytes", 0, "mean size of a synthetic body (default 6,700)")
 	command.Flags().StringVar((*string)(&f.config.TextStyle), "text", string(corpus.StyleProse), "what synthetic text mostly is: prose, cjk or logs")
 	command.Flags().IntVar(&f.overrides.TrafficCoreCount, "traffic-cores", 0, "send the live load of this many cores (default --cores)")
@@ -162,6 +163,9 @@ func selectExistingCluster(command *cobra.Command, connection connectionFlags, c
 	}
 	if connection.urls == "" && connection.dataDirectory == "" {
 		return newUsageError("--token requires --url")
+	}
+	if config.KillsNode {
+		return newUsageError("--kill-node needs a cluster that the benchmark starts")
 	}
 	if !command.Flags().Changed("cores") {
 		return newUsageError("an existing cluster requires --cores, the cores of all its nodes and routers")

@@ -15,7 +15,7 @@ const (
 	// fewer segments; smaller ones spread over more cores and need less memory.
 	unitsPerPartition = 8
 	minUnitBytes      = 1 << 20
-	maxUnitBytes      = 32 << 20
+	maxUnitBytes      = 16 << 20
 )
 
 // unitID names a unit on every replica that planned from the same log record. Replicas that did not

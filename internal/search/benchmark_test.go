@@ -106,6 +106,10 @@ func (c *benchmarkCorpus) applyEdit(b *testing.B, builder *segment.Builder, inde
 // BenchmarkBuild includes analysis from a cold cache.
 func BenchmarkBuild(b *testing.B) {
 	c, scheme := prepareBenchmark(b)
+	c.measureBuild(b, scheme)
+}
+
+func (c *benchmarkCorpus) measureBuild(b *testing.B, scheme *analysis.Scheme) {
 	var indexes []*Index
 	measureCPURate(b, "MB", float64(c.textBytes)/1e6, func(int) { indexes = c.buildIndexes(segment.NewBuilder(scheme), batchBytes) })
 	indexBytes := 0
