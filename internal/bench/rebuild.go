@@ -66,7 +66,7 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 	if r.result.Resources, err = r.monitor.collectResources(r.loadCPU, r.rebuildCPU); err != nil {
 		return fmt.Errorf("measure resources: %w", err)
 	}
-	if r.cluster != nil {
+	if r.cluster != nil && r.killedAddress == "" {
 		if r.result.LiveHeapBytes, err = measureLiveHeap(ctx, r.cluster.Nodes); err != nil {
 			return err
 		}

@@ -31,9 +31,15 @@ const (
 	// A wait is slow past minSlowWait, or past slowWaitFactor times the mean wait without background work.
 	minSlowWait    = 15 * time.Millisecond
 	slowWaitFactor = 4
-	// Serving suffers when at least minSlowCount waits of an interval, and one in slowShareDivisor, are slow.
-	minSlowCount     = 2
-	slowShareDivisor = 20
+	// Serving suffers when the slow share of waits exceeds toleratedSlowShare plus idleShareFactor
+	// times the share without background work. A verdict needs minWaitCount waits, because one pause
+	// delays all requests in flight, and would otherwise decide it.
+	toleratedSlowShare = 0.03
+	idleShareFactor    = 2
+	minWaitCount       = 100
+	// The averages without background work cover about this many waits.
+	idleAverageCount = 512
+	shareScale       = 1 << 30
 
 	// Shorter sleeps are carried over.
 	minSleep = time.Millisecond
@@ -46,16 +52,19 @@ type Pacer struct {
 	countThrottles func() uint64
 
 	waitCount, slowWaitCount atomic.Int64
-	// meanIdleWait is a moving average, in nanoseconds. Concurrent updates may lose a sample.
-	meanIdleWait atomic.Int64
+	// These are moving averages, in nanoseconds and in units of 1/shareScale. Concurrent updates may
+	// lose a sample.
+	meanIdleWait, idleSlowShare atomic.Int64
 	// adjustedAt is the start of the current interval. It is written under mutex.
 	adjustedAt atomic.Pointer[time.Time]
 
 	mutex          sync.Mutex
 	bytesPerSecond float64
 	hasDecreased   bool
-	intervalBytes  int
-	throttleCount  uint64
+	// After a bad verdict, the rate does not rise until the next verdict or holdUntil.
+	holdUntil     time.Time
+	intervalBytes int
+	throttleCount uint64
 	// nextAt is when the bytes granted so far will have been paid for.
 	nextAt time.Time
 }
@@ -71,14 +80,18 @@ func New() *Pacer {
 // include work that depends on the request, or expensive queries would stop every build.
 func (p *Pacer) RecordWait(wait time.Duration) {
 	mean := p.meanIdleWait.Load()
+	var slowCount int64
+	if wait > max(minSlowWait, slowWaitFactor*time.Duration(mean)) {
+		slowCount = 1
+	}
 	if time.Since(*p.adjustedAt.Load()) > idleInterval {
-		p.meanIdleWait.Store(mean + (int64(wait)-mean)/64)
+		share := p.idleSlowShare.Load()
+		p.meanIdleWait.Store(mean + (int64(wait)-mean)/idleAverageCount)
+		p.idleSlowShare.Store(share + (slowCount*shareScale-share)/idleAverageCount)
 		return
 	}
 	p.waitCount.Add(1)
-	if wait > max(minSlowWait, slowWaitFactor*time.Duration(mean)) {
-		p.slowWaitCount.Add(1)
-	}
+	p.slowWaitCount.Add(slowCount)
 }
 
 // WaitForBytes accounts for count bytes of work, sleeps if they are ahead of the rate, and returns for how long.
@@ -98,7 +111,7 @@ func (p *Pacer) reserveBytes(now time.Time, count int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if elapsed := now.Sub(*p.adjustedAt.Load()); elapsed >= adjustmentInterval {
-		p.adjustRate(elapsed)
+		p.adjustRate(now, elapsed)
 		p.adjustedAt.Store(new(now))
 	}
 	// Work may use what the last interval left, because it comes in bursts.
@@ -110,15 +123,23 @@ func (p *Pacer) reserveBytes(now time.Time, count int) time.Duration {
 	return p.nextAt.Sub(now)
 }
 
-func (p *Pacer) adjustRate(elapsed time.Duration) {
-	throttleCount, waitCount, slowCount := p.countThrottles(), p.waitCount.Swap(0), p.slowWaitCount.Swap(0)
+func (p *Pacer) adjustRate(now time.Time, elapsed time.Duration) {
+	throttleCount, isSuffering := p.countThrottles(), false
+	if p.waitCount.Load() >= minWaitCount {
+		slowShare := float64(p.slowWaitCount.Swap(0)) / float64(p.waitCount.Swap(0))
+		isSuffering = slowShare > toleratedSlowShare+idleShareFactor*float64(p.idleSlowShare.Load())/shareScale
+		p.holdUntil = time.Time{}
+		if isSuffering {
+			p.holdUntil = now.Add(idleInterval)
+		}
+	}
 	usedRate := float64(p.intervalBytes) / elapsed.Seconds()
 	switch {
 	case elapsed > idleInterval:
 		p.bytesPerSecond, p.hasDecreased = initialBytesPerCoreSecond*p.coreCount, false
-	case throttleCount > p.throttleCount || slowCount >= minSlowCount && slowCount*slowShareDivisor >= waitCount:
+	case throttleCount > p.throttleCount || isSuffering:
 		p.bytesPerSecond, p.hasDecreased = decreaseFactor*p.bytesPerSecond, true
-	case p.bytesPerSecond > headroomFactor*usedRate:
+	case now.Before(p.holdUntil), p.bytesPerSecond > headroomFactor*usedRate:
 	case p.hasDecreased:
 		p.bytesPerSecond *= increaseFactor
 	default:

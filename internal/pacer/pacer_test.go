@@ -21,8 +21,12 @@ func runWork(t *testing.T, p *Pacer, duration time.Duration, observe func()) flo
 func TestRateFallsToTheFloorWhileServingSuffersAndRecovers(t *testing.T) {
 	var throttleCount uint64
 	for name, disturb := range map[string]func(*Pacer){
-		"slow waits": func(p *Pacer) { p.RecordWait(time.Second); p.RecordWait(time.Second) },
-		"CPU quota":  func(*Pacer) { throttleCount++ },
+		"slow waits": func(p *Pacer) {
+			for range 20 {
+				p.RecordWait(time.Second)
+			}
+		},
+		"CPU quota": func(*Pacer) { throttleCount++ },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := New()
@@ -44,7 +48,7 @@ func TestWaitsThatAreUsualWithoutWorkDoNotSlowIt(t *testing.T) {
 		p := New()
 		p.coreCount, p.countThrottles = 4, func() uint64 { return 0 }
 		recordDistantWait := func() { p.RecordWait(40 * time.Millisecond) }
-		for range 500 {
+		for range 5000 {
 			recordDistantWait()
 		}
 		if rate := runWork(t, p, 5*time.Second, recordDistantWait); rate < 900 {
