@@ -3,7 +3,7 @@
 ## Problem
 
 Every queue had a bound, and the unit tests of each limiter passed. Nothing had offered the whole system more than it can serve.
-`genswitch bench overload` does, and the first run broke the promise in 8 of 10 scenarios.
+`genswitch bench overload` does, and the first run broke the promise on revocations in 8 of 10 scenarios.
 
 All runs: 3 nodes and 2 routers on 4 cores of an 8-core virtual machine (AMD EPYC) that ran nothing else, the load generator on the
 other 4, and 20,000 documents under live traffic. The machines' speeds differ by up to a factor of 2, and the flood is scaled to each
@@ -84,3 +84,23 @@ For `mixed` the last two columns are queries.
 - **The calibration is still low for `queries` and `huge_documents`.** They were served more during the flood than before it, so
   it was 2.1 to 2.7 times what was served. `--factor 5` would correct that; I did not run it.
 - Under a flood from all organizations, the live traffic's queries are refused like the flood's: 34 to 62% of live requests.
+- `bench writes` (4 cores, no live queries), three runs new and two old: the bulk load was 17.1, 21.2 and 21.6 MB/s against 21.0 and
+  20.9, and single edits 955, 1,046 and 971 a second against 934 and 1,065. But its closed-loop edits now have a p99 of 760 to
+  810 ms against 290 and 380, and 0.2 to 1.1% are refused against none. The likely cause is step 4, which holds the largest organizations back.
+
+## A build paused behind 10 million edits
+
+One run of `bench backlog` against 3 virtual machines of 8 cores, with the live load of 24 cores. The edits went round 1 million
+short documents, and took 596 s. There was no violation, and none of 1.6 million live requests was degraded.
+
+| | |
+| --- | --- |
+| Largest log of a node | 531 MiB, for a retention of 512 |
+| Revocation p99 | 59 ms, against 21 ms before the edits; none of 24,274 refused |
+| Catch-up, scan included | 5.1 s: 195,000 documents a second, which is 260 times the live edit rate of 750 |
+| Live query p99 | 71 ms during the edits and 98 ms in the catch-up; 191 ms in the run's worst 10 s window |
+
+Counted in events the catch-up is ten times faster still, but only because each document was edited ten times.
+
+**Open:** a node's anonymous memory rose from 1.3 GB, when all documents existed, to 1.8 GB at the end, more slowly as it went. The run
+was too short to show a plateau. Two earlier attempts on one machine were stopped at 7.1 and 3.4 million edits for lack of time.

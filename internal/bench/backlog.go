@@ -139,10 +139,14 @@ func (r *BacklogResult) WriteText(w io.Writer) error {
 		rate := float64(count) / r.CatchUpDuration.Seconds()
 		return fmt.Sprintf("\t%.0f %s a second: %.0f times the live edit rate of %.0f\n", rate, unit, rate/liveRate, liveRate)
 	}
+	var memory string
+	if r.BacklogMemory.NodeBytes > 0 {
+		memory = fmt.Sprintf("Node memory\t%s while paused, %s while catching up\n", formatMegabytes(r.BacklogMemory.NodeBytes), formatMegabytes(r.CatchUpMemory.NodeBytes))
+	}
 	return r.writeText(w, r.Report.Phases,
 		fmt.Sprintf("Backlog\t%d edits to %d short documents in %s\n", r.Backlog.EditCount, r.Backlog.DocumentCount, formatDuration(r.BacklogDuration))+
 			fmt.Sprintf("Catch-up\t%s, then %s for the gate and the cutover\n", formatDuration(r.CatchUpDuration), formatDuration(r.CutoverDuration))+
 			formatRate(r.Backlog.EditCount, "edits")+formatRate(r.Backlog.DocumentCount, "documents")+
 			fmt.Sprintf("Revocations\tp50 %s, p99 %s, max %s\n", formatDuration(r.Revocations.P50), formatDuration(r.Revocations.P99), formatDuration(r.Revocations.Max))+
-			fmt.Sprintf("Node memory\t%s while paused, %s while catching up\n", formatMegabytes(r.BacklogMemory.NodeBytes), formatMegabytes(r.CatchUpMemory.NodeBytes)))
+			memory)
 }
