@@ -1,0 +1,54 @@
+# Placement
+
+## Problem
+
+After `init`, nothing moved. A new node stayed empty, a dead node's partitions ran on two replicas until an operator acted, and the
+children of a split stayed on their parent's three nodes. With 100 nodes and a failure every week, none of that can be manual.
+
+## Who decides that a new replica is ready
+
+The change log could already converge on a list of nodes: create a learner, promote it when its log has caught up, remove the old voter.
+But a replica with a current log and no segments cannot answer. Swapping on the log alone would send queries to it, make the gate fail on
+it, and set the reported progress of a build back to zero.
+
+| Option | Outcome |
+| --- | --- |
+| The replica reports "can answer" in its Raft messages, and the leader waits for that | Not built. The map would name the target from the start, so routers, the gate and readiness would each need to know to skip it. |
+| The map holds a `move`, and the controller completes it when its survey shows the target ready | Chosen. The target is invisible until then, the moves in the map are the rate limit's state, and a new controller just continues. Readers are the same learners, made visible. |
+
+The cost: a dead node's partitions have two voters until the target has its segments too, not only its snapshot. The data is on three
+disks from the snapshot on.
+
+## What to balance
+
+One weighted score of count and bytes was the first idea, and was dropped on paper: with Zipf-sized partitions it gives up even counts,
+and every retuning risks oscillation. The planner instead orders its goals (zones, counts, organizations, bytes) and lets no step worsen an
+earlier one, so it must come to rest. Organizations and bytes improve only by exchanges inside a zone, which leave counts and zones alone.
+A model test runs 40 seeds of random additions, drains, deaths and hot spots, and requires a fixed point. Growing from 3 to 12 nodes with 48
+partitions takes 108 moves, the minimum, and 2 for the control group.
+
+`init` runs the same planner to its fixed point on the first map, so zones need no second algorithm and a new cluster moves nothing.
+
+Wrong guesses:
+
+- An exchange had to close a tenth of the difference between two nodes. With many partitions no single exchange does: in the model, a
+  node stayed at 240 GiB against a mean of 93. The threshold is now absolute.
+- A group has one move at a time, so a stalled balancing move would have blocked the replacement of a dead voter. The replacement now takes
+  the move over, and a target whose disk fills is dropped. This was found by reading, not by a test.
+- The first chaos step killed a node and drained it while another step emptied a second disk. That is two voters of three, and the cluster
+  rightly stopped. The step now counts as a lost identity, which excludes the other.
+
+## Dead nodes and zones
+
+Replacing everything that is unreachable would answer the loss of one zone in three by copying a third of the data into the other two,
+and back later. The controller replaces nothing while at least two nodes and a quarter of all are down, and otherwise one node at a time
+for every 50. The timeout of 5 minutes is a judgment: longer than a reboot, and not measured.
+
+## Readers
+
+A threshold alone would add readers everywhere in a saturated cluster, where each only adds indexing work. A reader needs a node with under
+half the reads of the partition's nodes. The throughput that a reader adds was not measured.
+
+## Measurements
+
+RESIZE
