@@ -18,8 +18,13 @@ import (
 // a proposal, a barrier without an answer, a new placement, a broken stream to a member's node, and a
 // silent leader in another group. journal/coordination.md has the alternatives.
 
-// idleTicks without a write or a wake-up let a leader quiesce its group.
-const idleTicks = electionTicks / 2
+const (
+	// idleTicks without a write or a wake-up let a leader quiesce its group. It is short, so that a
+	// record in every partition costs one round of heartbeats each, not several.
+	idleTicks = 1
+	// suspicionTicks of a leader's silence wake the other groups that its node leads.
+	suspicionTicks = 2 * retryTicks
+)
 
 // tickSchedule holds the groups that need the next tick.
 type tickSchedule struct {
@@ -153,7 +158,7 @@ func (g *Group) updateQuiescence() {
 	}
 	g.wakeReplica()
 	g.sendWakeMessages()
-	if silentTicks == retryTicks && g.leader != 0 {
+	if silentTicks == suspicionTicks && g.leader != 0 {
 		g.host.suspectNode(g.leader.getNodeID())
 	}
 }
