@@ -51,4 +51,24 @@ half the reads of the partition's nodes. The throughput that a reader adds was n
 
 ## Measurements
 
-RESIZE
+`genswitch bench resize --cores 4`, twice, on an otherwise idle virtual machine with 8 AMD EPYC vCPUs: 40,000 documents (268 MB), 48
+partitions, 300 queries and 125 edits a second, and one build after another. All 12 nodes and both routers share 4 cores.
+
+| Step | Nodes after | Seconds | Replicas of each node | Query p99 |
+| --- | --- | --- | --- | --- |
+| Warm-up, no build | 3 | | 48 | 24 and 22 ms |
+| Add 9 | 12 | 46 and 48 | 12 | 286 and 323 ms |
+| Drain 3 | 9 | 19 and 37 | 16 | 187 and 486 ms |
+| Destroy the controller's node (10 s timeout) | 8 | 24 and 24 | 18 | 520 and 597 ms |
+| Restart all 8 | 8 | 13 and 11 | 18 | 155 and 111 ms |
+
+There was no violation, and none of 65,057 and 73,061 requests failed or was refused; 0 and 4 answers were stale. The reported progress of
+a build fell back by at most 2%. Query p99 is well over 150 ms while replicas move. A build alone, on the final 8 nodes, gave 94 and 62 ms.
+The likely cause is that up to 18 snapshot restores and segment copies share four cores with the queries, at normal priority; it was not
+profiled.
+
+An earlier run with 10,000 documents on a machine at a load average of 200 also had no violation and ended even, but 28 of 63,439 requests
+failed during the rolling restart, when query p99 reached 21 s.
+
+Chaos runs drawn from additions, drains, dead nodes, splits and a selection of other faults passed 50 of 50 seeds (201 to 210, 301 to 324
+and 401 to 416), with 42 additions, 50 drains and 24 dead nodes. Only the last 16 ran on the final quiescence timing.
