@@ -11,6 +11,8 @@ const (
 	bandGrowth  = 4
 	minBandSize = 8
 	bucketCount = 64
+	// With a phrase, only this many terms are probed, because their positions reject more than a further term would.
+	probedPhraseTerms = 2
 	// filterBatchSize is the number of documents whose cache misses in the filter overlap.
 	filterBatchSize = 32
 )
@@ -29,11 +31,15 @@ type pendingDocument struct {
 // order of their bounds, the cursors would jump between blocks. So it takes bands by descending
 // bound, and each band in document order.
 func (s *searcher) evaluatePending() error {
-	for _, term := range s.probeOrder {
-		if len(s.pending) == 0 {
+	for i, term := range s.probeOrder {
+		switch {
+		case len(s.pending) == 0:
 			return nil
-		}
-		if term.role != fullRole {
+		case term.role == probedRole && i >= probedPhraseTerms && len(s.query.phrases) > 0:
+			for j := range s.pending {
+				s.pending[j].bound += term.windowBound.getSum()
+			}
+		case term.role != fullRole:
 			s.pending = s.probePending(term)
 		}
 	}

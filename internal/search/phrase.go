@@ -8,7 +8,8 @@ const stepsPerCancellationCheck = 1 << 16
 
 // phraseCursor walks the positions of one token of a phrase.
 type phraseCursor struct {
-	positions *segment.Positions
+	term      *termScorer
+	positions *segment.Positions // nil until it is needed
 	index     int
 	offset    uint32
 }
@@ -32,29 +33,30 @@ func (s *searcher) matchPhrases(document uint32) (start uint32, isMatch bool, er
 // findPhrase looks for tokens within the title or within the body of document. It returns the first
 // position at which they start, or 0 for a single token.
 func (s *searcher) findPhrase(tokens phrase, document uint32) (start uint32, found bool, err error) {
+	cursors := s.phraseCursors[:0]
 	for _, token := range tokens {
-		if term := &s.terms[token.term]; !term.isInSegment || term.cursor.Seek(document) != document {
+		term := &s.terms[token.term]
+		if !term.isInSegment {
 			return 0, false, nil
 		}
-	}
-	if len(tokens) == 1 {
-		return 0, true, nil
-	}
-	cursors := s.phraseCursors[:0]
-	for i, token := range tokens {
-		cursors = append(cursors, phraseCursor{positions: s.terms[token.term].cursor.GetPositions(), offset: token.offset})
-		if cursors[i].positions.Count < cursors[0].positions.Count {
-			cursors[0], cursors[i] = cursors[i], cursors[0]
+		// Two rare terms reject most documents, so they come first and the others are seldom read.
+		cursors = append(cursors, phraseCursor{term: term, offset: token.offset})
+		for first := range min(len(cursors)-1, 2) {
+			if last := &cursors[len(cursors)-1]; last.term.cursor.GetPostingCount() < cursors[first].term.cursor.GetPostingCount() {
+				cursors[first], *last = *last, cursors[first]
+			}
 		}
 	}
-	s.phraseCursors = cursors
+	if s.phraseCursors = cursors; len(tokens) == 1 {
+		return 0, cursors[0].term.cursor.Seek(document) == document, nil
+	}
 	lastOffset := tokens[len(tokens)-1].offset
 	// cursors[:next] have a position for a phrase at start. cursors[0] is the rarest.
 	for next, stepCount := 0, 1; ; stepCount++ {
 		if stepCount%stepsPerCancellationCheck == 0 && s.ctx.Err() != nil {
 			return 0, false, s.ctx.Err()
 		}
-		earliest, exists := cursors[next].seekStart(start)
+		earliest, exists := cursors[next].seekStart(document, start)
 		switch {
 		case !exists:
 			return 0, false, nil
@@ -73,7 +75,13 @@ func (s *searcher) findPhrase(tokens phrase, document uint32) (start uint32, fou
 }
 
 // seekStart returns the lowest start of a phrase, from start on, for which the token has a position.
-func (c *phraseCursor) seekStart(start uint32) (earliest uint32, exists bool) {
+func (c *phraseCursor) seekStart(document, start uint32) (earliest uint32, exists bool) {
+	if c.positions == nil {
+		if c.term.cursor.Seek(document) != document {
+			return 0, false
+		}
+		c.positions = c.term.cursor.GetPositions()
+	}
 	if c.index = c.positions.FindIndex(c.index, start+c.offset); c.index == c.positions.Count {
 		return 0, false
 	}
