@@ -27,6 +27,9 @@ type peerState struct {
 	// barrier causes one. So after a repeated large append, these are ignored until throttleEndTick.
 	largeAppendIndex uint64
 	throttleEndTick  int64
+	// The last acknowledgement that was sent to the peer.
+	acknowledged        entryID
+	acknowledgementTick int64
 }
 
 func (p *peerState) resetHealth(tick int64) { p.healthySinceTick, p.absentCount = tick, 0 }
@@ -52,6 +55,14 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return
 	case (g.proof != nil || g.isEmpty()) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
 		return // This replica may lack entries that it acknowledged, or the group's initial state.
+	case messageType == raftpb.MsgAppResp && !message.GetReject():
+		// An append that only advances the commit index gets the previous response again. A lost
+		// response is still repeated, in a later tick.
+		peer, acknowledged := g.getPeer(recipient), entryID{message.GetTerm(), message.GetIndex()}
+		if peer.acknowledged == acknowledged && peer.acknowledgementTick == g.tick {
+			return
+		}
+		peer.acknowledged, peer.acknowledgementTick = acknowledged, g.tick
 	}
 	body := convertFromRaftMessage(message)
 	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()
