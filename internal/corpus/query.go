@@ -26,7 +26,7 @@ func NewQueryText(source Source, random *rand.Rand, org Org) string {
 		otherWords := drawWords(source, random, org)
 		return drawWord() + " -" + otherWords[random.IntN(len(otherWords))]
 	default:
-		return drawRun(words, random, 20 + random.IntN(41))
+		return drawRun(words, random, 20+random.IntN(41))
 	}
 }
 

@@ -93,7 +93,9 @@ func TestMultiplexedCallEndsWithItsContextOrItsServer(t *testing.T) {
 			_, err := client.Append(ctx, &pb.AppendRequest{})
 			results <- err
 		}()
-		<-events
+		if err := <-events; err != nil {
+			t.Fatal(err)
+		}
 		interrupt()
 		if err, handlerErr := <-results, <-events; !apierror.HasCode(err, apierror.Unavailable) || !errors.Is(handlerErr, context.Canceled) {
 			t.Fatalf("the call ended with %v and its handler with %v", err, handlerErr)
