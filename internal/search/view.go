@@ -34,6 +34,7 @@ func (v *View) GetDocuments() iter.Seq[Document] {
 	return func(yield func(Document) bool) {
 		var next Document
 		for _, s := range v.segments {
+			s.segment.PrefetchTable()
 			for i, ordinal := range s.ordinals {
 				if !s.isLive(uint32(i)) {
 					continue

@@ -21,6 +21,8 @@ const (
 	fileFooterSize = 16
 	// writeBufferSize batches the writes of small segments.
 	writeBufferSize = 64 << 10
+	// maxPrefetchBytes is the usual readahead, to which Linux cuts a larger request.
+	maxPrefetchBytes = 128 << 10
 )
 
 // Entry is a segment of a file and its organization.
@@ -33,14 +35,14 @@ type Entry struct {
 // unreachable, and may be deleted before that.
 type File struct {
 	path string
-	size int
+	data []byte
 }
 
 // GetPath returns the path that was given to OpenFile.
 func (f *File) GetPath() string { return f.path }
 
 // GetSize returns the file's size in bytes.
-func (f *File) GetSize() int { return f.size }
+func (f *File) GetSize() int { return len(f.data) }
 
 // WriteFile writes a segment file with a verbatim copy of each entry. The caller makes it durable.
 func WriteFile(w io.Writer, entries []Entry) error {
@@ -51,6 +53,7 @@ func WriteFile(w io.Writer, entries []Entry) error {
 	offset := fileHeaderSize
 	for _, entry := range entries {
 		err := entry.Segment.Read(func() error {
+			entry.Segment.prefetchAll()
 			_, err := output.Write(entry.Segment.data)
 			return err
 		})
@@ -74,7 +77,7 @@ func OpenFile(path string) (*File, []Entry, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	file := &File{path: path, size: len(data)}
+	file := &File{path: path, data: data}
 	var entries []Entry
 	err = recoverFaults(func() (err error) {
 		entries, err = parseFile(data, file)
@@ -123,7 +126,22 @@ func mapFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
 	}
+	// With readahead, each fault of a search reads up to megabytes, and evicts as much. That was 50
+	// times slower with an index of six times the memory (journal/query-engine.md). Advice cannot
+	// affect correctness, so its errors are ignored.
+	_ = unix.Madvise(data, unix.MADV_RANDOM)
 	return data, nil
+}
+
+// prefetchRange starts reading a part of the file ahead of a sequential pass. It does
+// nothing for a nil file.
+func (f *File) prefetchRange(offset, size int) {
+	if f == nil {
+		return
+	}
+	for start := offset &^ (os.Getpagesize() - 1); start < offset+size; start += maxPrefetchBytes {
+		_ = unix.Madvise(f.data[start:min(start+maxPrefetchBytes, offset+size)], unix.MADV_WILLNEED)
+	}
 }
 
 func unmapFile(data []byte) {
@@ -160,7 +178,7 @@ func parseFile(data []byte, file *File) ([]Entry, error) {
 		if size > uint64(len(segments)) {
 			return nil, fmt.Errorf("entry %d: size=%d exceeds the remaining %d bytes", len(entries), size, len(segments))
 		}
-		s, err := parseSegment(segments[:size:size], file)
+		s, err := parseSegment(segments[:size:size], file, int(directoryOffset)-len(segments))
 		if err != nil {
 			return nil, fmt.Errorf("entry %d: %w", len(entries), err)
 		}

@@ -105,7 +105,7 @@ func TestEveryDamagedByteIsDetectedBeforeUse(t *testing.T) {
 	content := encodeFile(t, Entry{"org", buildSmallSegment(t)})
 	for offset := range content {
 		content[offset] ^= 1 << (offset % 8)
-		if entries, err := parseFile(content, &File{}); err == nil {
+		if entries, err := parseFile(content, &File{data: content}); err == nil {
 			s := entries[0].Segment
 			requireCorruption(t, s.Read(func() error { return nil }), s, "segment checksum")
 			_, _, err = Merge([]MergeInput{{Segment: s}})
@@ -182,7 +182,7 @@ func FuzzFile(f *testing.F) {
 			data = slices.Clone(data)
 			writeChecksums(data, min(max(int(binary.LittleEndian.Uint32(data[headerPostingsOffset:])), headerSize), len(data)))
 		}
-		if s, err := parseSegment(data, nil); err == nil {
+		if s, err := parseSegment(data, nil, 0); err == nil {
 			requireNoError(t, s.Verify())
 			entries = append(entries, Entry{Segment: s})
 		}

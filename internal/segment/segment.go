@@ -46,6 +46,7 @@ const (
 type Segment struct {
 	data       []byte
 	file       *File // keeps data mapped; nil if data is on the heap
+	fileOffset int
 	totals     Counts
 	documents  documentTable
 	dictionary dictionary
@@ -67,7 +68,7 @@ func (e *CorruptionError) Error() string {
 }
 
 // parseSegment checks the header and the document table of data.
-func parseSegment(data []byte, file *File) (*Segment, error) {
+func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 	if len(data) < headerSize+wordSize || len(data) > maxSegmentSize || string(data[:headerVersion]) != segmentMagic {
 		return nil, fmt.Errorf("no segment header: size=%d", len(data))
 	}
@@ -82,12 +83,14 @@ func parseSegment(data []byte, file *File) (*Segment, error) {
 		return nil, fmt.Errorf("invalid section offsets: documentCount=%d, postings=%d, dictionary=%d, termIndex=%d, size=%d",
 			documentCount, postings, terms, termIndex, len(data))
 	}
+	file.prefetchRange(fileOffset, postings)
 	if err := checkChecksum("document table", data[headerDocumentCount:postings], data[headerTableChecksum:]); err != nil {
 		return nil, err
 	}
 	return &Segment{
-		data: data,
-		file: file,
+		data:       data,
+		file:       file,
+		fileOffset: fileOffset,
 		totals: Counts{
 			Documents:   uint64(documentCount),
 			TitleTokens: binary.LittleEndian.Uint64(data[headerTitleTokenCount:]),
@@ -116,8 +119,14 @@ func (s *Segment) GetFile() *File { return s.file }
 // GetTotals returns the sum of GetCounts over all documents.
 func (s *Segment) GetTotals() Counts { return s.totals }
 
+func (s *Segment) prefetchAll() { s.file.prefetchRange(s.fileOffset, len(s.data)) }
+
+// PrefetchTable should precede a pass over all documents, since a mapped file has no readahead.
+func (s *Segment) PrefetchTable() { s.file.prefetchRange(s.fileOffset, len(s.data)-len(s.postings)) }
+
 // Verify recomputes the checksum of the whole segment, and returns a *CorruptionError if it differs.
 func (s *Segment) Verify() error {
+	s.prefetchAll()
 	end := len(s.data) - wordSize
 	err := recoverFaults(func() error { return checkChecksum("segment", s.data[:end], s.data[end:]) })
 	if err == nil {

@@ -56,7 +56,7 @@ func (w *writer) finish() (*Segment, error) {
 		return nil, fmt.Errorf("segment size=%d exceeds maxSegmentSize=%d", len(data), maxSegmentSize)
 	}
 	writeChecksums(data, postingsOffset)
-	return parseSegment(data, nil)
+	return parseSegment(data, nil, 0)
 }
 
 func writeChecksums(data []byte, postingsOffset int) {
