@@ -70,7 +70,10 @@ replaced yet.
 Two chaos runs restored a disk from before a replica had been moved to it, and then rebooted every node. The other voters were
 unproven, and waited for ever for a member that the old disk had never had. No answer was wrong, but the partitions stayed down.
 
-A node with neither the group nor its tombstone now answers a proof with an empty state. Either its disk is old, and it answers as any
-old disk does, or its member has done nothing yet. A tombstone or an uninitialized replica still does not count: its member may have
-held acknowledged entries and been removed in good order, and then an old disk and a stale voter could form the old majority. So a
-disk that was copied while a replica was being created can still block a proof, until `genswitch recover`.
+A node without a replica now answers a proof with an empty state. Either its disk is old, and it answers as any old disk does, or its
+member has done nothing yet. The first fix left tombstones out, and a third run failed on a replica that had moved away and back. A
+tombstone is safe too, because the asker first adopts its membership, which drops every member that the disk once had.
+
+An uninitialized replica and its tombstone have no membership, and still do not count: an earlier member there may have held
+acknowledged entries and been removed in good order, and then an old disk and a stale voter could form the old majority. So a disk that
+was copied while a replica was being created can still block a proof, until `genswitch recover`.

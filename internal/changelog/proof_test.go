@@ -159,10 +159,21 @@ func TestRecoveryReplacesLostMajority(t *testing.T) {
 
 // The other voters are unproven too, and must not wait for a member that the old disk never had.
 func TestDiskOlderThanItsReplicaAnswersProof(t *testing.T) {
+	t.Run("no earlier replica", func(t *testing.T) { testDiskOlderThanItsReplica(t, false) })
+	t.Run("a removed replica", func(t *testing.T) { testDiskOlderThanItsReplica(t, true) })
+}
+
+func testDiskOlderThanItsReplica(t *testing.T, hasEarlierReplica bool) {
 	t.Parallel()
 	const addedNode = 3
 	c := startCluster(t, 1, 4, 3, 1, nil)
+	if hasEarlierReplica {
+		c.setPlacement(nodeA, nodeB, addedNode)
+		c.waitUntilPlaced(nodeA, nodeB, addedNode)
+	}
 	oldDisk := c.copyDisk(addedNode)
+	c.setPlacement(nodeA, nodeB, nodeC)
+	c.waitUntilPlaced(nodeA, nodeB, nodeC)
 	c.setPlacement(nodeA, nodeB, addedNode)
 	c.waitUntilPlaced(nodeA, nodeB, addedNode)
 	c.setIsolated(nodeB, true)
