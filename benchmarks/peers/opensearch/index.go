@@ -126,16 +126,18 @@ func (g *Gateway) refreshIndex(ctx context.Context, name string) error {
 func (g *Gateway) waitUntilSegmentsCopied(ctx context.Context, name string) error {
 	type replicaKey struct{ shard, node string }
 	levelReplicas := map[replicaKey]bool{}
-	for g.config.UsesSegmentReplication && len(levelReplicas) < g.config.ShardCount*(g.config.CopyCount-1) {
+	for isWaiting := g.config.UsesSegmentReplication; isWaiting; {
 		time.Sleep(pollInterval)
+		// A shard that has never had a segment has no row.
 		var rows []map[string]string
 		if err := g.rest.call(ctx, http.MethodGet, "/_cat/segment_replication/"+name+"?format=json", nil, &rows); err != nil {
 			return err
 		}
+		isWaiting = false
 		for _, row := range rows {
-			if row["checkpoints_behind"] == "0" {
-				levelReplicas[replicaKey{row["shardId"], row["target_node"]}] = true
-			}
+			key := replicaKey{row["shardId"], row["target_node"]}
+			levelReplicas[key] = levelReplicas[key] || row["checkpoints_behind"] == "0"
+			isWaiting = isWaiting || !levelReplicas[key]
 		}
 	}
 	return nil
