@@ -74,6 +74,6 @@ A node without a replica now answers a proof with an empty state. Either its dis
 member has done nothing yet. The first fix left tombstones out, and a third run failed on a replica that had moved away and back. A
 tombstone is safe too, because the asker first adopts its membership, which drops every member that the disk once had.
 
-An uninitialized replica and its tombstone have no membership, and still do not count: an earlier member there may have held
-acknowledged entries and been removed in good order, and then an old disk and a stale voter could form the old majority. So a disk that
-was copied while a replica was being created can still block a proof, until `genswitch recover`.
+A fourth run failed on a disk that was copied while its replica was being created. Such a tombstone has no membership, so it answers
+only for its own member, which can be a voter only if the disk is old. It must not answer for an earlier member on the node: that one
+may have held acknowledged entries and been removed in good order, and then an old disk and a stale voter could form the old majority.

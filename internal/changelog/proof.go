@@ -110,7 +110,7 @@ func (g *Group) queryPeers() {
 // answerQuery replies for this node's replica, proven or not. A node without one replies with term
 // 0, and with its tombstone's membership if it has one. A voter on this node that remains after that
 // membership is one that this disk never had: the disk is old, and answers as any old disk does, or the
-// member has done nothing yet. A replica or tombstone without a membership cannot tell, and is silent.
+// member has done nothing yet. A tombstone without a membership speaks only for its own member.
 func (h *Host) answerQuery(query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
 	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: tombstone.GetMembership()}
@@ -118,8 +118,10 @@ func (h *Host) answerQuery(query *pb.RaftMessage) {
 		group.update(func() { sender, reply = group.memberID, group.buildStateReply() })
 	}
 	reply.Nonce = query.GetQuery().Nonce
-	isUnknown := group == nil && tombstone == nil && reply.Nonce != 0
-	if reply.Membership != nil || isUnknown {
+	if tombstone != nil && tombstone.Membership == nil {
+		sender = memberID(tombstone.MemberId)
+	}
+	if reply.Membership != nil || group == nil && reply.Nonce != 0 {
 		h.transport.sendMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
 			GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
 		})
@@ -134,12 +136,10 @@ func (g *Group) buildStateReply() *pb.RaftStateReply {
 func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 	g.learnMembership(reply.Membership)
 	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce {
-		if reply.Term != 0 {
-			g.proof.replies[sender] = reply
-		}
+		g.proof.replies[sender] = reply
 		for _, voter := range g.state.Membership.Voters {
 			// A node without the group does not know the ID of its member.
-			if reply.Term == 0 && memberID(voter).getNodeID() == sender.getNodeID() {
+			if reply.Term == 0 && sender == newMemberID(memberID(voter).getNodeID(), 0) {
 				g.proof.replies[memberID(voter)] = reply
 			}
 		}

@@ -159,21 +159,27 @@ func TestRecoveryReplacesLostMajority(t *testing.T) {
 
 // The other voters are unproven too, and must not wait for a member that the old disk never had.
 func TestDiskOlderThanItsReplicaAnswersProof(t *testing.T) {
-	t.Run("no earlier replica", func(t *testing.T) { testDiskOlderThanItsReplica(t, false) })
-	t.Run("a removed replica", func(t *testing.T) { testDiskOlderThanItsReplica(t, true) })
+	for _, content := range []string{"nothing", "a removed replica", "an uninitialized replica"} {
+		t.Run(content, func(t *testing.T) { testDiskOlderThanItsReplica(t, content) })
+	}
 }
 
-func testDiskOlderThanItsReplica(t *testing.T, hasEarlierReplica bool) {
+func testDiskOlderThanItsReplica(t *testing.T, content string) {
 	t.Parallel()
 	const addedNode = 3
 	c := startCluster(t, 1, 4, 3, 1, nil)
-	if hasEarlierReplica {
+	if content == "a removed replica" {
 		c.setPlacement(nodeA, nodeB, addedNode)
 		c.waitUntilPlaced(nodeA, nodeB, addedNode)
 	}
 	oldDisk := c.copyDisk(addedNode)
 	c.setPlacement(nodeA, nodeB, nodeC)
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
+	if content == "an uninitialized replica" {
+		_, err := c.getHost(addedNode).createReplica(1, nil)
+		c.requireNoError(err)
+		oldDisk = c.copyDisk(addedNode)
+	}
 	c.setPlacement(nodeA, nodeB, addedNode)
 	c.waitUntilPlaced(nodeA, nodeB, addedNode)
 	c.setIsolated(nodeB, true)
