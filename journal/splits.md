@@ -45,6 +45,8 @@ machine, and 611 to 894 ms after the catalog was packed (at another load, so the
 showed: the work in memory always outlasted it. In the growth run below, one split took 0.6 to 1.6 s, and up to 2.8 s when siblings
 reached the limit together: a node-wide mutex applied them one after another. That mutex now covers only the store's batch, the
 child attaches its segments while the parent removes its documents, and a lookup skips the parent's half by its hash.
+On the same machines, growing to 1.2 million documents, nine replicas' splits then took 314 to 641 ms, concurrent ones included. The three
+changes were measured only together.
 
 ## Creating the child's group
 
