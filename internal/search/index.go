@@ -24,11 +24,9 @@ const NoOrdinal Ordinal = math.MaxUint32
 
 // membership relates a segment's documents to the index. Views share it with the index.
 type membership struct {
-	id       uint64    // unique in the process
-	ordinals []Ordinal // by document; immutable
-	// deleteNumbers holds, for each document, 0 or its index in the segment's delete list plus 1.
-	// An element is written once.
-	deleteNumbers []atomic.Uint32
+	id            uint64    // unique in the process
+	ordinals      []Ordinal // by document; immutable
+	deleteNumbers deleteNumbers
 }
 
 var lastMembershipID atomic.Uint64
@@ -43,7 +41,7 @@ type snapshot struct {
 
 func (s *snapshot) isLive(document uint32) bool {
 	// A delete number of 0 wraps around to the highest value.
-	return len(s.deleted) == 0 || s.deleteNumbers[document].Load()-1 >= uint32(len(s.deleted))
+	return len(s.deleted) == 0 || s.deleteNumbers.loadNumber(document)-1 >= uint32(len(s.deleted))
 }
 
 // member is the current state of one segment of an Index.
@@ -58,7 +56,7 @@ type member struct {
 }
 
 func newMember(s *segment.Segment, ordinals []Ordinal) *member {
-	shared := &membership{lastMembershipID.Add(1), ordinals, make([]atomic.Uint32, len(ordinals))}
+	shared := &membership{lastMembershipID.Add(1), ordinals, newDeleteNumbers(len(ordinals))}
 	totals := s.GetTotals()
 	return &member{snapshot: snapshot{membership: shared, segment: s}, live: totals, total: totals}
 }
@@ -66,7 +64,7 @@ func newMember(s *segment.Segment, ordinals []Ordinal) *member {
 // deleteDocument marks a live document as dead.
 func (m *member) deleteDocument(document uint32) {
 	m.deleted = append(m.deleted, document)
-	m.deleteNumbers[document].Store(uint32(len(m.deleted)))
+	m.deleteNumbers.storeNumber(document, uint32(len(m.deleted)))
 	counts := segment.Counts{Documents: 1}
 	m.readTable(func() { counts = m.segment.GetCounts(int(document)) })
 	m.live.Subtract(counts)
@@ -79,17 +77,13 @@ func (m *member) readTable(read func()) {
 	}
 }
 
-// decodeLocation splits the address of a live document. The location 0 means that there is none.
-func decodeLocation(location uint64) (slot, document uint32) {
-	return uint32(location >> 32), uint32(location)
-}
-
-// Index is the mutable set of an organization's segments. It holds 16 pointer-free bytes of heap
-// per document. It is not safe for concurrent use, but its views are.
+// Index is the mutable set of an organization's segments. It holds 8 bytes of heap per document,
+// and up to 4 more as deletes spread over a segment.
+// It is not safe for concurrent use, but its views are.
 type Index struct {
 	slots     []*member // nil elements are free; every member has a live document
-	locations []uint64  // by Ordinal; written atomically
-	view      *View     // nil after a change
+	locations locationTable
+	view      *View // nil after a change
 }
 
 // NewIndex returns an empty index.
@@ -109,9 +103,6 @@ func (x *Index) Add(s *segment.Segment, ordinals []Ordinal) {
 			continue
 		}
 		x.Remove(ordinal)
-		if missing := int(ordinal) + 1 - len(x.locations); missing > 0 {
-			x.locations = append(x.locations, make([]uint64, missing)...)
-		}
 		x.setLocation(ordinal, m.slot, uint32(document))
 	}
 	if m.live.Documents == 0 {
@@ -172,7 +163,7 @@ func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
 // segments.
 func (x *Index) GetView() *View {
 	if x.view == nil {
-		x.view = &View{segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)), locations: x.locations}
+		x.view = &View{segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)), locations: x.locations.packed}
 		for _, m := range x.slots {
 			if m != nil {
 				x.view.segments = append(x.view.segments, m.snapshot)
@@ -186,16 +177,16 @@ func (x *Index) GetView() *View {
 }
 
 func (x *Index) setLocation(ordinal Ordinal, slot, document uint32) {
-	atomic.StoreUint64(&x.locations[ordinal], uint64(slot)<<32|uint64(document))
+	x.locations.setLocation(ordinal, documentLocation{slot, document})
 	x.view = nil
 }
 
 func (x *Index) findDocument(ordinal Ordinal) (*member, uint32) {
-	if int(ordinal) >= len(x.locations) || x.locations[ordinal] == 0 {
+	found := x.locations.getLocation(ordinal)
+	if found.slot == 0 {
 		return nil, 0
 	}
-	slot, document := decodeLocation(x.locations[ordinal])
-	return x.slots[slot-1], document
+	return x.slots[found.slot-1], found.document
 }
 
 func (x *Index) findMember(s *segment.Segment) *member {

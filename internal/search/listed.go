@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/segment"
 )
@@ -61,10 +60,8 @@ func (l *Lookup) locateListed(listAccepted func(int) ([]Ordinal, bool)) (address
 // locateDocument uses the index's current location of ordinal, and so fails for a document that has
 // been changed or merged since the view was taken.
 func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
-	if int(ordinal) >= len(v.locations) {
-		return 0, false
-	}
-	slot, document := decodeLocation(atomic.LoadUint64(&v.locations[ordinal]))
+	current := v.locations.loadLocation(ordinal)
+	slot, document := current.slot, current.document
 	index, found := slices.BinarySearchFunc(v.segments, slot, func(s snapshot, slot uint32) int { return cmp.Compare(s.slot, slot) })
 	if !found {
 		return 0, false

@@ -112,7 +112,7 @@ func (c *deadCounter) countDeletedPostings(s *snapshot, term segment.Term, start
 	}
 	for block := range cursor.GetBlockCount() {
 		for _, document := range cursor.LoadPostings(block).Documents {
-			if number := s.deleteNumbers[document].Load(); start < number && number <= end {
+			if number := s.deleteNumbers.loadNumber(document); start < number && number <= end {
 				addDocument(document)
 			}
 		}

@@ -13,7 +13,7 @@ type View struct {
 	sources  []*segment.Segment // parallel to segments
 	counts   segment.Counts     // of live documents
 	// locations is shared with the Index, which goes on changing it.
-	locations []uint64
+	locations packedLocations
 	// tableError, if set, means that counts is wrong.
 	tableError error
 }
