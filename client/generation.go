@@ -71,6 +71,8 @@ type Route struct {
 	// PendingPartitions have not committed the route yet. A cutover or a rollback is complete only
 	// if it returns none.
 	PendingPartitions []uint32 `json:"pending_partitions"`
+	// PreviousWasNeverActive means that Previous was only rolled out in part, so no rollback leads to it.
+	PreviousWasNeverActive bool `json:"previous_was_never_active,omitempty"`
 	// Rollout is nil if Active answers all organizations.
 	Rollout *Rollout `json:"rollout,omitempty"`
 }

@@ -93,7 +93,7 @@ func reportGeneration(ctx context.Context, call clientCall, generation *client.G
 }
 
 func formatGenerations(generations ...client.Generation) table {
-	rows := table{{"NAME", "STATE", "DOCUMENTS", "LAG", "ETA"}}
+	rows := table{{"NAME", "STATE", "SNAPSHOT DOCUMENTS", "LAG", "ETA"}}
 	for _, generation := range generations {
 		state, estimate := generation.State, ""
 		if generation.Paused {
@@ -102,6 +102,9 @@ func formatGenerations(generations ...client.Generation) table {
 			estimate = formatSeconds(generation.Progress.ETASeconds)
 		}
 		documents := fmt.Sprintf("%d/%d", generation.Progress.DocumentsDone, generation.Progress.DocumentsTotal)
+		if generation.Progress.DocumentsTotal == 0 {
+			documents = "-"
+		}
 		rows = append(rows, []string{generation.Name, state, documents, formatSeconds(generation.LagSeconds), cmp.Or(estimate, "-")})
 	}
 	return rows

@@ -109,6 +109,7 @@ func TestRolloutInBrowser(t *testing.T) {
 	requireAnswerFrom("g1")
 
 	b.waitForText("#route-summary", "epoch 4")
+	b.waitUntil(`document.querySelector("#roll-back").hidden`)
 	b.clickElement(newCard + ".cut-over")
 	b.typeText("#percent", "100")
 	b.confirmDialog()

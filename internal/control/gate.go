@@ -294,6 +294,10 @@ func (g *gate) buildResult() *pb.GateResult {
 	for _, name := range allChecks {
 		failures := g.failures[name]
 		check := &pb.GateCheck{Name: string(name), Measured: new(float64(len(failures))), Unit: "failures"}
+		if name != checkBuilt && len(failures) > 0 && len(g.failures[checkBuilt])+len(g.failures[checkLag]) > 0 {
+			// Documents and permissions are compared only where built and lag pass.
+			check.Measured = nil
+		}
 		if name == checkLag {
 			check.Measured, check.Threshold, check.Unit = nil, maxGateLag.Seconds(), "seconds"
 			if age := time.Since(g.roundStart); len(g.failures) == 0 || len(failures) == 0 && age < maxGateLag {
@@ -310,7 +314,7 @@ func (g *gate) buildResult() *pb.GateResult {
 		if check.Passed && len(g.failures) == 0 && name == checkDocuments {
 			check.Detail = fmt.Sprintf("%d documents match on %d replicas", g.documentCount, g.replicaCount)
 		} else if check.Passed {
-			check.Detail = "passed on every reachable replica"
+			check.Detail = "on all reachable replicas"
 		}
 		result.Checks = append(result.Checks, check)
 		result.Passed = result.Passed && check.Passed

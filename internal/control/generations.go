@@ -181,7 +181,7 @@ func checkUnused(route *pb.Route, generation *pb.Generation, force bool) error {
 		return apierror.New(apierror.GenerationInUse, "generation %q is being rolled out", generation.Name)
 	}
 	if generation.Id == route.PreviousGenerationId && !force {
-		return apierror.New(apierror.GenerationInUse, "generation %q is the rollback target", generation.Name)
+		return apierror.New(apierror.GenerationInUse, "generation %q is the rollback target: it cannot be paused, and dropping it requires force", generation.Name)
 	}
 	return nil
 }
@@ -226,7 +226,7 @@ func (s *Service) DropGeneration(ctx context.Context, request *pb.DropGeneration
 				return err
 			}
 			if configuration.Route.PreviousGenerationId == generation.Id {
-				configuration.Route.PreviousGenerationId = 0
+				configuration.Route.PreviousGenerationId, configuration.Route.PreviousWasNeverActive = 0, false
 			}
 			configuration.Generations = slices.DeleteFunc(configuration.Generations, func(other *pb.Generation) bool { return other == generation })
 			return nil

@@ -41,7 +41,10 @@ func TestStagesAccumulateAndOneRollbackUndoesThem(t *testing.T) {
 	f.expectCode(apierror.GenerationInUse)(f.setPaused("g2", true))
 	f.expectCode(apierror.GenerationInUse)(f.dropGeneration("g2", true))
 	for range 2 {
-		f.expectRoute("g1", "g2", 4)(f.rollBack("g2", new(uint64(3))))
+		expected := &pb.RouteInfo{Active: "g1", Previous: "g2", Epoch: 4, PreviousWasNeverActive: true}
+		if actual, err := f.rollBack("g2", new(uint64(3))); err != nil || !actual.EqualVT(expected) {
+			t.Fatalf("route is %v (error %v), expected %v", actual, err, expected)
+		}
 	}
 	// This would move every organization to g2 without a gate.
 	f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))

@@ -28,11 +28,13 @@ func (s *Service) GetRoute(ctx context.Context, _ *pb.GetRouteRequest) (*pb.Rout
 func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
 	route := m.Configuration.Route
 	return &pb.RouteInfo{
-		Active:            findGenerationByID(m.Configuration, route.ActiveGenerationId).GetName(),
-		Previous:          findGenerationByID(m.Configuration, route.PreviousGenerationId).GetName(),
-		Epoch:             route.Epoch,
-		Rollout:           route.Rollout,
-		PendingPartitions: c.getPendingPartitions(m, m.RouteChange.Revision),
+		Active:   findGenerationByID(m.Configuration, route.ActiveGenerationId).GetName(),
+		Previous: findGenerationByID(m.Configuration, route.PreviousGenerationId).GetName(),
+		Epoch:    route.Epoch,
+		Rollout:  route.Rollout,
+
+		PreviousWasNeverActive: route.PreviousWasNeverActive,
+		PendingPartitions:      c.getPendingPartitions(m, m.RouteChange.Revision),
 	}
 }
 

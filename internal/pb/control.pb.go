@@ -2501,10 +2501,11 @@ type RouteInfo struct {
 	Previous string `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	Epoch    uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The partitions that have not committed this epoch. If any, cutover and rollback return 202.
-	PendingPartitions []uint32 `protobuf:"varint,4,rep,packed,name=pending_partitions,json=pendingPartitions,proto3" json:"pending_partitions,omitempty"`
-	Rollout           *Rollout `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	PendingPartitions      []uint32 `protobuf:"varint,4,rep,packed,name=pending_partitions,json=pendingPartitions,proto3" json:"pending_partitions,omitempty"`
+	Rollout                *Rollout `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	PreviousWasNeverActive bool     `protobuf:"varint,6,opt,name=previous_was_never_active,json=previousWasNeverActive,proto3" json:"previous_was_never_active,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RouteInfo) Reset() {
@@ -2570,6 +2571,13 @@ func (x *RouteInfo) GetRollout() *Rollout {
 		return x.Rollout
 	}
 	return nil
+}
+
+func (x *RouteInfo) GetPreviousWasNeverActive() bool {
+	if x != nil {
+		return x.PreviousWasNeverActive
+	}
+	return false
 }
 
 type AppendBatchRequest struct {
@@ -3215,13 +3223,14 @@ const file_control_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
 	"\x10SplitOrgResponse\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xb5\x01\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xf0\x01\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\x12/\n" +
-	"\arollout\x18\x05 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\"\x86\x01\n" +
+	"\arollout\x18\x05 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x129\n" +
+	"\x19previous_was_never_active\x18\x06 \x01(\bR\x16previousWasNeverActive\"\x86\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
 	"\n" +

@@ -919,6 +919,7 @@ func (m *RouteInfo) CloneVT() *RouteInfo {
 	r.Previous = m.Previous
 	r.Epoch = m.Epoch
 	r.Rollout = m.Rollout.CloneVT()
+	r.PreviousWasNeverActive = m.PreviousWasNeverActive
 	if rhs := m.PendingPartitions; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2335,6 +2336,9 @@ func (this *RouteInfo) EqualVT(that *RouteInfo) bool {
 		}
 	}
 	if !this.Rollout.EqualVT(that.Rollout) {
+		return false
+	}
+	if this.PreviousWasNeverActive != that.PreviousWasNeverActive {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4958,6 +4962,16 @@ func (m *RouteInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousWasNeverActive {
+		i--
+		if m.PreviousWasNeverActive {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Rollout != nil {
 		size, err := m.Rollout.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -6331,6 +6345,9 @@ func (m *RouteInfo) SizeVT() (n int) {
 	if m.Rollout != nil {
 		l = m.Rollout.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.PreviousWasNeverActive {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12098,6 +12115,26 @@ func (m *RouteInfo) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWasNeverActive", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.PreviousWasNeverActive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

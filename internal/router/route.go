@@ -41,6 +41,8 @@ type routeJSON struct {
 	Epoch             uint64       `json:"epoch"`
 	PendingPartitions []uint32     `json:"pending_partitions"`
 	Rollout           *rolloutJSON `json:"rollout,omitzero"`
+
+	PreviousWasNeverActive bool `json:"previous_was_never_active,omitzero"`
 }
 
 type rolloutJSON struct {
@@ -52,7 +54,7 @@ type rolloutJSON struct {
 func formatRoute(route *pb.RouteInfo) *routeJSON {
 	formatted := &routeJSON{Active: route.GetActive(), Epoch: route.GetEpoch(), PendingPartitions: route.GetPendingPartitions()}
 	if route.GetPrevious() != "" {
-		formatted.Previous = &route.Previous
+		formatted.Previous, formatted.PreviousWasNeverActive = &route.Previous, route.PreviousWasNeverActive
 	}
 	if current := route.GetRollout(); current != nil {
 		formatted.Rollout = &rolloutJSON{current.GenerationName, current.Percent, current.Orgs}

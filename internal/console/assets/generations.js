@@ -35,7 +35,8 @@ export function renderRoute(route) {
     pendingPartitions.length > 0 && `not complete: partitions ${pendingPartitions.join(", ")} switch once they have a quorum`,
   ].filter(Boolean).join(" · ");
   Object.assign(findElement("#roll-back"), {
-    hidden: !rollout && !previous, textContent: `Roll back from ${rollout?.generation ?? active}…`, onclick: () => openRollbackDialog(route),
+    hidden: !rollout && (!previous || route.previous_was_never_active),
+    textContent: `Roll back from ${rollout?.generation ?? active}…`, onclick: () => openRollbackDialog(route),
   });
 }
 
@@ -106,7 +107,7 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
     state === "building" && `${progress.documents_done.toLocaleString("en")} of ${progress.documents_total.toLocaleString("en")} documents`,
     state === "building" && rate > 0 && `${(rate / 1e6).toFixed(1)} MB/s`,
     progress.eta_seconds && `${formatDuration(progress.eta_seconds)} left`,
-    `${Math.round(diskBytes / 1e6).toLocaleString("en")} MB on disk`,
+    `${(diskBytes / 1e6).toLocaleString("en", {maximumFractionDigits: 1})} MB of index on disk`,
   ].filter(Boolean).join(" · ");
 }
 

@@ -20,8 +20,10 @@ function signOut() {
 
 /** @returns {Promise<void>} */
 async function refreshGenerations() {
-  const [{generations}, route] = await Promise.all([callApi("GET", ["generations"]), callApi("GET", ["route"])]);
+  // The route comes first, so that rollback is on offer even if the nodes are slow to report progress.
+  const route = await callApi("GET", ["route"]);
   renderRoute(route);
+  const {generations} = await callApi("GET", ["generations"]);
   renderGenerations(generations, route);
   updateGenerationChoices(generations, route);
 }
