@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +22,20 @@ type analysisColumn struct {
 	Scheme *analysis.Scheme `json:"scheme"`
 	Tokens []analysis.Token `json:"tokens"`
 	Chunks []analysis.Chunk `json:"chunks"`
+}
+
+// analyzeText uses the indexer's analyzer, which stems each distinct word once.
+func (c *analysisColumn) analyzeText(text []byte) {
+	analyzer, field := analysis.NewAnalyzer(c.Scheme), &analysis.Field{}
+	analyzer.AnalyzeField(text, field)
+	terms := make([]string, analyzer.GetTermCount())
+	for id := range terms {
+		terms[id] = string(analyzer.GetTerm(analysis.TermID(id)))
+	}
+	c.Tokens, c.Chunks = make([]analysis.Token, len(field.Terms)), append([]analysis.Chunk{}, field.Chunks...)
+	for i, id := range field.Terms {
+		c.Tokens[i] = analysis.Token{Term: terms[id], Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
+	}
 }
 
 func newAnalyzeCommand() *cobra.Command {
@@ -60,12 +76,15 @@ func newAnalyzeCommand() *cobra.Command {
 				return err
 			}
 		}
+		var analyses sync.WaitGroup
 		for i := range columns {
-			column := &columns[i]
-			column.Tokens = append([]analysis.Token{}, column.Scheme.Analyze(text)...)
-			column.Chunks = append([]analysis.Chunk{}, column.Scheme.SplitChunks(text, column.Tokens)...)
+			analyses.Go(func() { columns[i].analyzeText(text) })
 		}
-		return output.printResult(map[string]any{"analyses": columns}, formatAnalyses(text, columns))
+		analyses.Wait()
+		if output.usesJSON {
+			return output.printResult(map[string]any{"analyses": columns}, nil)
+		}
+		return output.printResult(nil, formatAnalyses(string(text), columns))
 	}
 	return command
 }
@@ -93,28 +112,21 @@ func loadGenerationColumns(ctx context.Context, connection *connectionFlags, nam
 }
 
 // formatAnalyses has a row for each run of overlapping tokens, and marks those whose terms differ.
-func formatAnalyses(text []byte, columns []analysisColumn) table {
-	type columnToken struct {
-		analysis.Token
-		column int
-	}
-	var tokens []columnToken
+func formatAnalyses(text string, columns []analysisColumn) table {
 	heading, counts := []string{" ", "TEXT"}, []string{" ", ""}
+	remaining := make([][]analysis.Token, len(columns))
 	for i, column := range columns {
-		for _, token := range column.Tokens {
-			tokens = append(tokens, columnToken{token, i})
-		}
-		heading = append(heading, formatCell(column.Name))
+		remaining[i], heading = column.Tokens, append(heading, formatCell(column.Name))
 		counts = append(counts, fmt.Sprintf("tokens: %d, chunks: %d", len(column.Tokens), len(column.Chunks)))
 	}
-	slices.SortStableFunc(tokens, func(a, b columnToken) int { return cmp.Compare(a.Start, b.Start) })
-	rows := table{heading}
-	for len(tokens) > 0 {
-		start, end, terms := tokens[0].Start, tokens[0].End, make([][]string, len(columns))
-		for ; len(tokens) > 0 && (tokens[0].Start < end || tokens[0].Start == start); tokens = tokens[1:] {
-			end, terms[tokens[0].column] = max(end, tokens[0].End), append(terms[tokens[0].column], tokens[0].Term)
+	rows := append(make(table, 0, len(remaining[0])+2), heading)
+	terms := make([][]string, len(columns))
+	for {
+		start, end := takeOverlappingTokens(remaining, terms)
+		if start == math.MaxInt {
+			return append(rows, counts)
 		}
-		row := []string{" ", formatCell(string(text[start:end]))}
+		row := append(make([]string, 0, len(heading)), " ", formatCell(text[start:end]))
 		for _, columnTerms := range terms {
 			row = append(row, cmp.Or(formatCell(strings.Join(columnTerms, " ")), "-"))
 			if !slices.Equal(columnTerms, terms[0]) {
@@ -123,5 +135,25 @@ func formatAnalyses(text []byte, columns []analysisColumn) table {
 		}
 		rows = append(rows, row)
 	}
-	return append(rows, counts)
+}
+
+// takeOverlappingTokens moves the first run of overlapping tokens from each list in remaining to
+// terms, and returns its byte range. start is math.MaxInt if all lists are empty.
+func takeOverlappingTokens(remaining [][]analysis.Token, terms [][]string) (start, end int) {
+	start = math.MaxInt
+	for i, tokens := range remaining {
+		if terms[i] = terms[i][:0]; len(tokens) > 0 {
+			start = min(start, tokens[0].Start)
+		}
+	}
+	for previousEnd := -1; previousEnd != end; {
+		previousEnd = end
+		for i, tokens := range remaining {
+			for ; len(tokens) > 0 && (tokens[0].Start < end || tokens[0].Start == start); tokens = tokens[1:] {
+				end, terms[i] = max(end, tokens[0].End), append(terms[i], tokens[0].Term)
+			}
+			remaining[i] = tokens
+		}
+	}
+	return start, end
 }

@@ -1,14 +1,9 @@
 package cli
 
 import (
-	"bufio"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"strconv"
-	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -27,26 +22,6 @@ func registerJSONFlag(command *cobra.Command) *printer {
 	return output
 }
 
-// formatCell shortens text that came from users, and escapes what a terminal would interpret.
-func formatCell(text string) string {
-	const maxRuneCount = 60
-	var cell strings.Builder
-	for i, character := range []rune(text) {
-		switch {
-		case i == maxRuneCount:
-			return cell.String() + "..."
-		case strconv.IsGraphic(character):
-			cell.WriteRune(character)
-		default:
-			cell.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
-		}
-	}
-	return cell.String()
-}
-
-// table is rows of cells. An empty row separates sections that are aligned independently.
-type table [][]string
-
 // printResult prints value with --json, and otherwise rows.
 func (p *printer) printResult(value any, rows table) error {
 	if p.usesJSON {
@@ -55,14 +30,7 @@ func (p *printer) printResult(value any, rows table) error {
 		encoder.SetEscapeHTML(false)
 		return encoder.Encode(value)
 	}
-	output := bufio.NewWriter(p.command.OutOrStdout())
-	writer := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, row := range rows {
-		if _, err := io.WriteString(writer, strings.Join(row, "\t")+"\n"); err != nil {
-			return err
-		}
-	}
-	return errors.Join(writer.Flush(), output.Flush())
+	return rows.writeText(p.command.OutOrStdout())
 }
 
 // printErrorResponse prints the API's error response in err, if there is one, and returns err.

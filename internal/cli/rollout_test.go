@@ -133,3 +133,13 @@ func TestQueryFileAndTerminalEscapes(t *testing.T) {
 		t.Errorf("error is %v, expected it to name line 2", err)
 	}
 }
+
+func TestTableAlignsWideCharactersAndSections(t *testing.T) {
+	var output strings.Builder
+	if err := (table{{"東京", "a"}, {"e\u0301", "b"}, {"a heading"}, {"x", "c"}, nil}).writeText(&output); err != nil {
+		t.Fatal(err)
+	}
+	if expected := "東京  a\ne\u0301     b\na heading\nx  c\n\n"; output.String() != expected {
+		t.Errorf("output is %q, expected %q", output.String(), expected)
+	}
+}

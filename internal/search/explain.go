@@ -56,7 +56,7 @@ func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Stat
 		result.Score = hits[0].Score
 	}
 
-	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme)}
+	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme), frequencies: make([]uint32, q.scoredCount)}
 	titles := fieldStatistics{scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
 	counter.analyzeField(title)
 	result.Title = titles.explainField(&counter, counter.field.Terms)
@@ -68,8 +68,9 @@ func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Stat
 	bestScore := -1.0
 	for i, chunk := range field.Chunks {
 		terms, score := field.Terms[chunk.StartToken:chunk.EndToken], 0.0
-		for term, frequency := range counter.countTerms(terms) {
-			score += chunks.computeScore(term, frequency, len(terms))
+		counter.countTerms(terms)
+		for _, term := range counter.presentTerms {
+			score += chunks.computeScore(term, counter.frequencies[term], len(terms))
 		}
 		if score > bestScore {
 			bestScore, bestTerms = score, terms
@@ -86,8 +87,10 @@ type termCounter struct {
 	analyzer *analysis.Analyzer
 	field    analysis.Field
 	// queryTerms lists, for each TermID, the scored terms that it is an occurrence of.
-	queryTerms  [][]int
-	frequencies []uint32
+	queryTerms [][]int
+	// frequencies has an element for each scored term, which is 0 unless presentTerms lists it.
+	frequencies  []uint32
+	presentTerms []int
 }
 
 func (c *termCounter) analyzeField(text []byte) {
@@ -101,15 +104,19 @@ func (c *termCounter) analyzeField(text []byte) {
 	}
 }
 
-// countTerms returns the frequency of each scored term. The result is valid until the next call.
-func (c *termCounter) countTerms(terms []analysis.TermID) []uint32 {
-	c.frequencies = append(c.frequencies[:0], make([]uint32, c.query.scoredCount)...)
+// countTerms sets frequencies and presentTerms, in a time that does not depend on the query's length.
+func (c *termCounter) countTerms(terms []analysis.TermID) {
+	for _, index := range c.presentTerms {
+		c.frequencies[index] = 0
+	}
+	c.presentTerms = c.presentTerms[:0]
 	for _, id := range terms {
 		for _, index := range c.queryTerms[id] {
-			c.frequencies[index]++
+			if c.frequencies[index]++; c.frequencies[index] == 1 {
+				c.presentTerms = append(c.presentTerms, index)
+			}
 		}
 	}
-	return c.frequencies
 }
 
 // fieldStatistics is the half of Statistics that concerns titles, or chunks.
@@ -132,7 +139,8 @@ func (f *fieldStatistics) explainField(counter *termCounter, terms []analysis.Te
 	result := FieldExplanation{
 		Boost: f.boost, Length: len(terms), UnitCount: f.unitCount, AverageLength: float64(f.tokenCount) / float64(max(f.unitCount, 1)),
 	}
-	for term, frequency := range counter.countTerms(terms) {
+	counter.countTerms(terms)
+	for term, frequency := range counter.frequencies {
 		part := TermExplanation{
 			Term: string(counter.query.terms[term].text), Frequency: frequency, DocumentFrequency: f.documentFrequencies[term],
 			IDF:   newFieldWeight(f.scorer, 1, f.unitCount, f.tokenCount, f.documentFrequencies[term]).factor,
