@@ -65,14 +65,14 @@ type Verification struct {
 // Route names the generation that answers queries.
 type Route struct {
 	Active string `json:"active"`
-	// Previous is the rollback target, or empty.
+	// Previous is the generation that the last full cutover or rollback left, or empty.
 	Previous string `json:"previous"`
 	Epoch    uint64 `json:"epoch"`
 	// PendingPartitions have not committed the route yet. A cutover or a rollback is complete only
 	// if it returns none.
 	PendingPartitions []uint32 `json:"pending_partitions"`
-	// PreviousWasNeverActive means that Previous was only rolled out in part, so no rollback leads to it.
-	PreviousWasNeverActive bool `json:"previous_was_never_active,omitempty"`
+	// RollbackTarget is where a rollback from Active leads. It is Previous, except after a rollout was undone.
+	RollbackTarget string `json:"rollback_target,omitempty"`
 	// Rollout is nil if Active answers all organizations.
 	Rollout *Rollout `json:"rollout,omitempty"`
 }

@@ -150,7 +150,7 @@ func reportRebuild(call clientCall, result rebuildResult) error {
 		rows = append(rows, nil,
 			[]string{"Compare:", fmt.Sprintf("genswitch generation compare %s %s", route.Active, name)},
 			[]string{"Switch:", fmt.Sprintf("genswitch generation cutover %s [--percent N]", name)})
-	case route.Previous != "":
+	case route.RollbackTarget != "":
 		rows = append(rows, nil, []string{"Undo:", "genswitch rollback --from " + name})
 	}
 	if err := call.printResult(result, rows); err != nil {

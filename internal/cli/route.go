@@ -97,8 +97,8 @@ func checkRouteComplete(route *client.Route) error {
 
 func formatRoute(route *client.Route) table {
 	return table{
-		{"ACTIVE", "ROLLOUT", "PREVIOUS", "EPOCH", "PENDING PARTITIONS"},
-		{route.Active, formatRollout(route.Rollout), cmp.Or(route.Previous, "-"), strconv.FormatUint(route.Epoch, 10), strconv.Itoa(len(route.PendingPartitions))},
+		{"ACTIVE", "ROLLOUT", "ROLLBACK TARGET", "EPOCH", "PENDING PARTITIONS"},
+		{route.Active, formatRollout(route.Rollout), cmp.Or(route.RollbackTarget, "-"), strconv.FormatUint(route.Epoch, 10), strconv.Itoa(len(route.PendingPartitions))},
 	}
 }
 

@@ -252,7 +252,7 @@ func (f *fixture) dropGeneration(name string, force bool) (*pb.DropGenerationRes
 func (f *fixture) expectRoute(active, previous string, epoch uint64, pending ...uint32) func(*pb.RouteInfo, error) {
 	return func(actual *pb.RouteInfo, err error) {
 		f.t.Helper()
-		if expected := (&pb.RouteInfo{Active: active, Previous: previous, Epoch: epoch, PendingPartitions: pending}); err != nil || !actual.EqualVT(expected) {
+		if expected := (&pb.RouteInfo{Active: active, Previous: previous, RollbackTarget: previous, Epoch: epoch, PendingPartitions: pending}); err != nil || !actual.EqualVT(expected) {
 			f.t.Fatalf("route is %v (error %v), expected %v", actual, err, expected)
 		}
 	}

@@ -226,7 +226,7 @@ func (s *Service) DropGeneration(ctx context.Context, request *pb.DropGeneration
 				return err
 			}
 			if configuration.Route.PreviousGenerationId == generation.Id {
-				configuration.Route.PreviousGenerationId, configuration.Route.PreviousWasNeverActive = 0, false
+				configuration.Route.PreviousGenerationId = 0
 			}
 			configuration.Generations = slices.DeleteFunc(configuration.Generations, func(other *pb.Generation) bool { return other == generation })
 			return nil

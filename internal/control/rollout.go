@@ -1,6 +1,8 @@
 package control
 
 import (
+	"cmp"
+
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/rollout"
@@ -25,20 +27,25 @@ func planCutover(route *pb.Route, candidate *pb.Generation, stage *pb.Stage) (*p
 	if next.EqualVT(route) {
 		return nil, nil
 	}
+	next.WithdrawnGenerationId = 0
 	return next, nil
+}
+
+// getLastLeftID returns the generation that the last full cutover or rollback moved organizations away from.
+func getLastLeftID(route *pb.Route) uint64 {
+	return cmp.Or(route.WithdrawnGenerationId, route.PreviousGenerationId)
 }
 
 // planRollback returns the route under which from answers no organization.
 func planRollback(route *pb.Route, from *pb.Generation) (*pb.Route, error) {
 	switch {
 	case from.Id == route.Rollout.GetGenerationId():
-		// A generation that was active before its rollout remains a valid target.
-		wasActive := from.Id == route.PreviousGenerationId && !route.PreviousWasNeverActive
-		return &pb.Route{ActiveGenerationId: route.ActiveGenerationId, PreviousGenerationId: from.Id, PreviousWasNeverActive: !wasActive}, nil
+		// The active generation keeps its own rollback target.
+		return &pb.Route{ActiveGenerationId: route.ActiveGenerationId, PreviousGenerationId: route.PreviousGenerationId, WithdrawnGenerationId: from.Id}, nil
 	case from.Id != route.ActiveGenerationId:
 		return nil, apierror.New(apierror.NoRollbackTarget, "generation %q is neither active nor being rolled out", from.Name)
-	case route.PreviousGenerationId == 0 || route.PreviousWasNeverActive:
-		return nil, apierror.New(apierror.NoRollbackTarget, "the route names no generation that was active before %q", from.Name)
+	case route.PreviousGenerationId == 0:
+		return nil, apierror.New(apierror.NoRollbackTarget, "no generation that was active before %q exists", from.Name)
 	}
 	next := &pb.Route{ActiveGenerationId: route.PreviousGenerationId, PreviousGenerationId: from.Id}
 	if route.Rollout.GetGenerationId() != next.ActiveGenerationId {

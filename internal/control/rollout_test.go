@@ -41,7 +41,7 @@ func TestStagesAccumulateAndOneRollbackUndoesThem(t *testing.T) {
 	f.expectCode(apierror.GenerationInUse)(f.setPaused("g2", true))
 	f.expectCode(apierror.GenerationInUse)(f.dropGeneration("g2", true))
 	for range 2 {
-		expected := &pb.RouteInfo{Active: "g1", Previous: "g2", Epoch: 4, PreviousWasNeverActive: true}
+		expected := &pb.RouteInfo{Active: "g1", Previous: "g2", Epoch: 4}
 		if actual, err := f.rollBack("g2", new(uint64(3))); err != nil || !actual.EqualVT(expected) {
 			t.Fatalf("route is %v (error %v), expected %v", actual, err, expected)
 		}
@@ -80,4 +80,22 @@ func TestEveryStageIsGated(t *testing.T) {
 	f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = true })
 	f.expectCode(apierror.GateFailed)(f.addStage("g2", nil, 20))
 	f.expectRollout("g1", "g2", 2, 10)(f.GetRoute(t.Context(), nil))
+}
+
+func TestUndoneRolloutKeepsRollbackTarget(t *testing.T) {
+	f := startFixture(t)
+	f.createReadyGeneration("g2")
+	f.createReadyGeneration("g3")
+	f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
+	f.expectRollout("g2", "g3", 3, 10)(f.addStage("g3", nil, 10))
+	expected := &pb.RouteInfo{Active: "g2", Previous: "g3", RollbackTarget: "g1", Epoch: 4}
+	if actual, err := f.rollBack("g3", nil); err != nil || !actual.EqualVT(expected) {
+		t.Fatalf("route is %v (error %v), expected %v", actual, err, expected)
+	}
+	f.expectCode(apierror.GenerationInUse)(f.setPaused("g1", true))
+	f.expectCode(apierror.GenerationInUse)(f.dropGeneration("g1", false))
+	f.expectCode("")(f.dropGeneration("g3", false))
+	f.expectRoute("g2", "g1", 4)(f.GetRoute(t.Context(), nil))
+	f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
+	f.expectRoute("g1", "g2", 5)(f.rollBack("g2", nil))
 }

@@ -27,14 +27,15 @@ func (s *Service) GetRoute(ctx context.Context, _ *pb.GetRouteRequest) (*pb.Rout
 
 func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
 	route := m.Configuration.Route
+	rollbackTarget := findGenerationByID(m.Configuration, route.PreviousGenerationId).GetName()
+	// A withdrawn generation keeps its ID in the route after it has been dropped.
 	return &pb.RouteInfo{
-		Active:   findGenerationByID(m.Configuration, route.ActiveGenerationId).GetName(),
-		Previous: findGenerationByID(m.Configuration, route.PreviousGenerationId).GetName(),
-		Epoch:    route.Epoch,
-		Rollout:  route.Rollout,
-
-		PreviousWasNeverActive: route.PreviousWasNeverActive,
-		PendingPartitions:      c.getPendingPartitions(m, m.RouteChange.Revision),
+		Active:            findGenerationByID(m.Configuration, route.ActiveGenerationId).GetName(),
+		Previous:          cmp.Or(findGenerationByID(m.Configuration, getLastLeftID(route)).GetName(), rollbackTarget),
+		Epoch:             route.Epoch,
+		Rollout:           route.Rollout,
+		RollbackTarget:    rollbackTarget,
+		PendingPartitions: c.getPendingPartitions(m, m.RouteChange.Revision),
 	}
 }
 
@@ -93,7 +94,7 @@ func applyRollback(next *pb.ClusterMap, request *pb.RollbackRequest) error {
 		return err
 	}
 	route := next.Configuration.Route
-	isRepeated := next.RouteChange.IsRollback && from.Id == route.PreviousGenerationId
+	isRepeated := next.RouteChange.IsRollback && from.Id == getLastLeftID(route)
 	if err := checkEpoch(next, request.IfEpoch, isRepeated); err != nil || isRepeated {
 		return err
 	}

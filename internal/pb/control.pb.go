@@ -2497,15 +2497,16 @@ func (x *SplitOrgResponse) GetPartitionIds() []uint32 {
 type RouteInfo struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Active string                 `protobuf:"bytes,1,opt,name=active,proto3" json:"active,omitempty"`
-	// Empty if there is no rollback target.
+	// The generation that organizations last left, or empty.
 	Previous string `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
 	Epoch    uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// The partitions that have not committed this epoch. If any, cutover and rollback return 202.
-	PendingPartitions      []uint32 `protobuf:"varint,4,rep,packed,name=pending_partitions,json=pendingPartitions,proto3" json:"pending_partitions,omitempty"`
-	Rollout                *Rollout `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	PreviousWasNeverActive bool     `protobuf:"varint,6,opt,name=previous_was_never_active,json=previousWasNeverActive,proto3" json:"previous_was_never_active,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	PendingPartitions []uint32 `protobuf:"varint,4,rep,packed,name=pending_partitions,json=pendingPartitions,proto3" json:"pending_partitions,omitempty"`
+	Rollout           *Rollout `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
+	// Where a rollback from the active generation leads, or empty.
+	RollbackTarget string `protobuf:"bytes,6,opt,name=rollback_target,json=rollbackTarget,proto3" json:"rollback_target,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RouteInfo) Reset() {
@@ -2573,11 +2574,11 @@ func (x *RouteInfo) GetRollout() *Rollout {
 	return nil
 }
 
-func (x *RouteInfo) GetPreviousWasNeverActive() bool {
+func (x *RouteInfo) GetRollbackTarget() string {
 	if x != nil {
-		return x.PreviousWasNeverActive
+		return x.RollbackTarget
 	}
-	return false
+	return ""
 }
 
 type AppendBatchRequest struct {
@@ -3223,14 +3224,14 @@ const file_control_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
 	"\x10SplitOrgResponse\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xf0\x01\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xde\x01\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\x12/\n" +
-	"\arollout\x18\x05 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x129\n" +
-	"\x19previous_was_never_active\x18\x06 \x01(\bR\x16previousWasNeverActive\"\x86\x01\n" +
+	"\arollout\x18\x05 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x12'\n" +
+	"\x0frollback_target\x18\x06 \x01(\tR\x0erollbackTarget\"\x86\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
 	"\n" +

@@ -919,7 +919,7 @@ func (m *RouteInfo) CloneVT() *RouteInfo {
 	r.Previous = m.Previous
 	r.Epoch = m.Epoch
 	r.Rollout = m.Rollout.CloneVT()
-	r.PreviousWasNeverActive = m.PreviousWasNeverActive
+	r.RollbackTarget = m.RollbackTarget
 	if rhs := m.PendingPartitions; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2338,7 +2338,7 @@ func (this *RouteInfo) EqualVT(that *RouteInfo) bool {
 	if !this.Rollout.EqualVT(that.Rollout) {
 		return false
 	}
-	if this.PreviousWasNeverActive != that.PreviousWasNeverActive {
+	if this.RollbackTarget != that.RollbackTarget {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4962,15 +4962,12 @@ func (m *RouteInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PreviousWasNeverActive {
+	if len(m.RollbackTarget) > 0 {
+		i -= len(m.RollbackTarget)
+		copy(dAtA[i:], m.RollbackTarget)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RollbackTarget)))
 		i--
-		if m.PreviousWasNeverActive {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
+		dAtA[i] = 0x32
 	}
 	if m.Rollout != nil {
 		size, err := m.Rollout.MarshalToSizedBufferVT(dAtA[:i])
@@ -6346,8 +6343,9 @@ func (m *RouteInfo) SizeVT() (n int) {
 		l = m.Rollout.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.PreviousWasNeverActive {
-		n += 2
+	l = len(m.RollbackTarget)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12116,10 +12114,10 @@ func (m *RouteInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWasNeverActive", wireType)
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RollbackTarget", wireType)
 			}
-			var v int
+			var stringLen uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -12129,12 +12127,24 @@ func (m *RouteInfo) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				stringLen |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.PreviousWasNeverActive = bool(v != 0)
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RollbackTarget = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

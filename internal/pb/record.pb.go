@@ -521,10 +521,10 @@ type Route struct {
 	// The rollback target, or 0.
 	PreviousGenerationId uint64   `protobuf:"varint,3,opt,name=previous_generation_id,json=previousGenerationId,proto3" json:"previous_generation_id,omitempty"`
 	Rollout              *Rollout `protobuf:"bytes,4,opt,name=rollout,proto3" json:"rollout,omitempty"`
-	// The previous generation answered only the organizations of a rollout, so no rollback leads to it.
-	PreviousWasNeverActive bool `protobuf:"varint,5,opt,name=previous_was_never_active,json=previousWasNeverActive,proto3" json:"previous_was_never_active,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The generation whose rollout the last route change undid, or 0. The API shows it as "previous".
+	WithdrawnGenerationId uint64 `protobuf:"varint,5,opt,name=withdrawn_generation_id,json=withdrawnGenerationId,proto3" json:"withdrawn_generation_id,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Route) Reset() {
@@ -585,11 +585,11 @@ func (x *Route) GetRollout() *Rollout {
 	return nil
 }
 
-func (x *Route) GetPreviousWasNeverActive() bool {
+func (x *Route) GetWithdrawnGenerationId() uint64 {
 	if x != nil {
-		return x.PreviousWasNeverActive
+		return x.WithdrawnGenerationId
 	}
-	return false
+	return 0
 }
 
 // The organizations that another generation than the active one answers. See package rollout.
@@ -1058,13 +1058,13 @@ const file_record_proto_rawDesc = "" +
 	"\x12snapshot_timestamp\x18\x04 \x01(\x06R\x11snapshotTimestamp\x12\x16\n" +
 	"\x06paused\x18\x05 \x01(\bR\x06paused\x12\x14\n" +
 	"\x05ready\x18\x06 \x01(\bR\x05ready\x12-\n" +
-	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\"\xf1\x01\n" +
+	"\x12required_timestamp\x18\a \x01(\x06R\x11requiredTimestamp\"\xee\x01\n" +
 	"\x05Route\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x120\n" +
 	"\x14active_generation_id\x18\x02 \x01(\x04R\x12activeGenerationId\x124\n" +
 	"\x16previous_generation_id\x18\x03 \x01(\x04R\x14previousGenerationId\x12/\n" +
-	"\arollout\x18\x04 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x129\n" +
-	"\x19previous_was_never_active\x18\x05 \x01(\bR\x16previousWasNeverActive\"\x85\x01\n" +
+	"\arollout\x18\x04 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x126\n" +
+	"\x17withdrawn_generation_id\x18\x05 \x01(\x04R\x15withdrawnGenerationId\"\x85\x01\n" +
 	"\aRollout\x12#\n" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +

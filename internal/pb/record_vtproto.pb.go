@@ -175,7 +175,7 @@ func (m *Route) CloneVT() *Route {
 	r.ActiveGenerationId = m.ActiveGenerationId
 	r.PreviousGenerationId = m.PreviousGenerationId
 	r.Rollout = m.Rollout.CloneVT()
-	r.PreviousWasNeverActive = m.PreviousWasNeverActive
+	r.WithdrawnGenerationId = m.WithdrawnGenerationId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -528,7 +528,7 @@ func (this *Route) EqualVT(that *Route) bool {
 	if !this.Rollout.EqualVT(that.Rollout) {
 		return false
 	}
-	if this.PreviousWasNeverActive != that.PreviousWasNeverActive {
+	if this.WithdrawnGenerationId != that.WithdrawnGenerationId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1160,13 +1160,8 @@ func (m *Route) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PreviousWasNeverActive {
-		i--
-		if m.PreviousWasNeverActive {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
+	if m.WithdrawnGenerationId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WithdrawnGenerationId))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -1744,8 +1739,8 @@ func (m *Route) SizeVT() (n int) {
 		l = m.Rollout.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.PreviousWasNeverActive {
-		n += 2
+	if m.WithdrawnGenerationId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WithdrawnGenerationId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2975,9 +2970,9 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousWasNeverActive", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field WithdrawnGenerationId", wireType)
 			}
-			var v int
+			m.WithdrawnGenerationId = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2987,12 +2982,11 @@ func (m *Route) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				v |= int(b&0x7F) << shift
+				m.WithdrawnGenerationId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			m.PreviousWasNeverActive = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

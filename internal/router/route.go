@@ -41,8 +41,7 @@ type routeJSON struct {
 	Epoch             uint64       `json:"epoch"`
 	PendingPartitions []uint32     `json:"pending_partitions"`
 	Rollout           *rolloutJSON `json:"rollout,omitzero"`
-
-	PreviousWasNeverActive bool `json:"previous_was_never_active,omitzero"`
+	RollbackTarget    string       `json:"rollback_target,omitzero"`
 }
 
 type rolloutJSON struct {
@@ -54,7 +53,7 @@ type rolloutJSON struct {
 func formatRoute(route *pb.RouteInfo) *routeJSON {
 	formatted := &routeJSON{Active: route.GetActive(), Epoch: route.GetEpoch(), PendingPartitions: route.GetPendingPartitions()}
 	if route.GetPrevious() != "" {
-		formatted.Previous, formatted.PreviousWasNeverActive = &route.Previous, route.PreviousWasNeverActive
+		formatted.Previous, formatted.RollbackTarget = &route.Previous, route.RollbackTarget
 	}
 	if current := route.GetRollout(); current != nil {
 		formatted.Rollout = &rolloutJSON{current.GenerationName, current.Percent, current.Orgs}

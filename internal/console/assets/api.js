@@ -3,7 +3,7 @@
 /**
  * @typedef {{generation: string, percent: number, orgs: string[]}} Rollout
  * @typedef {{active: string, previous: ?string, epoch: number, pending_partitions: number[], rollout?: Rollout,
- *   previous_was_never_active?: boolean}} Route
+ *   rollback_target?: string}} Route
  * @typedef {{name: string, passed: boolean, detail: string, measured: ?number, threshold: number, unit: string}} Check
  * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, eta_seconds: ?number}} Progress
  * @typedef {{analyzer: {tokenizer: string, filters: string[]}, chunker: {type: string, size?: number}, scorer: {type: string}}} Scheme

@@ -92,7 +92,7 @@ export function openCutoverDialog(name, route) {
 
 /** @param {Route} route */
 export function openRollbackDialog(route) {
-  const [from, target] = route.rollout ? [route.rollout.generation, route.active] : [route.active, route.previous];
+  const [from, target] = route.rollout ? [route.rollout.generation, route.active] : [route.active, route.rollback_target];
   openDialog(`Roll back from ${from}`, "danger", `Switch to ${target}`, [
     createElement("p", {}, `Every organization that ${from} answers switches to ${target}, which has kept up with all writes. ${from} is kept.`),
   ], () => callApi("POST", ["rollback"], {from, if_epoch: route.epoch}));
@@ -103,12 +103,12 @@ export function openRollbackDialog(route) {
  * @param {Route} route
  */
 export function openDropDialog(name, route) {
-  const isPrevious = route.previous === name;
+  const isRollbackTarget = route.rollback_target === name;
   const typedName = createElement("input", {id: "typed-name", required: true, autocomplete: "off"});
   typedName.oninput = () => typedName.setCustomValidity(typedName.value === name ? "" : `Type ${name}.`);
   openDialog(`Drop ${name}`, "danger", `Drop ${name}`, [
     createElement("p", {}, `This deletes the index of ${name}. Documents are kept, but only a rebuild brings the index back.`),
-    createElement("p", {className: "error"}, isPrevious ? `${name} is the previous generation: no rollback to it will be possible.` : ""),
+    createElement("p", {className: "error"}, isRollbackTarget ? `${name} is the rollback target: no rollback will be possible.` : ""),
     createElement("label", {}, `Type ${name} to confirm`, typedName),
-  ], () => callApi("DELETE", ["generations", name], undefined, isPrevious ? "?force=true" : ""));
+  ], () => callApi("DELETE", ["generations", name], undefined, isRollbackTarget ? "?force=true" : ""));
 }

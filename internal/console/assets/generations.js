@@ -21,7 +21,7 @@ const cards = new Map();
 
 /** @param {Route} route */
 export function renderRoute(route) {
-  const {active, previous, rollout, pending_partitions: pendingPartitions} = route;
+  const {active, rollback_target: rollbackTarget, rollout, pending_partitions: pendingPartitions} = route;
   const percent = rollout?.percent ?? 0;
   const shares = [percent > 0 && `${percent}%`, rollout?.orgs.length && `${rollout.orgs.length} named`].filter(Boolean).join(" and ");
   const [activeBar, rolloutBar] = [findElement("#route-active"), findElement("#route-rollout")];
@@ -31,11 +31,11 @@ export function renderRoute(route) {
   rolloutBar.style.flexGrow = percent;
   findElement("#route-summary").textContent = [
     `epoch ${route.epoch}`,
-    previous && `previous ${previous}`,
+    rollbackTarget && `rollback target ${rollbackTarget}`,
     pendingPartitions.length > 0 && `not complete: partitions ${pendingPartitions.join(", ")} switch once they have a quorum`,
   ].filter(Boolean).join(" · ");
   Object.assign(findElement("#roll-back"), {
-    hidden: !rollout && (!previous || route.previous_was_never_active),
+    hidden: !rollout && !rollbackTarget,
     textContent: `Roll back from ${rollout?.generation ?? active}…`, onclick: () => openRollbackDialog(route),
   });
 }
@@ -95,9 +95,8 @@ function addSample(samples, {state, progress, lag_seconds: lag}) {
  */
 function updateStatus({element, samples}, {state, paused, progress, disk_bytes: diskBytes}) {
   const [earlier, latest] = [samples[Math.max(samples.length - RATE_SAMPLE_COUNT, 0)], samples[samples.length - 1]];
-  Object.assign(findElement(".state", element), {
-    textContent: paused ? "paused" : state.replace("_", " "), className: `badge state ${{active: "good", ready: "accent"}[state] ?? "warning"}`,
-  });
+  const tone = state === "active" ? "good" : state === "ready" ? "accent" : "warning";
+  Object.assign(findElement(".state", element), {textContent: paused ? "paused" : state.replace("_", " "), className: `badge state ${tone}`});
   findElement(".charts", element).replaceChildren(
     createChart("Build progress", formatShare(latest.share), samples.map(({time, share}) => [time, share]), {maximum: 1}),
     createChart(`Lag (gate: ${GATE_LAG_SECONDS} s)`, formatDuration(latest.lag), samples.map(({time, lag}) => [time, lag]),
@@ -117,12 +116,12 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
  * @param {Route} route
  */
 function updateActions(element, {name, state, paused}, route) {
-  const [isActive, isRolledOut, isPrevious] = [route.active, route.rollout?.generation, route.previous].map((other) => other === name);
+  const [isActive, isRolledOut, isRollbackTarget] = [route.active, route.rollout?.generation, route.rollback_target].map((other) => other === name);
   const [output, verify, pause] = [".gate", ".verify", ".pause"].map((selector) => findElement(selector, element));
-  findElement(".role", element).textContent = isRolledOut ? "being rolled out" : isPrevious ? "previous" : "";
+  findElement(".role", element).textContent = isRolledOut ? "being rolled out" : isRollbackTarget ? "rollback target" : "";
   Object.assign(findElement(".cut-over", element), {hidden: isActive, disabled: state !== "ready", onclick: () => openCutoverDialog(name, route)});
   Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(name, route)});
-  Object.assign(pause, {hidden: isActive || isRolledOut || isPrevious, textContent: paused ? "Resume" : "Pause"});
+  Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget, textContent: paused ? "Resume" : "Pause"});
   pause.onclick = () => runAction(pause, output, async () => {
     await callApi("POST", ["generations", name, paused ? "resume" : "pause"]);
     return [];

@@ -29,6 +29,12 @@ export function updateGenerationChoices(generations, route) {
   for (const select of [baseline, candidate]) select.replaceChildren(...names.map((name) => new Option(name, name)));
   baseline.value = route.active;
   candidate.value = names.filter((name) => name !== route.active).at(-1) ?? route.active;
+  clearComparison();
+}
+
+// A comparison does not name its generations, so it must not outlive their selection.
+function clearComparison() {
+  findElement("#comparison").replaceChildren();
 }
 
 export function registerSearchHandlers() {
@@ -37,6 +43,7 @@ export function registerSearchHandlers() {
     const [org, user, query, operator] = QUERY_FIELDS.map((field) => findElement(`#${field}`).value);
     showResults({org, user, query, operator});
   };
+  findElement("#baseline").onchange = findElement("#candidate").onchange = clearComparison;
   findElement("#compare").onclick = () => runAction(findElement("#compare"), findElement("#comparison"), compareRecentQueries);
 }
 
