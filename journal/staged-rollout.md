@@ -31,7 +31,7 @@ said so would have passed. A new check compares each switch's reply with its req
 the hash function with the server; its distribution and monotonicity have their own test.
 
 Half of the chaos seeds add three stages, their rollback and one more stage. Those choices are drawn last, so each seed keeps its earlier faults.
-CHAOS_RESULT
+Seeds 1 to 10 passed; 1, 3 and 10 have stages.
 
 ## Compare
 
