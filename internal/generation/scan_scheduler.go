@@ -76,9 +76,12 @@ func (c *scanScheduler) wakeSlots() {
 
 // takeUnit prefers the scan with the most work left, so that all partitions finish together and
 // each of them keeps all its replicas busy until the end. Without a unit, it returns a channel to wait on.
-func (c *scanScheduler) takeUnit() (scan *bulkScan, taken *unit, changed <-chan struct{}) {
+func (c *scanScheduler) takeUnit(slotIndex int) (scan *bulkScan, taken *unit, changed <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if len(c.queues) == 0 || slotIndex >= c.indexer.Pacer.GetWorkerLimit() {
+		return nil, nil, c.changed
+	}
 	for candidate, queue := range c.queues {
 		if (scan == nil || queue.bytes > c.queues[scan].bytes) && !candidate.generation.isBlocked(scanJob) {
 			scan = candidate
@@ -96,11 +99,11 @@ func (c *scanScheduler) takeUnit() (scan *bulkScan, taken *unit, changed <-chan 
 }
 
 // runSlot builds one unit at a time until ctx ends.
-func (c *scanScheduler) runSlot(ctx context.Context) {
+func (c *scanScheduler) runSlot(ctx context.Context, slotIndex int) {
 	slot := &workerSlot{scheduler: c}
 	defer slot.stopWorker()
 	for ctx.Err() == nil {
-		scan, taken, changed := c.takeUnit()
+		scan, taken, changed := c.takeUnit(slotIndex)
 		if taken != nil {
 			slot.runUnit(scan, taken)
 			continue

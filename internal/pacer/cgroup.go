@@ -10,11 +10,12 @@ import (
 
 const cgroupRoot = "/sys/fs/cgroup"
 
-// newThrottleCounter returns a function that sums nr_throttled over the process's CPU cgroup and its
-// ancestors, any of which can hold the quota. Without cgroups, it returns 0.
-func newThrottleCounter() func() uint64 {
+// quotaCounters is zero unless a CPU quota is enforced.
+type quotaCounters struct{ periodCount, throttleCount uint64 }
+
+// readQuotaCounters sums over the process's CPU cgroup and its ancestors, any of which can hold the quota.
+func readQuotaCounters() (total quotaCounters) {
 	memberships, _ := os.ReadFile("/proc/self/cgroup")
-	var paths []string
 	for line := range strings.Lines(string(memberships)) {
 		// A line is "ID:controllers:path". Version 2 has no controllers and is mounted at the root.
 		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
@@ -22,23 +23,21 @@ func newThrottleCounter() func() uint64 {
 			continue
 		}
 		for group := filepath.Join("/", fields[2]); ; group = filepath.Dir(group) {
-			path := filepath.Join(cgroupRoot, fields[1], group, "cpu.stat")
-			if _, err := os.Stat(path); err == nil {
-				paths = append(paths, path)
-			}
+			statistics, _ := os.ReadFile(filepath.Join(cgroupRoot, fields[1], group, "cpu.stat"))
+			total.periodCount += parseCounter(statistics, "nr_periods ")
+			total.throttleCount += parseCounter(statistics, "nr_throttled ")
 			if group == "/" {
 				break
 			}
 		}
 	}
-	return func() (total uint64) {
-		for _, path := range paths {
-			statistics, _ := os.ReadFile(path)
-			_, rest, _ := bytes.Cut(statistics, []byte("nr_throttled "))
-			value, _, _ := bytes.Cut(rest, []byte("\n"))
-			count, _ := strconv.ParseUint(string(value), 10, 64)
-			total += count
-		}
-		return total
-	}
+	return total
+}
+
+// parseCounter returns 0 if statistics has no such counter.
+func parseCounter(statistics []byte, prefix string) uint64 {
+	_, rest, _ := bytes.Cut(statistics, []byte(prefix))
+	value, _, _ := bytes.Cut(rest, []byte("\n"))
+	count, _ := strconv.ParseUint(string(value), 10, 64)
+	return count
 }

@@ -1,8 +1,8 @@
 // Package pacer limits background work to the rate at which serving does not suffer.
 //
 // SCHED_IDLE covers contention for cores. It does not cover a container's CPU quota, the disk or
-// the network, so the pacer watches their effects and adjusts a byte rate: down when the cgroup is
-// throttled or requests wait unusually long, and up otherwise. It has no settings.
+// the network, so the pacer watches their effects and adjusts a byte rate and a number of
+// workers: down when requests wait unusually long or the cgroup is throttled, and up otherwise. It has no settings.
 package pacer
 
 import (
@@ -41,6 +41,11 @@ const (
 	idleAverageCount = 512
 	shareScale       = 1 << 30
 
+	// Under a CPU quota, the worker limit falls by one per workerDecreaseInterval while the cgroup is
+	// throttled, and rises by one after workerIncreaseInterval without that.
+	workerDecreaseInterval = 500 * time.Millisecond
+	workerIncreaseInterval = 3 * time.Second
+
 	// Shorter sleeps are carried over.
 	minSleep = time.Millisecond
 )
@@ -48,8 +53,7 @@ const (
 // Pacer is safe for concurrent use. It has no goroutine: callers of WaitForBytes adjust the rate.
 type Pacer struct {
 	coreCount float64
-	// countThrottles returns how often the cgroup has exhausted its CPU quota.
-	countThrottles func() uint64
+	readQuota func() quotaCounters
 
 	waitCount, slowWaitCount atomic.Int64
 	// These are moving averages, in nanoseconds and in units of 1/shareScale. Concurrent updates may
@@ -64,14 +68,17 @@ type Pacer struct {
 	// After a bad verdict, the rate does not rise until the next verdict or holdUntil.
 	holdUntil     time.Time
 	intervalBytes int
-	throttleCount uint64
+	quota         quotaCounters
+	// workerLimit applies under a CPU quota, and last changed at workerLimitChangedAt.
+	workerLimit          int
+	workerLimitChangedAt time.Time
 	// nextAt is when the bytes granted so far will have been paid for.
 	nextAt time.Time
 }
 
 // New returns a pacer for this process.
 func New() *Pacer {
-	p := &Pacer{coreCount: float64(runtime.GOMAXPROCS(0)), countThrottles: newThrottleCounter()}
+	p := &Pacer{coreCount: float64(runtime.GOMAXPROCS(0)), readQuota: readQuotaCounters}
 	p.adjustedAt.Store(&time.Time{})
 	return p
 }
@@ -107,6 +114,35 @@ func (p *Pacer) WaitForBytes(ctx context.Context, count int) time.Duration {
 	return delay
 }
 
+// GetWorkerLimit returns how many single-threaded workers may start work now. A byte rate alone does
+// not help under a CPU quota: workers that run at once exhaust a period's quota early in the period,
+// and the kernel then stops the requests too.
+func (p *Pacer) GetWorkerLimit() int {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if time.Since(*p.adjustedAt.Load()) > idleInterval {
+		p.quota, p.workerLimit = p.readQuota(), 1
+	}
+	if p.quota.periodCount == 0 {
+		return int(p.coreCount)
+	}
+	return p.workerLimit
+}
+
+func (p *Pacer) adjustWorkerLimit(now time.Time, wasIdle, isThrottled bool) {
+	switch age := now.Sub(p.workerLimitChangedAt); {
+	case wasIdle:
+		p.workerLimit = 1
+	case isThrottled && age >= workerDecreaseInterval:
+		p.workerLimit = max(p.workerLimit-1, 1)
+	case age >= workerIncreaseInterval:
+		p.workerLimit = min(p.workerLimit+1, int(p.coreCount))
+	default:
+		return
+	}
+	p.workerLimitChangedAt = now
+}
+
 func (p *Pacer) reserveBytes(now time.Time, count int) time.Duration {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -124,7 +160,9 @@ func (p *Pacer) reserveBytes(now time.Time, count int) time.Duration {
 }
 
 func (p *Pacer) adjustRate(now time.Time, elapsed time.Duration) {
-	throttleCount, isSuffering := p.countThrottles(), false
+	quota, isSuffering := p.readQuota(), false
+	isThrottled := quota.throttleCount > p.quota.throttleCount
+	p.adjustWorkerLimit(now, elapsed > idleInterval, isThrottled)
 	if p.waitCount.Load() >= minWaitCount {
 		slowShare := float64(p.slowWaitCount.Swap(0)) / float64(p.waitCount.Swap(0))
 		isSuffering = slowShare > toleratedSlowShare+idleShareFactor*float64(p.idleSlowShare.Load())/shareScale
@@ -137,7 +175,8 @@ func (p *Pacer) adjustRate(now time.Time, elapsed time.Duration) {
 	switch {
 	case elapsed > idleInterval:
 		p.bytesPerSecond, p.hasDecreased = initialBytesPerCoreSecond*p.coreCount, false
-	case throttleCount > p.throttleCount || isSuffering:
+	// Under a quota, fewer workers are the first remedy.
+	case isThrottled && p.workerLimit == 1 || isSuffering:
 		p.bytesPerSecond, p.hasDecreased = decreaseFactor*p.bytesPerSecond, true
 	case now.Before(p.holdUntil), p.bytesPerSecond > headroomFactor*usedRate:
 	case p.hasDecreased:
@@ -146,5 +185,5 @@ func (p *Pacer) adjustRate(now time.Time, elapsed time.Duration) {
 		p.bytesPerSecond *= startupFactor
 	}
 	p.bytesPerSecond = max(p.bytesPerSecond, minBytesPerCoreSecond*p.coreCount)
-	p.throttleCount, p.intervalBytes = throttleCount, 0
+	p.quota, p.intervalBytes = quota, 0
 }

@@ -30,7 +30,7 @@ func TestRateFallsToTheFloorWhileServingSuffersAndRecovers(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			p := New()
-			p.coreCount, p.countThrottles = 4, func() uint64 { return throttleCount }
+			p.coreCount, p.readQuota = 4, func() quotaCounters { return quotaCounters{1, throttleCount} }
 			recordFastWait := func() { p.RecordWait(time.Millisecond) }
 			initial := runWork(t, p, 5*time.Second, recordFastWait)
 			runWork(t, p, 3*time.Second, func() { disturb(p) })
@@ -46,13 +46,36 @@ func TestRateFallsToTheFloorWhileServingSuffersAndRecovers(t *testing.T) {
 func TestWaitsThatAreUsualWithoutWorkDoNotSlowIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := New()
-		p.coreCount, p.countThrottles = 4, func() uint64 { return 0 }
+		p.coreCount, p.readQuota = 4, func() quotaCounters { return quotaCounters{} }
 		recordDistantWait := func() { p.RecordWait(40 * time.Millisecond) }
 		for range 5000 {
 			recordDistantWait()
 		}
 		if rate := runWork(t, p, 5*time.Second, recordDistantWait); rate < 900 {
 			t.Errorf("rate = %.0f MiB/s, expected about 1000", rate)
+		}
+	})
+}
+
+func TestWorkerLimitFindsWhatTheQuotaAllows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const allowedCount = 5
+		var quota quotaCounters
+		p := New()
+		p.coreCount, p.readQuota = 8, func() quotaCounters { return quota }
+		if limit := p.GetWorkerLimit(); limit != 8 {
+			t.Fatalf("limit without a quota = %d, expected 8", limit)
+		}
+		quota.periodCount = 1
+		samplesByLimit := map[int]int{}
+		runWork(t, p, time.Minute, func() {
+			limit := p.GetWorkerLimit()
+			if samplesByLimit[limit]++; limit > allowedCount {
+				quota.throttleCount++
+			}
+		})
+		if samplesByLimit[allowedCount] < 4*samplesByLimit[allowedCount+1] || samplesByLimit[allowedCount+1] == 0 || samplesByLimit[allowedCount+2] > 0 {
+			t.Errorf("samples by limit = %v, expected mostly %d with brief probes of one more", samplesByLimit, allowedCount)
 		}
 	})
 }
