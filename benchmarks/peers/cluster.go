@@ -43,7 +43,7 @@ func (c *clusterComparison) newCommand() *cobra.Command {
 	flags.StringVar(&r.config.Binary, "binary", "", "`PATH` of the executable (genswitch)")
 	flags.StringArrayVar(&r.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node (genswitch)")
 
-	flags.IntVar(&r.peer.BasePort, "base-port", 19200, "first of two ports for each node (peer)")
+	flags.IntVar(&r.peer.BasePort, "base-port", 23400, "first of two ports for each node (peer)")
 	flags.IntVar(&r.peer.HeapGiB, "heap-gib", 6, "heap of each node (peer)")
 	flags.IntVar(&r.peer.ProcessorCount, "processors", 12, "CPUs for which each node sizes its thread pools, at most --cores (peer)")
 	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", true, "use the parallel garbage collector instead of G1 (peer)")

@@ -27,7 +27,8 @@ type clusterComparison struct {
 func listClusterComparisons() []*clusterComparison {
 	small := bench.Profile{Name: "peers", DocumentCount: 50_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 3 * time.Second, ServeDuration: 4 * time.Second}
-	writes := small
+	queries, writes := small, small
+	queries.DocumentCount, queries.WarmUpDuration = 30_000, 10*time.Second
 	writes.DocumentCount, writes.ServeDuration = 30_000, 8*time.Second
 	job := bench.Profile{Name: "peers", DocumentCount: 100_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 5 * time.Second, ServeDuration: 2 * time.Second}
@@ -37,7 +38,7 @@ func listClusterComparisons() []*clusterComparison {
 		{name: "job", summary: "Seconds from the start of a rebuild to the switch, under the live load", measure: measureJob, profile: job,
 			index:      opensearch.IndexConfig{ShardCount: 6, CopyCount: 3, SliceCount: 24, IsSorted: true, HasTermVectors: true, UsesSegmentReplication: true},
 			rehearsals: []measureFunc{measureWrites, measureQueries}},
-		{name: "queries", summary: "Highest query rate at a p99 of 150 ms, with live edits", measure: measureQueries, profile: small,
+		{name: "queries", summary: "Highest query rate at a p99 of 150 ms, with live edits", measure: measureQueries, profile: queries,
 			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 12, IsSorted: true, HasTermVectors: true,
 				UsesSegmentReplication: true, MergesAfterReindex: true},
 			rehearsals: []measureFunc{measureQueries}},

@@ -111,7 +111,7 @@ func (r *servingRun) waitUntilBothIndexed(ctx context.Context) error {
 }
 
 // measureStep runs traffic that may overload the cluster, which excuses stale answers but no wrong
-// one. The step lasts until both generations have indexed its writes.
+// one. A step with edit clients lasts until both generations have indexed its writes.
 func (r *servingRun) measureStep(ctx context.Context, name string, traffic workload.Traffic, duration time.Duration) (step Step, err error) {
 	r.progress.printStep("%s, for %s", name, duration)
 	r.workload.MarkPhase(name)
@@ -120,7 +120,9 @@ func (r *servingRun) measureStep(ctx context.Context, name string, traffic workl
 	if step.Measurement, err = r.workload.MeasureTraffic(ctx, traffic, duration); err != nil {
 		return step, err
 	}
-	err = r.waitUntilBothIndexed(ctx)
+	if traffic.EditClientCount > 0 {
+		err = r.waitUntilBothIndexed(ctx)
+	}
 	step.Duration = time.Since(start)
 	step.CPU = r.monitor.readCPUUsage().subtract(startCPU)
 	return step, err

@@ -182,6 +182,7 @@ func (c *Cluster) formatNodeSettings(node int, directory string) []byte {
 node.name: %s
 path.data: %s/data
 path.logs: %[3]s/logs
+node.portsfile: true
 network.host: 127.0.0.1
 http.port: %d
 transport.port: %d
@@ -198,13 +199,27 @@ indices.memory.index_buffer_size: 30%%
 		strings.Join(addresses, ", "), strings.Join(names, ", "))
 }
 
+// checkPortsBound fails until every node has bound its HTTP port, which another program could take first.
+func (c *Cluster) checkPortsBound() error {
+	for node := range c.config.NodeCount {
+		if _, err := os.Stat(filepath.Join(c.directory, getNodeName(node), "logs", "http.ports")); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c *Cluster) waitUntilFormed(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	path := fmt.Sprintf("/_cluster/health?wait_for_nodes=%d&timeout=1s", c.config.NodeCount)
 	// Requests rotate over the nodes, so this many successes in a row cover all of them.
 	for successCount := 0; successCount < c.config.NodeCount; successCount++ {
-		if err := c.rest.call(ctx, http.MethodGet, path, nil, nil); err != nil {
+		err := c.checkPortsBound()
+		if err == nil {
+			err = c.rest.call(ctx, http.MethodGet, path, nil, nil)
+		}
+		if err != nil {
 			successCount = -1
 			select {
 			case <-ctx.Done():
