@@ -31,7 +31,8 @@ said so would have passed. A new check compares each switch's reply with its req
 the hash function with the server; its distribution and monotonicity have their own test.
 
 Half of the chaos seeds add three stages, their rollback and one more stage. Those choices are drawn last, so each seed keeps its earlier faults.
-Seeds 1 to 10 passed; 1, 3 and 10 have stages.
+Seeds 1 to 10 passed, of which 1, 3 and 10 have stages, and so did the next eight seeds with stages (11, 12, 16 and 20 to 24). A build whose
+replicas evaluated the rollout for the wrong organization failed seed 20 with 135 violations of `no_earlier_route`.
 
 ## Compare
 
