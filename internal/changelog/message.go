@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -18,6 +19,7 @@ type peerState struct {
 	healthySinceTick int64
 	isCatchingUp     bool
 	isQuiescent      bool
+	tickDelay        time.Duration
 	// lowestClass is the lowest class for which the peer's disk has space.
 	lowestClass Class
 	// absentCount is the number of consecutive reports that the peer's node does not have it.
@@ -66,6 +68,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	}
 	body := convertFromRaftMessage(message)
 	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()
+	body.TickDelayMilliseconds = uint32(g.host.getTickDelay().Milliseconds())
 	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil {
 		// See answerReadIndex. Raft does not use this field of the request.
 		body.LogTerm = g.node.BasicStatus().GetTerm()
@@ -128,6 +131,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 	peer := g.getPeer(sender)
 	peer.contactTick, peer.absentCount = g.tick, 0
 	peer.isCatchingUp, peer.lowestClass = body.IsCatchingUp, Class(body.LowestClass)
+	peer.tickDelay = time.Duration(body.TickDelayMilliseconds) * time.Millisecond
 	g.followQuiescence(peer, body)
 	isCurrentTerm := body.Term >= g.state.Term
 	switch raftpb.MessageType(body.Type) {

@@ -152,7 +152,7 @@ func (g *Group) convergePlacement() {
 		return
 	}
 	if slices.Contains(placedVoters, uint64(g.memberID)) {
-		placedVoters = placedVoters[:1]
+		placedVoters = g.selectLeaderCandidates(placedVoters)
 	}
 	g.transferLeadership(placedVoters)
 }

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -66,9 +67,11 @@ func (h *Host) runTicks() {
 		case <-h.schedule.hasWork:
 		case <-h.context.Done():
 		}
+		start := time.Now()
 		if !h.waitForTicks(1) {
 			return
 		}
+		h.recordTickDelay(time.Since(start) - h.convertToDuration(1))
 		groups, suspectedNodes := h.schedule.takeWork()
 		for _, group := range groups {
 			group.update(func() {

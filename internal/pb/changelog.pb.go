@@ -395,9 +395,11 @@ type RaftProtocolMessage struct {
 	// The lowest admission class for which the sender's disk has space.
 	LowestClass int32 `protobuf:"varint,11,opt,name=lowest_class,json=lowestClass,proto3" json:"lowest_class,omitempty"`
 	// In a heartbeat, asks the follower to stop its timeouts. In the response, confirms that.
-	IsQuiescent   bool `protobuf:"varint,20,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsQuiescent bool `protobuf:"varint,20,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
+	// How late the ticks of the sender's node have recently been, on average.
+	TickDelayMilliseconds uint32 `protobuf:"varint,21,opt,name=tick_delay_milliseconds,json=tickDelayMilliseconds,proto3" json:"tick_delay_milliseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RaftProtocolMessage) Reset() {
@@ -512,6 +514,13 @@ func (x *RaftProtocolMessage) GetIsQuiescent() bool {
 		return x.IsQuiescent
 	}
 	return false
+}
+
+func (x *RaftProtocolMessage) GetTickDelayMilliseconds() uint32 {
+	if x != nil {
+		return x.TickDelayMilliseconds
+	}
+	return 0
 }
 
 type RaftEntry struct {
@@ -1209,7 +1218,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
 	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
 	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wakeB\x06\n" +
-	"\x04body\"\xf8\x02\n" +
+	"\x04body\"\xb0\x03\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1224,7 +1233,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x0eis_catching_up\x18\n" +
 	" \x01(\bR\fisCatchingUp\x12!\n" +
 	"\flowest_class\x18\v \x01(\x05R\vlowestClass\x12!\n" +
-	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\"]\n" +
+	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\x126\n" +
+	"\x17tick_delay_milliseconds\x18\x15 \x01(\rR\x15tickDelayMilliseconds\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -161,6 +161,7 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.IsCatchingUp = m.IsCatchingUp
 	r.LowestClass = m.LowestClass
 	r.IsQuiescent = m.IsQuiescent
+	r.TickDelayMilliseconds = m.TickDelayMilliseconds
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -685,6 +686,9 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 		return false
 	}
 	if this.IsQuiescent != that.IsQuiescent {
+		return false
+	}
+	if this.TickDelayMilliseconds != that.TickDelayMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1338,6 +1342,13 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.TickDelayMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickDelayMilliseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsQuiescent {
 		i--
@@ -2205,6 +2216,9 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 	}
 	if m.IsQuiescent {
 		n += 3
+	}
+	if m.TickDelayMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TickDelayMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3299,6 +3313,25 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsQuiescent = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TickDelayMilliseconds", wireType)
+			}
+			m.TickDelayMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TickDelayMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
