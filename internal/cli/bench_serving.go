@@ -64,6 +64,7 @@ result cache.`,
 		}
 		return bench.RunLatencies(ctx, f.config, queryCount)
 	})
+	f.registerScaleFlags(command)
 	command.Flags().IntVar(&queryCount, "queries", bench.DefaultCellQueryCount, "number of queries in each cell")
 	return command
 }
