@@ -16,8 +16,6 @@ const seekStride = 8
 type Cursor struct {
 	segment      *Segment
 	data         []byte // from the skip table, or the only block, to the end of the segment
-	skipTable    []byte
-	buffers      [3][]byte // for the skip table, a block and positions
 	postingCount int
 	blockCount   int
 	counts       TermCounts
@@ -78,7 +76,6 @@ func (c *Cursor) Reset(s *Segment, term Term) {
 		c.lastDocument = c.blockLast
 		return
 	}
-	c.skipTable = s.readRange(c.data, 0, c.blockCount*skipEntrySize, &c.buffers[0])
 	// No block is loaded yet, and no target is inside this range.
 	c.block, c.blockStart, c.blockLast = -1, 1, 0
 	c.lastDocument = c.getSkipField(c.blockCount-1, skipLastDocument)
@@ -86,7 +83,7 @@ func (c *Cursor) Reset(s *Segment, term Term) {
 
 // Release drops c's references to its segment.
 func (c *Cursor) Release() {
-	c.segment, c.data, c.skipTable, c.positions.array.data = nil, nil, nil, nil
+	c.segment, c.data, c.positions.array.data = nil, nil, nil
 	clear(c.columns[:])
 }
 
@@ -97,7 +94,7 @@ func (c *Cursor) GetPostingCount() int { return c.postingCount }
 func (c *Cursor) GetBlockCount() int { return c.blockCount }
 
 func (c *Cursor) getSkipField(block, field int) uint32 {
-	return getUint32(c.skipTable, block*skipFieldCount+field)
+	return getUint32(c.data, block*skipFieldCount+field)
 }
 
 // GetTitleCount returns the number of documents whose title contains the term.
@@ -147,15 +144,11 @@ func (c *Cursor) loadBlock(block int) {
 	length := min(BlockSize, c.postingCount-block*BlockSize)
 	c.block, c.length, c.index, c.offsetIndex, c.indexOffset = block, length, 0, 0, 0
 	c.hasFrequencies, c.hasAllColumns = false, false
-	start := int(bitOffset >> 3)
-	bitOffset &= 7
-	widths := uint(loadBits(c.segment.readRange(c.data, start, 0, &c.buffers[1]), bitOffset))
-	rowWidth := widths&31 + widths>>widthBits&31 + widths>>(2*widthBits)&31 + widths>>(3*widthBits)&31
-	data := c.segment.readRange(c.data, start, int(blockHeaderBits+uint(length)*rowWidth)/8+2, &c.buffers[1])
+	widths := uint(loadBits(c.data, bitOffset))
 	bitOffset += blockHeaderBits
 	for i := range c.columns {
 		column, width := &c.columns[i], widths&(1<<widthBits-1)
-		column.data, column.bitOffset, column.width = data, bitOffset, width
+		column.data, column.bitOffset, column.width = c.data, bitOffset, width
 		bitOffset, widths = bitOffset+uint(length)*width, widths>>widthBits
 	}
 	c.blockLast = c.columns[gapColumn].unpackGaps(c.documents[:length], c.blockStart)
@@ -165,7 +158,7 @@ func (c *Cursor) loadBlock(block int) {
 	if c.blockCount > 1 {
 		c.positionsOffset = uint(c.getSkipField(block, skipPositionOffset))
 	} else {
-		c.positionsOffset = 8*uint(start) + (bitOffset+7)&^7
+		c.positionsOffset = (bitOffset + 7) &^ 7
 	}
 }
 
@@ -296,9 +289,8 @@ func (c *Cursor) GetPositions() *Positions {
 		c.loadFrequencies()
 	}
 	array := &c.positions.array
-	offset := c.getPositionsOffset(c.index)
+	array.data, array.bitOffset = c.data, c.getPositionsOffset(c.index)
 	array.width, c.positions.Count = uint(c.segment.documents.positionWidths[c.documents[c.index]]), int(c.frequencies[c.index])
-	array.data, array.bitOffset = c.segment.readRange(c.data, int(offset>>3), c.positions.Count*int(array.width)/8+2, &c.buffers[2]), offset&7
 	return &c.positions
 }
 

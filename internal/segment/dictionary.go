@@ -61,15 +61,14 @@ func (d *dictionary) readEntry(offset int) (sharedLength int, suffix []byte, pos
 
 // findBlock returns the last block whose first term is at most term, or else block 0. It is not
 // before block first, and no later block has a lower sort prefix than term.
-func (s *Segment) findBlock(term []byte, first int, buffer *[]byte) int {
-	d := &s.dictionary
+func (d *dictionary) findBlock(term []byte, first int) int {
 	prefix := getSortPrefix(term)
 	// Usually the next block has a higher prefix, so that one is compared first.
 	low, high := first+1, d.blockCount
 	for middle := low; low < high; middle = int(uint(low+high) >> 1) {
 		isAtMost := false
 		if getUint64(d.prefixes, middle) == prefix {
-			_, firstTerm, _, _ := (&dictionary{entries: s.readDictionaryBlock(middle, buffer)}).readEntry(0)
+			_, firstTerm, _, _ := d.readEntry(int(getUint32(d.blockOffsets, middle)))
 			isAtMost = bytes.Compare(firstTerm, term) <= 0
 		}
 		if isAtMost {
@@ -82,13 +81,13 @@ func (s *Segment) findBlock(term []byte, first int, buffer *[]byte) int {
 }
 
 // findTerm returns the location of term, or NoTerm. firstBlock is as for findBlock.
-func (s *Segment) findTerm(term []byte, firstBlock int, buffer *[]byte) (location Term) {
-	if s.dictionary.blockCount == 0 {
+func (d *dictionary) findTerm(term []byte, firstBlock int) (location Term) {
+	if d.blockCount == 0 {
 		return NoTerm
 	}
-	d := dictionary{entries: s.readDictionaryBlock(s.findBlock(term, firstBlock, buffer), buffer)}
+	block := d.findBlock(term, firstBlock)
 	// Every entry so far is below term, and the last one shares matchedLength bytes with it.
-	matchedLength, offset := 0, 0
+	matchedLength, offset := 0, int(getUint32(d.blockOffsets, block))
 	for i := 0; i < termsPerBlock && offset < len(d.entries); i++ {
 		sharedLength, suffix, delta, next := d.readEntry(offset)
 		location, offset = location+delta, next
@@ -182,13 +181,4 @@ func (w *dictionaryWriter) addTerm(term []byte, location Term) {
 	w.entries = binary.AppendUvarint(append(entries, suffix...), uint64(location-w.previousLocation))
 	w.previous, w.previousPrefix, w.previousLocation = append(w.previous[:0], term...), prefix, location
 	w.termCount++
-}
-
-func (s *Segment) readDictionaryBlock(block int, buffer *[]byte) []byte {
-	d := &s.dictionary
-	start, end := int(getUint32(d.blockOffsets, block)), len(d.entries)
-	if block+1 < d.blockCount {
-		end = int(getUint32(d.blockOffsets, block+1))
-	}
-	return s.readRange(d.entries, start, end-start, buffer)[:end-start]
 }

@@ -25,9 +25,6 @@ const (
 	maxPrefetchBytes = 128 << 10
 )
 
-// IsAccessRandom turns off the readahead of the files that are mapped afterwards.
-var IsAccessRandom = true
-
 // Entry is a segment of a file and its organization.
 type Entry struct {
 	Org     string
@@ -37,13 +34,9 @@ type Entry struct {
 // File is a memory-mapped segment file. It is unmapped after it and all its segments have become
 // unreachable, and may be deleted before that.
 type File struct {
-	path       string
-	data       []byte
-	descriptor int // for the block cache
+	path string
+	data []byte
 }
-
-// DropPages removes the file's pages from the process, so that the kernel can evict them.
-func (f *File) DropPages() error { return unix.Madvise(f.data, unix.MADV_DONTNEED) }
 
 // GetPath returns the path that was given to OpenFile.
 func (f *File) GetPath() string { return f.path }
@@ -85,12 +78,6 @@ func OpenFile(path string) (*File, []Entry, error) {
 		return nil, nil, err
 	}
 	file := &File{path: path, data: data}
-	if len(blockCache) > 0 {
-		if file.descriptor, err = unix.Open(path, unix.O_RDONLY|unix.O_CLOEXEC, 0); err != nil {
-			return nil, nil, err
-		}
-		_ = unix.Fadvise(file.descriptor, 0, 0, unix.FADV_RANDOM)
-	}
 	var entries []Entry
 	err = recoverFaults(func() (err error) {
 		entries, err = parseFile(data, file)
@@ -142,9 +129,7 @@ func mapFile(path string) ([]byte, error) {
 	// With readahead, each fault of a search reads up to megabytes, and evicts as much. That was 50
 	// times slower with an index of six times the memory (journal/query-engine.md). Advice cannot
 	// affect correctness, so its errors are ignored.
-	if IsAccessRandom {
-		_ = unix.Madvise(data, unix.MADV_RANDOM)
-	}
+	_ = unix.Madvise(data, unix.MADV_RANDOM)
 	return data, nil
 }
 

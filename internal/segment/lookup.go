@@ -25,8 +25,7 @@ type pendingLookup struct {
 // TermFinder looks up many terms at once. A lookup is a chain of cache misses, so it takes each step
 // for a whole batch before the next one, and the misses of different lookups overlap.
 type TermFinder struct {
-	batch  []pendingLookup
-	buffer []byte
+	batch []pendingLookup
 	// loadedBits keeps the compiler from removing loads whose purpose is to fill the cache.
 	loadedBits byte
 }
@@ -60,16 +59,16 @@ func (f *TermFinder) finishBatch(locations []Term) []Term {
 	for i := range f.batch {
 		if next := &f.batch[i]; next.count > 0 {
 			d := &next.segment.dictionary
-			f.loadedBits |= loadLines(next.segment.readRange(d.entries, int(getUint32(d.blockOffsets, next.first)), 0, &f.buffer), 0)
+			f.loadedBits |= loadLines(d.entries, int(getUint32(d.blockOffsets, next.first)))
 		}
 	}
 	for i := range f.batch {
 		next := &f.batch[i]
-		locations = append(locations, next.segment.findTerm(next.term, next.first, &f.buffer))
+		locations = append(locations, next.segment.dictionary.findTerm(next.term, next.first))
 	}
 	for i, location := range locations[len(locations)-len(f.batch):] {
-		if s := f.batch[i].segment; location != NoTerm {
-			f.loadedBits |= loadLines(s.readRange(s.postings, int(location), 0, &f.buffer), 0)
+		if location != NoTerm {
+			f.loadedBits |= loadLines(f.batch[i].segment.postings, int(location))
 		}
 	}
 	clear(f.batch)

@@ -213,14 +213,12 @@ func (w *postingsWriter) appendBlock(block *Postings, nextDocument uint32) {
 
 // readTermHeader returns the number of postings and the counts of term, and the bytes that follow.
 func (s *Segment) readTermHeader(term Term) (postingCount int, counts TermCounts, rest []byte) {
-	var buffer []byte
-	header := s.readRange(s.postings, int(term), 3*binary.MaxVarintLen32, &buffer)
-	first, offset := readUvarint(header, 0)
+	first, offset := readUvarint(s.postings, int(term))
 	if first&1 != 0 {
-		counts.Titles, offset = readUvarint(header, offset)
+		counts.Titles, offset = readUvarint(s.postings, offset)
 	}
-	counts.Chunks, offset = readUvarint(header, offset)
-	return int(min(first>>1, uint64(s.documents.count))), counts, s.postings[int(term)+offset:]
+	counts.Chunks, offset = readUvarint(s.postings, offset)
+	return int(min(first>>1, uint64(s.documents.count))), counts, s.postings[offset:]
 }
 
 // GetTermCounts returns the number of documents that contain term, and its document frequencies.
