@@ -36,6 +36,23 @@ type SearchRequest struct {
 	Cursor string `json:"cursor,omitempty"`
 	// Generation defaults to the organization's active one.
 	Generation string `json:"generation,omitempty"`
+	// Sort replaces the order by score.
+	Sort *Sort `json:"sort,omitempty"`
+	// Total requests SearchResponse.Total.
+	Total bool `json:"total,omitempty"`
+}
+
+// The values of Sort.Order.
+const (
+	OrderAscending  = "asc"
+	OrderDescending = "desc"
+)
+
+// Sort orders hits by an attribute and then by ID. Documents without the attribute come last.
+type Sort struct {
+	Attribute string `json:"attribute"`
+	// Order defaults to OrderAscending.
+	Order string `json:"order,omitempty"`
 }
 
 // Hit is one matching document.
@@ -56,7 +73,9 @@ type SearchResponse struct {
 	Stale bool `json:"stale"`
 	// NextCursor is empty on the last page.
 	NextCursor string `json:"next_cursor,omitempty"`
-	Hits       []Hit  `json:"hits"`
+	// Total, if it was requested, counts the readable matches that pass the filter, on all pages.
+	Total *int64 `json:"total,omitempty"`
+	Hits  []Hit  `json:"hits"`
 }
 
 // Search runs a query in org.

@@ -10,6 +10,8 @@ const (
 	windowBytes = 4096
 	// maxRetainedWindowBytes bounds the scratch buffers that outlive a text with few separators.
 	maxRetainedWindowBytes = 64 << 10
+	// maxRetainedHTMLBytes is the longest source whose buffers are kept for the next one.
+	maxRetainedHTMLBytes = 1 << 20
 	// maxCachedPieceBytes excludes pieces that seldom repeat, such as CJK sentences and base64.
 	maxCachedPieceBytes = 40
 	// maxExpansionCount bounds Analyzer.expansions to 8 MiB.
@@ -42,6 +44,7 @@ type Analyzer struct {
 	expansions []expansionEntry
 
 	scratch scratchBuffers
+	visible VisibleText
 }
 
 // expansionEntry is an element of an expansion, the cached analysis of a piece: an entry for each token, then a
@@ -95,6 +98,14 @@ func (a *Analyzer) TrimCache() {
 
 // AnalyzeField overwrites field, reusing its buffers, with the tokens and chunks of text. It does not retain text.
 func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
+	if a.scheme.Analyzer.StripHTML {
+		a.analyzeHTML(text, field)
+	} else {
+		a.analyzePlainText(text, field)
+	}
+}
+
+func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
 	field.setTokenCount(0)
 	position := uint32(0)
 	for start := 0; start < len(text); {

@@ -112,7 +112,7 @@ func TestAnalyzerCutsAtEveryASCIIByte(t *testing.T) {
 	neighbors := []string{"", "a", "1", "א", "カ", "東", "_", "\u0301"}
 	for _, filterNames := range [][]string{nil, {filterSplitIdentifiers}} {
 		for tokenizerName := range tokenizers {
-			analyzer, field := NewAnalyzer(&Scheme{Analyzer: AnalyzerConfig{tokenizerName, filterNames}}), new(Field)
+			analyzer, field := NewAnalyzer(&Scheme{Analyzer: AnalyzerConfig{Tokenizer: tokenizerName, Filters: filterNames}}), new(Field)
 			for r := range rune(utf8.RuneSelf) {
 				for _, before := range neighbors {
 					for _, after := range neighbors {

@@ -13,6 +13,11 @@ type Chunk struct {
 
 // SplitChunks cuts tokens, the result of Analyze(text), into chunks.
 func (s *Scheme) SplitChunks(text []byte, tokens []Token) []Chunk {
+	if s.Analyzer.StripHTML && s.Chunker.Type == ChunkerParagraph {
+		var visible VisibleText
+		visible.Extract(text)
+		text, tokens = visible.Text, s.WithoutHTML().Analyze(visible.Text)
+	}
 	starts := make([]uint32, len(tokens))
 	for i, token := range tokens {
 		starts[i] = uint32(token.Start)

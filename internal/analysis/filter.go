@@ -5,7 +5,10 @@ import (
 	"unicode/utf8"
 )
 
-const filterSplitIdentifiers = "split_identifiers"
+const (
+	filterSplitIdentifiers = "split_identifiers"
+	filterStopEnglish      = "stop_english"
+)
 
 // A filter transforms p.tokens. Only tokens that touch in the text may affect each other: Analyzer depends on it.
 type filter struct {
@@ -22,7 +25,7 @@ func buildFilterTable() map[string]filter {
 		"fold_accents":         {apply: foldAccents},
 		filterSplitIdentifiers: {apply: splitIdentifiers},
 		"cjk_bigrams":          {apply: formBigrams},
-		"stop_english":         {apply: removeEnglishStopWords},
+		filterStopEnglish:      {apply: removeEnglishStopWords},
 	}
 	for language, stem := range stemmers {
 		table["stem_"+language] = filter{apply: func(p *pipeline) { stemTokens(p, stem) }, isStemmer: true}

@@ -22,6 +22,9 @@ type Token struct {
 // Analyze returns the tokens of text, which must be shorter than 1 GiB. Invalid UTF-8 separates tokens, so every
 // term is valid UTF-8. Analyze keeps no state and is safe for concurrent use.
 func (s *Scheme) Analyze(text []byte) []Token {
+	if s.Analyzer.StripHTML {
+		return s.analyzeHTML(text)
+	}
 	var p pipeline
 	p.tokenizeText(tokenizers[s.Analyzer.Tokenizer], text)
 	p.applyFilters(getFilters(s.Analyzer.Filters))

@@ -57,6 +57,8 @@ type Scheme struct {
 type AnalyzerConfig struct {
 	Tokenizer string   `json:"tokenizer"`
 	Filters   []string `json:"filters"`
+	// StripHTML restricts titles and bodies to their visible text. Offsets remain those of the source.
+	StripHTML bool `json:"strip_html,omitzero"`
 }
 
 // ChunkerConfig selects how a body is cut. Size and Overlap count tokens, and are 0 unless Type is ChunkerWindow.
@@ -124,7 +126,7 @@ func ParseScheme(data []byte) (*Scheme, error) {
 // EncodeJSON returns the canonical form of s, with every default spelled out: equal schemes have equal bytes.
 func (s *Scheme) EncodeJSON() []byte {
 	wire := schemeJSON{
-		Analyzer: analyzerJSON{Tokenizer: s.Analyzer.Tokenizer, Filters: append([]string{}, s.Analyzer.Filters...)},
+		Analyzer: analyzerJSON{Tokenizer: s.Analyzer.Tokenizer, Filters: append([]string{}, s.Analyzer.Filters...), StripHTML: s.Analyzer.StripHTML},
 		Chunker:  &chunkerJSON{Type: s.Chunker.Type},
 		Scorer:   &scorerJSON{Type: s.Scorer.Type, TitleBoost: &s.Scorer.TitleBoost},
 	}
@@ -165,12 +167,9 @@ func decodeSchemeJSON(data []byte, wire *schemeJSON) error {
 }
 
 func parseAnalyzer(wire analyzerJSON) (AnalyzerConfig, error) {
-	config := AnalyzerConfig{Tokenizer: wire.Tokenizer, Filters: append([]string{}, wire.Filters...)}
+	config := AnalyzerConfig{Tokenizer: wire.Tokenizer, Filters: append([]string{}, wire.Filters...), StripHTML: wire.StripHTML}
 	if err := checkChoice("analyzer.tokenizer", wire.Tokenizer, slices.Sorted(maps.Keys(tokenizers))...); err != nil {
 		return config, err
-	}
-	if wire.StripHTML {
-		return config, errors.New("scheme.analyzer.strip_html is not supported")
 	}
 	if len(wire.Filters) > maxFilterCount {
 		return config, fmt.Errorf("scheme.analyzer.filters has %d entries, expected at most %d", len(wire.Filters), maxFilterCount)

@@ -37,7 +37,7 @@ func TestParseSchemeNamesInvalidField(t *testing.T) {
 		analyzer + `, "language": "en"}}`:       "scheme.analyzer.language is an unknown field",
 		`{"analyzer": {"Tokenizer": "simple"}}`: "scheme.analyzer.Tokenizer is an unknown field",
 		analyzer + `, "tokenizer": "unicode"}}`: "duplicate",
-		analyzer + `, "strip_html": true}}`:     "scheme.analyzer.strip_html",
+		analyzer + `, "strip_html": "on"}}`:     "scheme.analyzer.strip_html",
 		analyzer + `, "filters": ["lowercase", "stem_klingon"]}}`:                           "scheme.analyzer.filters[1]",
 		analyzer + `, "filters": [` + strings.Repeat(`"lowercase",`, 16) + `"lowercase"]}}`: "at most 16",
 		analyzer + `}, "chunker": {}}`:                                                      "scheme.chunker.type",

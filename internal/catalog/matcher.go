@@ -41,6 +41,15 @@ func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool
 	if m.filter == nil {
 		return true
 	}
+	return m.filter.Matches(m.GetAttributes(ordinal))
+}
+
+// GetAttributes returns a document's encoded attributes, which are valid until the next call on m.
+func (m *Matcher) GetAttributes(ordinal Ordinal) []byte {
+	_, encoded := m.view.documents.getSlot(uint32(ordinal))
+	if len(encoded) == 0 {
+		return nil
+	}
 	m.attributes = m.view.org.dictionary.AppendUnpacked(m.attributes[:0], payload(encoded).getPackedAttributes())
-	return m.filter.Matches(m.attributes)
+	return m.attributes
 }

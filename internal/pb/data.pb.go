@@ -826,6 +826,7 @@ type SearchAfter struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Score         float64                `protobuf:"fixed64,1,opt,name=score,proto3" json:"score,omitempty"`
 	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	SortKey       []byte                 `protobuf:"bytes,3,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +875,66 @@ func (x *SearchAfter) GetId() string {
 	return ""
 }
 
+func (x *SearchAfter) GetSortKey() []byte {
+	if x != nil {
+		return x.SortKey
+	}
+	return nil
+}
+
+// An order of hits by an attribute.
+type Sort struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Attribute     string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
+	Descending    bool                   `protobuf:"varint,2,opt,name=descending,proto3" json:"descending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sort) Reset() {
+	*x = Sort{}
+	mi := &file_data_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sort) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sort) ProtoMessage() {}
+
+func (x *Sort) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sort.ProtoReflect.Descriptor instead.
+func (*Sort) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Sort) GetAttribute() string {
+	if x != nil {
+		return x.Attribute
+	}
+	return ""
+}
+
+func (x *Sort) GetDescending() bool {
+	if x != nil {
+		return x.Descending
+	}
+	return false
+}
+
 type SearchRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -900,14 +961,17 @@ type SearchRequest struct {
 	// Return text references in place of titles and snippets.
 	DeferTexts bool `protobuf:"varint,15,opt,name=defer_texts,json=deferTexts,proto3" json:"defer_texts,omitempty"`
 	// Neither read nor fill the result cache.
-	BypassCache   bool `protobuf:"varint,40,opt,name=bypass_cache,json=bypassCache,proto3" json:"bypass_cache,omitempty"`
+	BypassCache bool `protobuf:"varint,40,opt,name=bypass_cache,json=bypassCache,proto3" json:"bypass_cache,omitempty"`
+	// If unset, hits are ordered by score.
+	Sort          *Sort `protobuf:"bytes,50,opt,name=sort,proto3" json:"sort,omitempty"`
+	CountTotal    bool  `protobuf:"varint,51,opt,name=count_total,json=countTotal,proto3" json:"count_total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchRequest) Reset() {
 	*x = SearchRequest{}
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -919,7 +983,7 @@ func (x *SearchRequest) String() string {
 func (*SearchRequest) ProtoMessage() {}
 
 func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -932,7 +996,7 @@ func (x *SearchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
 func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{12}
+	return file_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SearchRequest) GetPartitionId() uint32 {
@@ -1047,6 +1111,20 @@ func (x *SearchRequest) GetBypassCache() bool {
 	return false
 }
 
+func (x *SearchRequest) GetSort() *Sort {
+	if x != nil {
+		return x.Sort
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetCountTotal() bool {
+	if x != nil {
+		return x.CountTotal
+	}
+	return false
+}
+
 // An immutable stored text, and the byte range of its body in which a match starts.
 type TextReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1060,7 +1138,7 @@ type TextReference struct {
 
 func (x *TextReference) Reset() {
 	*x = TextReference{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1072,7 +1150,7 @@ func (x *TextReference) String() string {
 func (*TextReference) ProtoMessage() {}
 
 func (x *TextReference) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1085,7 +1163,7 @@ func (x *TextReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextReference.ProtoReflect.Descriptor instead.
 func (*TextReference) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TextReference) GetDocumentHash() uint64 {
@@ -1127,14 +1205,16 @@ type Hit struct {
 	Highlights []uint32 `protobuf:"varint,6,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
 	AclVersion int64    `protobuf:"varint,7,opt,name=acl_version,json=aclVersion,proto3" json:"acl_version,omitempty"`
 	// Set until title and snippet are.
-	Text          *TextReference `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
+	Text *TextReference `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
+	// Non-empty if the request has a sort. Hits are ordered by it bytewise.
+	SortKey       []byte `protobuf:"bytes,50,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hit) Reset() {
 	*x = Hit{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1226,7 @@ func (x *Hit) String() string {
 func (*Hit) ProtoMessage() {}
 
 func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1239,7 @@ func (x *Hit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hit.ProtoReflect.Descriptor instead.
 func (*Hit) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hit) GetId() string {
@@ -1218,6 +1298,13 @@ func (x *Hit) GetText() *TextReference {
 	return nil
 }
 
+func (x *Hit) GetSortKey() []byte {
+	if x != nil {
+		return x.SortKey
+	}
+	return nil
+}
+
 type SearchResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Range          *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1234,14 +1321,16 @@ type SearchResponse struct {
 	// The timestamp of the organization's last change in the partition.
 	Revision uint64 `protobuf:"fixed64,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// At or after the last ACL write of each of its live documents.
-	AclRevision   uint64 `protobuf:"fixed64,10,opt,name=acl_revision,json=aclRevision,proto3" json:"acl_revision,omitempty"`
+	AclRevision uint64 `protobuf:"fixed64,10,opt,name=acl_revision,json=aclRevision,proto3" json:"acl_revision,omitempty"`
+	// With count_total, the number of readable matches that pass the filter, on all pages.
+	Total         uint64 `protobuf:"varint,50,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1342,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1355,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SearchResponse) GetRange() *KeyRange {
@@ -1339,6 +1428,13 @@ func (x *SearchResponse) GetAclRevision() uint64 {
 	return 0
 }
 
+func (x *SearchResponse) GetTotal() uint64 {
+	if x != nil {
+		return x.Total
+	}
+	return 0
+}
+
 type FetchTextsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1353,7 +1449,7 @@ type FetchTextsRequest struct {
 
 func (x *FetchTextsRequest) Reset() {
 	*x = FetchTextsRequest{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1365,7 +1461,7 @@ func (x *FetchTextsRequest) String() string {
 func (*FetchTextsRequest) ProtoMessage() {}
 
 func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1378,7 +1474,7 @@ func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchTextsRequest) GetPartitionId() uint32 {
@@ -1433,7 +1529,7 @@ type FetchTextsResponse struct {
 
 func (x *FetchTextsResponse) Reset() {
 	*x = FetchTextsResponse{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1541,7 @@ func (x *FetchTextsResponse) String() string {
 func (*FetchTextsResponse) ProtoMessage() {}
 
 func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1554,7 @@ func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
 func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FetchTextsResponse) GetHits() []*Hit {
@@ -1486,7 +1582,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1594,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1607,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadChangesRequest) GetPartitionId() uint32 {
@@ -1568,7 +1664,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1676,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1689,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetTimestamp() uint64 {
@@ -1631,7 +1727,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1739,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1752,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReadChangesResponse) GetRange() *KeyRange {
@@ -1701,7 +1797,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1809,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1822,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -1773,7 +1869,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1881,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1894,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -1818,7 +1914,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +1926,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +1939,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -1870,7 +1966,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +1978,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +1991,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -1958,7 +2054,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2066,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2079,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -2043,7 +2139,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2151,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2164,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 type GenerationStatus struct {
@@ -2089,7 +2185,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2197,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2210,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -2191,7 +2287,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2299,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2312,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -2287,7 +2383,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2299,7 +2395,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2312,7 +2408,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -2399,10 +2495,16 @@ const file_data_proto_rawDesc = "" +
 	"chunkCount\x12*\n" +
 	"\x11chunk_token_count\x18\x04 \x01(\x04R\x0fchunkTokenCount\x12+\n" +
 	"\x11title_frequencies\x18\x05 \x03(\x04R\x10titleFrequencies\x12+\n" +
-	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"3\n" +
+	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"N\n" +
 	"\vSearchAfter\x12\x14\n" +
 	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\"\xb5\x04\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
+	"\bsort_key\x18\x03 \x01(\fR\asortKey\"D\n" +
+	"\x04Sort\x12\x1c\n" +
+	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
+	"\n" +
+	"descending\x18\x02 \x01(\bR\n" +
+	"descending\"\xfe\x04\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2425,13 +2527,16 @@ const file_data_proto_rawDesc = "" +
 	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\x12\x1f\n" +
 	"\vdefer_texts\x18\x0f \x01(\bR\n" +
 	"deferTexts\x12!\n" +
-	"\fbypass_cache\x18( \x01(\bR\vbypassCache\"\x90\x01\n" +
+	"\fbypass_cache\x18( \x01(\bR\vbypassCache\x12&\n" +
+	"\x04sort\x182 \x01(\v2\x12.genswitch.v1.SortR\x04sort\x12\x1f\n" +
+	"\vcount_total\x183 \x01(\bR\n" +
+	"countTotal\"\x90\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vmatch_start\x18\x03 \x01(\rR\n" +
 	"matchStart\x12\x1b\n" +
-	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\xe7\x01\n" +
+	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\x82\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -2443,7 +2548,8 @@ const file_data_proto_rawDesc = "" +
 	"highlights\x12\x1f\n" +
 	"\vacl_version\x18\a \x01(\x03R\n" +
 	"aclVersion\x12/\n" +
-	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\"\x97\x03\n" +
+	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\x12\x19\n" +
+	"\bsort_key\x182 \x01(\fR\asortKey\"\xad\x03\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2459,7 +2565,8 @@ const file_data_proto_rawDesc = "" +
 	"principals\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x06R\brevision\x12!\n" +
 	"\facl_revision\x18\n" +
-	" \x01(\x06R\vaclRevision\"\xd2\x01\n" +
+	" \x01(\x06R\vaclRevision\x12\x14\n" +
+	"\x05total\x182 \x01(\x04R\x05total\"\xd2\x01\n" +
 	"\x11FetchTextsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2579,7 +2686,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_data_proto_goTypes = []any{
 	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
 	(Outcome)(0),                  // 1: genswitch.v1.Outcome
@@ -2595,89 +2702,91 @@ var file_data_proto_goTypes = []any{
 	(*ResolveUserResponse)(nil),   // 11: genswitch.v1.ResolveUserResponse
 	(*Statistics)(nil),            // 12: genswitch.v1.Statistics
 	(*SearchAfter)(nil),           // 13: genswitch.v1.SearchAfter
-	(*SearchRequest)(nil),         // 14: genswitch.v1.SearchRequest
-	(*TextReference)(nil),         // 15: genswitch.v1.TextReference
-	(*Hit)(nil),                   // 16: genswitch.v1.Hit
-	(*SearchResponse)(nil),        // 17: genswitch.v1.SearchResponse
-	(*FetchTextsRequest)(nil),     // 18: genswitch.v1.FetchTextsRequest
-	(*FetchTextsResponse)(nil),    // 19: genswitch.v1.FetchTextsResponse
-	(*ReadChangesRequest)(nil),    // 20: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                // 21: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),   // 22: genswitch.v1.ReadChangesResponse
-	(*SplitPartitionRequest)(nil), // 23: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),     // 24: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),             // 25: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),         // 26: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 27: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),      // 28: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),      // 29: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),         // 30: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),     // 31: genswitch.v1.GetStatusResponse
-	(*Operation)(nil),             // 32: genswitch.v1.Operation
-	(*Configuration)(nil),         // 33: genswitch.v1.Configuration
-	(*KeyRange)(nil),              // 34: genswitch.v1.KeyRange
-	(*Key)(nil),                   // 35: genswitch.v1.Key
-	(*Split)(nil),                 // 36: genswitch.v1.Split
+	(*Sort)(nil),                  // 14: genswitch.v1.Sort
+	(*SearchRequest)(nil),         // 15: genswitch.v1.SearchRequest
+	(*TextReference)(nil),         // 16: genswitch.v1.TextReference
+	(*Hit)(nil),                   // 17: genswitch.v1.Hit
+	(*SearchResponse)(nil),        // 18: genswitch.v1.SearchResponse
+	(*FetchTextsRequest)(nil),     // 19: genswitch.v1.FetchTextsRequest
+	(*FetchTextsResponse)(nil),    // 20: genswitch.v1.FetchTextsResponse
+	(*ReadChangesRequest)(nil),    // 21: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                // 22: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),   // 23: genswitch.v1.ReadChangesResponse
+	(*SplitPartitionRequest)(nil), // 24: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),     // 25: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),             // 26: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),         // 27: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),        // 28: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),      // 29: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),      // 30: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),         // 31: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),     // 32: genswitch.v1.GetStatusResponse
+	(*Operation)(nil),             // 33: genswitch.v1.Operation
+	(*Configuration)(nil),         // 34: genswitch.v1.Configuration
+	(*KeyRange)(nil),              // 35: genswitch.v1.KeyRange
+	(*Key)(nil),                   // 36: genswitch.v1.Key
+	(*Split)(nil),                 // 37: genswitch.v1.Split
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	32, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	33, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	33, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	34, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	34, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	34, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	35, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	35, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	7,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	32, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	33, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
 	7,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
 	7,  // 11: genswitch.v1.SearchRequest.principals:type_name -> genswitch.v1.Principals
 	12, // 12: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	13, // 13: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
-	15, // 14: genswitch.v1.Hit.text:type_name -> genswitch.v1.TextReference
-	34, // 15: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	16, // 16: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	12, // 17: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	7,  // 18: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	15, // 19: genswitch.v1.FetchTextsRequest.texts:type_name -> genswitch.v1.TextReference
-	16, // 20: genswitch.v1.FetchTextsResponse.hits:type_name -> genswitch.v1.Hit
-	32, // 21: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	34, // 22: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	21, // 23: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	34, // 24: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	35, // 25: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	36, // 26: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	34, // 27: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	34, // 28: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	29, // 29: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	30, // 30: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 31: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 32: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 33: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	14, // 34: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
-	18, // 35: genswitch.v1.Data.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	10, // 36: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	20, // 37: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	23, // 38: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	24, // 39: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	26, // 40: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	28, // 41: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 42: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 43: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 44: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	17, // 45: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	19, // 46: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	11, // 47: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	22, // 48: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	25, // 49: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	25, // 50: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	27, // 51: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	31, // 52: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	42, // [42:53] is the sub-list for method output_type
-	31, // [31:42] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	14, // 14: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
+	16, // 15: genswitch.v1.Hit.text:type_name -> genswitch.v1.TextReference
+	35, // 16: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	17, // 17: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
+	12, // 18: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
+	7,  // 19: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
+	16, // 20: genswitch.v1.FetchTextsRequest.texts:type_name -> genswitch.v1.TextReference
+	17, // 21: genswitch.v1.FetchTextsResponse.hits:type_name -> genswitch.v1.Hit
+	33, // 22: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	35, // 23: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	22, // 24: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	35, // 25: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	36, // 26: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	37, // 27: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	35, // 28: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	35, // 29: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	30, // 30: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	31, // 31: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 32: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 33: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 34: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	15, // 35: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
+	19, // 36: genswitch.v1.Data.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	10, // 37: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	21, // 38: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	24, // 39: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	25, // 40: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	27, // 41: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	29, // 42: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 43: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 44: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 45: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	18, // 46: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
+	20, // 47: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	11, // 48: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	23, // 49: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	26, // 50: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	26, // 51: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	28, // 52: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	32, // 53: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	43, // [43:54] is the sub-list for method output_type
+	32, // [32:43] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2692,7 +2801,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   30,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

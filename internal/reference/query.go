@@ -2,6 +2,8 @@ package reference
 
 import (
 	"regexp"
+	"slices"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/analysis"
 )
@@ -13,10 +15,15 @@ var itemPattern = regexp.MustCompile(`(-?)(?:"([^"]*)"?|([^"\t-\r\x{85}\p{Z}]+))
 // A phrase matches where its terms occur at the same position differences.
 type phrase []analysis.Token
 
+// A prefix matches the terms that start with text, and the term stem.
+type prefix struct{ text, stem string }
+
 type query struct {
-	bareTerms  []string
-	phrases    []phrase
-	exclusions []phrase
+	// prefixes is distinct.
+	prefixes, excludedPrefixes []prefix
+	bareTerms                  []string
+	phrases                    []phrase
+	exclusions                 []phrase
 	// scoredTerms holds the distinct terms of bareTerms and phrases, in query order.
 	scoredTerms []string
 }
@@ -26,7 +33,18 @@ func parseQuery(scheme *analysis.Scheme, text string) query {
 	isScored := map[string]bool{}
 	for _, item := range itemPattern.FindAllStringSubmatch(text, -1) {
 		sign, quoted, word := item[1], item[2], item[3]
-		tokens := scheme.Analyze([]byte(quoted + word))
+		stripped := strings.TrimRight(word, "*")
+		tokens := scheme.WithoutHTML().Analyze([]byte(quoted + stripped))
+		if parts, found := scheme.AnalyzePrefixWord([]byte(stripped)); found && stripped != word {
+			last := prefix{parts.Prefix, parts.Stem}
+			if sign == "" {
+				if tokens = parts.LeadingTokens; !slices.Contains(q.prefixes, last) {
+					q.prefixes = append(q.prefixes, last)
+				}
+			} else if len(parts.LeadingTokens) == 0 {
+				tokens, q.excludedPrefixes = nil, append(q.excludedPrefixes, last)
+			}
+		}
 		switch {
 		case len(tokens) == 0 || item[0] == "-":
 			continue

@@ -1,11 +1,12 @@
 // Package reference is a brute-force implementation of the search contract, against which the engine is checked.
-// It shares only Scheme.Analyze and Scheme.SplitChunks with the engine, and examines every document for every query.
+// It shares only the methods of analysis.Scheme with the engine, and examines every document for every query.
 package reference
 
 import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/analysis"
 )
@@ -87,6 +88,14 @@ func (x *Index) Search(queryText string, matchAny bool) []Hit {
 			chunkScore = max(chunkScore, x.scorePassage(q, chunk, x.chunks))
 		}
 		titleScore := x.scorePassage(q, document.title, x.titles)
+		for _, p := range q.prefixes {
+			if document.titlePositions.containsPrefix(p) {
+				titleScore++
+			}
+			if document.bodyPositions.containsPrefix(p) {
+				chunkScore++
+			}
+		}
 		hits = append(hits, Hit{ID: document.id, Score: x.scheme.Scorer.TitleBoost*titleScore + chunkScore})
 	}
 	slices.SortFunc(hits, compareRanks)
@@ -131,12 +140,14 @@ func (s *statistics) addPassage(tokens []analysis.Token) passage {
 
 func (d analyzedDocument) matchesQuery(q query, matchAny bool) bool {
 	switch {
-	case len(q.scoredTerms) == 0 || !containsAll(q.phrases, d.containsPhrase) || slices.ContainsFunc(q.exclusions, d.containsPhrase):
+	case len(q.scoredTerms)+len(q.prefixes) == 0 || slices.ContainsFunc(q.excludedPrefixes, d.containsPrefix):
+		return false
+	case !containsAll(q.phrases, d.containsPhrase) || slices.ContainsFunc(q.exclusions, d.containsPhrase):
 		return false
 	case matchAny:
-		return len(q.phrases) > 0 || slices.ContainsFunc(q.bareTerms, d.containsTerm)
+		return len(q.phrases) > 0 || slices.ContainsFunc(q.bareTerms, d.containsTerm) || slices.ContainsFunc(q.prefixes, d.containsPrefix)
 	default:
-		return containsAll(q.bareTerms, d.containsTerm)
+		return containsAll(q.bareTerms, d.containsTerm) && containsAll(q.prefixes, d.containsPrefix)
 	}
 }
 
@@ -167,4 +178,17 @@ func (positions termPositions) containsPhrase(p phrase) bool {
 			return found
 		})
 	})
+}
+
+func (d analyzedDocument) containsPrefix(p prefix) bool {
+	return d.titlePositions.containsPrefix(p) || d.bodyPositions.containsPrefix(p)
+}
+
+func (positions termPositions) containsPrefix(p prefix) bool {
+	for term := range positions {
+		if strings.HasPrefix(term, p.text) || term == p.stem {
+			return true
+		}
+	}
+	return false
 }

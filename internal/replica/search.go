@@ -140,13 +140,20 @@ func (e *searchExecution) fillResponse(ctx context.Context) error {
 		return err
 	}
 	if after := e.request.After; after != nil {
-		options.After = &search.After{Score: after.Score, ID: after.Id}
+		options.After = &search.After{Score: after.Score, ID: after.Id, SortKey: after.SortKey}
 	}
 	hits, err := e.lookup.Search(ctx, options)
 	if errors.Is(err, search.ErrStatisticsMismatch) {
 		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
 	} else if err != nil {
 		return err
+	}
+	if e.request.CountTotal {
+		total, err := e.lookup.CountMatches(ctx, options)
+		if err != nil {
+			return err
+		}
+		e.response.Total = uint64(total)
 	}
 	if len(hits) > int(e.request.Limit) {
 		hits, e.response.HasMore = hits[:e.request.Limit], true
@@ -195,6 +202,13 @@ func (e *searchExecution) setFilters(options *search.Options) error {
 	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
 		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
 	}
+	if sort := e.request.Sort; sort != nil {
+		// Accept must not overwrite a key, so keys come from a matcher of their own.
+		order, source := attribute.SortOrder{Name: sort.Attribute, IsDescending: sort.Descending}, documents.NewMatcher(subject, nil)
+		options.GetSortKey = func(ordinal search.Ordinal) []byte {
+			return order.BuildKey(source.GetAttributes(catalog.Ordinal(ordinal)))
+		}
+	}
 	options.Prefetch = func(ordinal search.Ordinal) { matcher.Prefetch(catalog.Ordinal(ordinal)) }
 	options.MaskAccepted = func(maxWriteCount int, buffer []uint64) []uint64 {
 		return documents.MaskReadable(subject, maxWriteCount, buffer)
@@ -216,7 +230,7 @@ func (e *searchExecution) convertHits(hits []search.Hit) []*pb.Hit {
 	for i, hit := range hits {
 		entry := e.view.Catalog.GetDocument(catalog.Ordinal(hit.Ordinal))
 		texts[i] = pb.TextReference{DocumentHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), MatchStart: hit.ChunkStart, MatchEnd: hit.ChunkEnd}
-		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, AclVersion: entry.ACLVersion, Score: hit.Score, Text: &texts[i]}
+		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, AclVersion: entry.ACLVersion, Score: hit.Score, SortKey: hit.SortKey, Text: &texts[i]}
 		converted[i] = &values[i]
 	}
 	return converted

@@ -90,6 +90,9 @@ func fillText(hit *pb.Hit, text []byte, query *search.Query, buffer *[]byte) err
 	}
 	match := search.Hit{ChunkStart: hit.Text.GetMatchStart(), ChunkEnd: hit.Text.GetMatchEnd()}
 	start, end := match.GetExcerptRange()
+	if query.NeedsWholeBody() {
+		start, end = 0, document.MaxTextBytes
+	}
 	if *buffer, start, err = document.DecodeExcerpt(compressedBody, start, end, (*buffer)[:0]); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ const (
 
 var (
 	cursorEncoding   = base64.RawURLEncoding.Strict()
-	errInvalidCursor = newInvalidError("cursor is not the next_cursor of a page of this query in this organization")
+	errInvalidCursor = newInvalidError("cursor is not the next_cursor of a page of this query and sort in this organization")
 )
 
 // cursor is where a search continues. It holds no permissions: those are checked on every page.

@@ -29,6 +29,8 @@ type searchRequestJSON struct {
 	Filter     jsontext.Value `json:"filter"`
 	Cursor     string         `json:"cursor"`
 	Generation *string        `json:"generation"`
+	Sort       *sortJSON      `json:"sort"`
+	Total      bool           `json:"total"`
 }
 
 type hitJSON struct {
@@ -44,6 +46,7 @@ type searchResponseJSON struct {
 	Generation string    `json:"generation"`
 	Stale      bool      `json:"stale"`
 	NextCursor string    `json:"next_cursor,omitzero"`
+	Total      *uint64   `json:"total,omitzero"`
 	Hits       []hitJSON `json:"hits"`
 }
 
@@ -67,10 +70,13 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 		return response{}, err
 	}
 	result := &searchResponseJSON{Generation: reply.GenerationName, Stale: reply.Stale, Hits: formatHits(reply.Hits, query.Snippets)}
+	if query.CountTotal {
+		result.Total = &reply.Total
+	}
 	if reply.HasMore && len(reply.Hits) > 0 {
 		last := reply.Hits[len(reply.Hits)-1]
-		next := cursor{reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), &pb.SearchAfter{Score: last.Score, Id: last.Id}}
-		result.NextCursor, err = s.cursors.encodeCursor(query.Org, query.Query, next)
+		next := cursor{reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}}
+		result.NextCursor, err = s.cursors.encodeCursor(query.Org, formatCursorScope(query), next)
 	}
 	return response{body: result}, err
 }
@@ -101,6 +107,10 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 	}
 	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, MatchAny: operator == "or",
 		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
+	query.CountTotal = body.Total
+	if query.Sort, err = body.Sort.buildSort(); err != nil {
+		return nil, err
+	}
 	if filter != nil {
 		query.Filter = body.Filter
 	}
@@ -110,7 +120,7 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 		}
 	}
 	if body.Cursor != "" {
-		position, err := s.cursors.decodeCursor(query.Org, query.Query, body.Cursor)
+		position, err := s.cursors.decodeCursor(query.Org, formatCursorScope(query), body.Cursor)
 		if err != nil {
 			return nil, err
 		}

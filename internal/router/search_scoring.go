@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -82,7 +83,8 @@ func (d *distributedSearch) scoreWithStableMemberships(ctx context.Context, firs
 			return merged, nil
 		}
 		isSafe, isComplete := history.addRound(replies, merged.Hits)
-		if isSafe && (isComplete || round >= minExactRounds && time.Since(start) > exactScoringTimeout) {
+		// The history covers only the hits, and a total also counts other documents.
+		if isSafe && !request.CountTotal && (isComplete || round >= minExactRounds && time.Since(start) > exactScoringTimeout) {
 			merged.Stale = merged.Stale || !isComplete
 			return merged, nil
 		}
@@ -126,6 +128,9 @@ func (d *distributedSearch) fetchTexts(ctx context.Context, partitionIndex int, 
 }
 
 func compareHits(left, right *pb.Hit) int {
+	if len(left.SortKey) > 0 {
+		return cmp.Or(bytes.Compare(left.SortKey, right.SortKey), strings.Compare(left.Id, right.Id))
+	}
 	if left.Score != right.Score {
 		return cmp.Compare(right.Score, left.Score)
 	}
@@ -138,6 +143,7 @@ func mergeReplies(replies []*pb.SearchResponse, limit int) *pb.SearchResponse {
 		merged.Hits = append(merged.Hits, reply.Hits...)
 		merged.Stale = merged.Stale || reply.Stale
 		merged.HasMore = merged.HasMore || reply.HasMore
+		merged.Total += reply.Total
 	}
 	slices.SortFunc(merged.Hits, compareHits)
 	if len(merged.Hits) > limit {

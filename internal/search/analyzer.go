@@ -39,7 +39,7 @@ func getAnalyzerPool(scheme *analysis.Scheme) *sync.Pool {
 	found, exists := analyzerPools.Load(key)
 	if !exists {
 		pool := new(sync.Pool)
-		unchunked := &analysis.Scheme{Analyzer: scheme.Analyzer, Chunker: analysis.ChunkerConfig{Type: analysis.ChunkerDocument}}
+		unchunked := &analysis.Scheme{Analyzer: scheme.WithoutHTML().Analyzer, Chunker: analysis.ChunkerConfig{Type: analysis.ChunkerDocument}}
 		pool.New = func() any { return &textAnalyzer{pool: pool, analyzer: analysis.NewAnalyzer(unchunked)} }
 		found, _ = analyzerPools.LoadOrStore(key, pool)
 	}
@@ -55,7 +55,7 @@ func (a *textAnalyzer) release() {
 // buildSourcePrefixes returns lowercase strings, one of which every ASCII word with a scored term
 // contains. It returns nil if every word has to be analyzed.
 func (q *Query) buildSourcePrefixes() [][]byte {
-	if q.scoredCount > maxPrefixCount {
+	if q.scoredCount > maxPrefixCount || len(q.prefixes.scored) > 0 {
 		return nil
 	}
 	prefixes := make([][]byte, q.scoredCount)

@@ -29,8 +29,21 @@ type FieldExplanation struct {
 	Length        int
 	AverageLength float64
 	UnitCount     uint64
-	// Terms has an element for each scored term of the query.
+	// Terms has an element for each scored term of the query, and then for each prefix.
 	Terms []TermExplanation
+}
+
+// addPrefixes adds the weight of each prefix in the whole field that counter has analyzed.
+func (f *FieldExplanation) addPrefixes(counter *termCounter) {
+	for _, prefix := range counter.query.prefixes.scored {
+		part := TermExplanation{Term: prefix.text + "*", IDF: 1}
+		for _, id := range counter.field.Terms {
+			if prefix.matchesTerm(counter.analyzer.GetTerm(id)) {
+				part.Frequency, part.Score = part.Frequency+1, f.Boost
+			}
+		}
+		f.Terms, f.Score = append(f.Terms, part), f.Score+part.Score
+	}
 }
 
 // TermExplanation is the contribution of one term to a field.
@@ -60,6 +73,7 @@ func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Stat
 	titles := fieldStatistics{scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
 	counter.analyzeField(title)
 	result.Title = titles.explainField(&counter, counter.field.Terms)
+	result.Title.addPrefixes(&counter)
 
 	chunks := fieldStatistics{scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
 	counter.analyzeField(body)
@@ -78,6 +92,7 @@ func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Stat
 		}
 	}
 	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestTerms), len(field.Chunks)
+	result.Chunk.addPrefixes(&counter)
 	return result, nil
 }
 

@@ -79,6 +79,9 @@ func generateQuery(random *rand.Rand) string {
 		if random.IntN(2*len(items)+4) == 0 {
 			items[i] = `"` + items[i] + " " + generateText(random, 2) + selectOne(random, `"`, `"`, `"`, "")
 		}
+		if word := []rune(items[i]); random.IntN(3*len(items)+2) == 0 {
+			items[i] = string(word[:random.IntN(len(word)+1)]) + "*"
+		}
 		if i > 0 && random.IntN(2*len(items)+2) == 0 {
 			items[i] = "-" + items[i]
 		}

@@ -214,6 +214,9 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 			}
 			return timestamp%modulus == 0
 		}}
+		options.Statistics = expectedStatistics
+		s.checkCountAndSort(t, query, options, exhaustive)
+		options.Statistics = Statistics{}
 		for page := range 3 {
 			hits, statistics := s.searchViews(t, query, options, (len(text)+page)%2 == 0)
 			if !reflect.DeepEqual(statistics, expectedStatistics) {
@@ -227,7 +230,7 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 			}
 			last := hits[len(hits)-1]
 			checkSnippet(t, query, last, s.documents[last.Ordinal].Body)
-			exhaustive, options.After, hitCount = exhaustive[len(hits):], &After{last.Score, last.ID}, hitCount+len(hits)
+			exhaustive, options.After, hitCount = exhaustive[len(hits):], &After{Score: last.Score, ID: last.ID}, hitCount+len(hits)
 		}
 	}
 	return hitCount

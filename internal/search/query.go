@@ -19,6 +19,7 @@ type Query struct {
 	scoredCount int
 	phrases     []phrase // required, of several tokens each
 	exclusions  []phrase
+	prefixes    prefixSet
 
 	analyzerPool   *sync.Pool // of *textAnalyzer
 	sourcePrefixes [][]byte   // see buildSourcePrefixes
@@ -44,12 +45,13 @@ type queryItem struct {
 }
 
 // ParseQuery parses text, which is never a syntax error. Every token of a bare word is required
-// unless matchAny is set; a quoted phrase is always required; a leading '-' excludes a word or phrase.
+// unless matchAny is set; a quoted phrase is always required; a leading '-' excludes a word or phrase;
+// a trailing '*' makes a word a prefix.
 func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
 	q := &Query{scheme: scheme, termIndexes: map[string]int{}, analyzerPool: getAnalyzerPool(scheme)}
 	a := q.analyzerPool.Get().(*textAnalyzer)
 	defer a.release()
-	items := splitItems(text)
+	items := q.addPrefixes(splitItems(text), matchAny)
 	for _, item := range items {
 		if item.isExcluded {
 			continue
@@ -100,17 +102,27 @@ func (q *Query) addTokens(a *textAnalyzer, text string, isRequired bool) phrase 
 	a.analyzer.AnalyzeField([]byte(text), &a.field)
 	result := make(phrase, len(a.field.Terms))
 	for i, id := range a.field.Terms {
-		term := a.analyzer.GetTerm(id)
-		index, exists := q.termIndexes[string(term)]
-		if !exists {
-			index = len(q.terms)
-			q.termIndexes[string(term)] = index
-			q.terms = append(q.terms, queryTerm{text: slices.Clone(term)})
-		}
-		if isRequired {
-			q.terms[index].isRequired = true
-		}
-		result[i] = phraseToken{index, a.field.Positions[i] - a.field.Positions[0]}
+		result[i] = phraseToken{q.addTerm(a.analyzer.GetTerm(id), isRequired), a.field.Positions[i] - a.field.Positions[0]}
 	}
 	return result
+}
+
+// addTerm returns the index of term in q.terms.
+func (q *Query) addTerm(term []byte, isRequired bool) int {
+	index, exists := q.termIndexes[string(term)]
+	if !exists {
+		index = len(q.terms)
+		q.termIndexes[string(term)] = index
+		q.terms = append(q.terms, queryTerm{text: slices.Clone(term)})
+	}
+	if isRequired {
+		q.terms[index].isRequired = true
+	}
+	return index
+}
+
+// isScoredTerm reports whether an occurrence of term adds to a score.
+func (q *Query) isScoredTerm(term []byte) bool {
+	index, exists := q.termIndexes[string(term)]
+	return exists && index < q.scoredCount || q.prefixes.matchesTerm(term)
 }

@@ -3,7 +3,6 @@ package search
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -14,6 +13,8 @@ import (
 type After struct {
 	Score float64
 	ID    string
+	// SortKey replaces Score if Options.GetSortKey is set.
+	SortKey []byte
 }
 
 // Options are the parameters of one search.
@@ -22,6 +23,9 @@ type Options struct {
 	Statistics Statistics
 	Limit      int
 	After      *After
+	// GetSortKey, if set, orders hits by its bytewise result and then by ID. It may be called for a
+	// document that Accept rejects, and its result need only be valid until the next call.
+	GetSortKey func(Ordinal) []byte
 	// Accept filters documents before they are ranked; nil accepts all. It is called at most once
 	// for a document, and not for those that cannot enter the page.
 	Accept func(ordinal Ordinal, textTimestamp uint64) bool
@@ -43,6 +47,7 @@ type Hit struct {
 	// ChunkStart and ChunkEnd delimit a short byte range of the best chunk, in which a match
 	// starts. Both are 0 if only the title matches.
 	ChunkStart, ChunkEnd uint32
+	SortKey              []byte // from Options.GetSortKey
 }
 
 func compareHits(left, right Hit) int {
@@ -107,13 +112,12 @@ var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
 // Search returns the best options.Limit accepted documents after options.After, by descending score
 // and then by ID. A damaged segment causes a *segment.CorruptionError.
 func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err error) {
-	q, statistics := l.query, &options.Statistics
-	if len(statistics.TitleFrequencies) != q.scoredCount || len(statistics.ChunkFrequencies) != q.scoredCount {
-		return nil, fmt.Errorf("%w: titleFrequencyCount=%d, chunkFrequencyCount=%d, termCount=%d",
-			ErrStatisticsMismatch, len(statistics.TitleFrequencies), len(statistics.ChunkFrequencies), q.scoredCount)
+	q := l.query
+	if err := q.checkStatistics(&options.Statistics); err != nil || q.scoredCount+len(q.prefixes.scored) == 0 || options.Limit <= 0 {
+		return nil, err
 	}
-	if q.scoredCount == 0 || options.Limit <= 0 {
-		return nil, nil
+	if !q.prefixes.isEmpty() || options.GetSortKey != nil {
+		return l.searchExhaustively(ctx, options)
 	}
 	s := searcherPool.Get().(*searcher)
 	s.prepareQuery(ctx, q, &options)
@@ -215,13 +219,17 @@ func (s *searcher) buildHits() []Hit {
 	candidates := s.collector.heap
 	hits := make([]Hit, len(candidates))
 	for i := range candidates {
-		best, hit := &candidates[i], &hits[i]
-		*hit = Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score}
-		if best.match.isFound {
-			s.layout.Reset(best.source.segment, best.document)
-			hit.ChunkStart, hit.ChunkEnd = s.layout.GetByteRange(best.match.chunk, best.match.position)
-		}
+		hits[i] = s.buildHit(&candidates[i])
 	}
 	slices.SortFunc(hits, compareHits)
 	return hits
+}
+
+func (s *searcher) buildHit(best *candidate) Hit {
+	hit := Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score}
+	if best.match.isFound {
+		s.layout.Reset(best.source.segment, best.document)
+		hit.ChunkStart, hit.ChunkEnd = s.layout.GetByteRange(best.match.chunk, best.match.position)
+	}
+	return hit
 }

@@ -29,6 +29,9 @@ func (h *Hit) GetExcerptRange() (start, end int) {
 // start of the body if only the title matches. excerpt is the body from excerptStart on, and covers
 // hit.GetExcerptRange. highlights are the increasing, disjoint byte ranges of the query's terms in snippet.
 func (q *Query) BuildSnippet(hit Hit, excerpt []byte, excerptStart int) (snippet string, highlights [][2]int) {
+	if q.scheme.Analyzer.StripHTML {
+		hit, excerpt = extractVisibleText(hit, excerpt)
+	}
 	target := byteRange{min(int(hit.ChunkStart)-excerptStart, len(excerpt)), min(int(hit.ChunkEnd)-excerptStart, len(excerpt))}
 	if target.start >= target.end {
 		cut := selectSnippet(excerpt, byteRange{})
@@ -54,7 +57,7 @@ func (a *textAnalyzer) findMatches(q *Query, body []byte, part byteRange) []byte
 	a.analyzer.AnalyzeField(text, &a.field)
 	a.matches = a.matches[:0]
 	for i, term := range a.field.Terms {
-		if index, exists := q.termIndexes[string(a.analyzer.GetTerm(term))]; exists && index < q.scoredCount {
+		if q.isScoredTerm(a.analyzer.GetTerm(term)) {
 			start := part.start + int(a.field.Starts[i])
 			end := min(part.start+int(a.field.Ends[i]), alignToRune(body, start+maxMatchBytes))
 			a.matches = append(a.matches, byteRange{start, end})

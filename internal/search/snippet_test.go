@@ -21,7 +21,7 @@ func checkSnippet(t testing.TB, query *Query, hit Hit, body string) {
 	}
 	var matches []byteRange
 	for _, token := range query.scheme.Analyze([]byte(body)) {
-		if index, exists := query.termIndexes[token.Term]; exists && index < query.scoredCount {
+		if query.isScoredTerm([]byte(token.Term)) {
 			matches = append(matches, byteRange{token.Start, min(token.End, alignToRune([]byte(body), token.Start+maxMatchBytes))})
 		}
 	}

@@ -2,6 +2,7 @@ package search
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -18,6 +19,14 @@ type Statistics struct {
 
 // ErrStatisticsMismatch means that Statistics do not have one element for each term of the query.
 var ErrStatisticsMismatch = errors.New("statistics belong to another query")
+
+func (q *Query) checkStatistics(statistics *Statistics) error {
+	if len(statistics.TitleFrequencies) != q.scoredCount || len(statistics.ChunkFrequencies) != q.scoredCount {
+		return fmt.Errorf("%w: titleFrequencyCount=%d, chunkFrequencyCount=%d, termCount=%d",
+			ErrStatisticsMismatch, len(statistics.TitleFrequencies), len(statistics.ChunkFrequencies), q.scoredCount)
+	}
+	return nil
+}
 
 // CollectStatistics returns the exact statistics of the view's live documents. A damaged segment
 // causes a *segment.CorruptionError.

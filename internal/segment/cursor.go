@@ -192,6 +192,14 @@ func (c *Cursor) LoadPostings(block int) Postings {
 	return Postings{c.documents[:c.length], c.frequencies[:c.length], c.titleFrequencies[:c.length], c.peaks[:c.length]}
 }
 
+// LoadDocuments is LoadPostings for the documents only.
+func (c *Cursor) LoadDocuments(block int) []uint32 {
+	if block != c.block {
+		c.loadBlock(block)
+	}
+	return c.documents[:c.length]
+}
+
 // LoadTitlePostings moves c into block, and returns the documents whose title contains the term, with
 // the frequencies there. Both are valid until the next call.
 func (c *Cursor) LoadTitlePostings(block int) (documents, frequencies []uint32) {

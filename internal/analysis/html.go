@@ -1,0 +1,244 @@
+package analysis
+
+import (
+	"bytes"
+	"math"
+	"sort"
+
+	"golang.org/x/net/html"
+	"golang.org/x/net/html/atom"
+)
+
+// separator is the whitespace between two pieces of visible text. Of several, the greatest is kept.
+type separator int
+
+const (
+	noSeparator separator = iota
+	wordSeparator
+	lineSeparator
+	paragraphSeparator
+)
+
+var separatorTexts = [...][]byte{wordSeparator: []byte(" "), lineSeparator: []byte("\n"), paragraphSeparator: []byte("\n\n")}
+
+// VisibleText is the text that an HTML source displays, with the source offset of each byte.
+type VisibleText struct {
+	Text []byte
+	// runs tile Text in order.
+	runs    []textRun
+	pending separator
+}
+
+// textRun maps a range of Text to a range of the source: byte by byte if their lengths are equal,
+// and otherwise as a whole.
+type textRun struct{ start, end, sourceStart, sourceEnd uint32 }
+
+func (r textRun) isLinear() bool { return r.end-r.start == r.sourceEnd-r.sourceStart }
+
+// WithoutHTML returns s without strip_html: the scheme of queries and of visible text.
+func (s *Scheme) WithoutHTML() *Scheme {
+	plain := *s
+	plain.Analyzer.StripHTML = false
+	return &plain
+}
+
+// Extract replaces v by the visible text of source.
+func (v *VisibleText) Extract(source []byte) { v.ExtractPrefix(source, len(source), math.MaxInt) }
+
+// ExtractPrefix is Extract, but may stop once it has marginBytes of text from after sourceOffset.
+func (v *VisibleText) ExtractPrefix(source []byte, sourceOffset, marginBytes int) {
+	*v = VisibleText{Text: v.Text[:0], runs: v.runs[:0]}
+	if bytes.IndexByte(source, '<') < 0 {
+		// Most titles have no tag, and a tokenizer allocates 4 KiB.
+		v.appendText(source, 0)
+		return
+	}
+	tokenizer := html.NewTokenizer(bytes.NewReader(source))
+	templateDepth, isInHiddenRawText, requiredLength := 0, false, 0
+	for offset := 0; len(v.Text)-requiredLength < marginBytes; {
+		kind := tokenizer.Next()
+		start, end := offset, offset+len(tokenizer.Raw())
+		switch offset = end; kind {
+		case html.ErrorToken:
+			return
+		case html.TextToken:
+			if templateDepth == 0 && !isInHiddenRawText {
+				v.appendText(source[:end], start)
+			}
+		case html.StartTagToken, html.SelfClosingTagToken, html.EndTagToken:
+			name, _ := tokenizer.TagName()
+			switch element := atom.Lookup(name); element {
+			case atom.Script, atom.Style, atom.Noscript, atom.Iframe, atom.Noembed, atom.Noframes:
+				// The tokenizer returns the content of these elements as one text token.
+				isInHiddenRawText = kind != html.EndTagToken
+			case atom.Template:
+				if kind == html.EndTagToken {
+					templateDepth = max(templateDepth-1, 0)
+				} else {
+					templateDepth++
+				}
+			default:
+				if templateDepth == 0 {
+					v.addSeparator(getElementSeparator(element))
+				}
+			}
+		case html.CommentToken, html.DoctypeToken:
+		}
+		if start <= sourceOffset {
+			requiredLength = len(v.Text)
+		}
+	}
+}
+
+func getElementSeparator(element atom.Atom) separator {
+	switch element {
+	case atom.A, atom.Abbr, atom.B, atom.Bdi, atom.Bdo, atom.Big, atom.Cite, atom.Code, atom.Data, atom.Del, atom.Dfn, atom.Em, atom.Font,
+		atom.I, atom.Ins, atom.Kbd, atom.Mark, atom.Nobr, atom.S, atom.Samp, atom.Small, atom.Span, atom.Strike, atom.Strong, atom.Sub,
+		atom.Sup, atom.Time, atom.Tt, atom.U, atom.Var, atom.Wbr:
+		return noSeparator
+	case atom.Br:
+		return lineSeparator
+	case atom.Address, atom.Article, atom.Aside, atom.Blockquote, atom.Details, atom.Div, atom.Dl, atom.Figure, atom.Footer, atom.Form,
+		atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6, atom.Header, atom.Hr, atom.Main, atom.Nav, atom.Ol, atom.P, atom.Pre,
+		atom.Section, atom.Table, atom.Title, atom.Ul:
+		return paragraphSeparator
+	default:
+		return wordSeparator
+	}
+}
+
+func (v *VisibleText) addSeparator(next separator) {
+	if next == lineSeparator && v.pending == lineSeparator {
+		next = paragraphSeparator
+	}
+	v.pending = max(v.pending, next)
+}
+
+func isHTMLSpace(character byte) bool {
+	return character <= ' ' && (character == ' ' || '\t' <= character && character <= '\r')
+}
+
+// appendText appends source from start on, with whitespace collapsed and character references decoded.
+func (v *VisibleText) appendText(source []byte, start int) {
+	for end := start; start < len(source); start = end {
+		switch end++; {
+		case isHTMLSpace(source[start]):
+			for end < len(source) && isHTMLSpace(source[end]) {
+				end++
+			}
+			// A blank line is kept, so that a body without markup keeps its paragraphs.
+			if v.addSeparator(wordSeparator); bytes.Count(source[start:end], []byte("\n")) > 1 {
+				v.addSeparator(paragraphSeparator)
+			}
+		case source[start] == '&':
+			decoded, sourceLength := decodeReference(source[start:])
+			end = start + sourceLength
+			v.appendWord(decoded, start, end)
+		default:
+			// A single space before more text needs no change.
+			for end < len(source) && source[end] != '&' &&
+				(!isHTMLSpace(source[end]) || source[end] == ' ' && end+1 < len(source) && !isHTMLSpace(source[end+1])) {
+				end++
+			}
+			v.appendWord(source[start:end], start, end)
+		}
+	}
+}
+
+// decodeReference decodes the character reference, or else the ampersand, at the start of source.
+func decodeReference(source []byte) (decoded []byte, sourceLength int) {
+	end := 1
+	for end < len(source) && (source[end] == '#' || '0' <= source[end] && source[end] <= '9' || 'a' <= source[end]|0x20 && source[end]|0x20 <= 'z') {
+		end++
+	}
+	if end < len(source) && source[end] == ';' {
+		end++
+	}
+	decoded = []byte(html.UnescapeString(string(source[:end])))
+	// The text after a reference without a semicolon, as in "&copy2024", is not part of it.
+	for len(decoded) > 1 && decoded[len(decoded)-1] == source[end-1] {
+		decoded, end = decoded[:len(decoded)-1], end-1
+	}
+	return decoded, end
+}
+
+// appendWord appends the pending separator and text.
+func (v *VisibleText) appendWord(text []byte, sourceStart, sourceEnd int) {
+	if v.pending != noSeparator && len(v.runs) > 0 {
+		v.appendRun(separatorTexts[v.pending], v.runs[len(v.runs)-1].sourceEnd, uint32(sourceStart))
+	}
+	v.pending = noSeparator
+	v.appendRun(text, uint32(sourceStart), uint32(sourceEnd))
+}
+
+func (v *VisibleText) appendRun(text []byte, sourceStart, sourceEnd uint32) {
+	next := textRun{uint32(len(v.Text)), uint32(len(v.Text) + len(text)), sourceStart, sourceEnd}
+	v.Text = append(v.Text, text...)
+	if last := len(v.runs) - 1; last >= 0 && next.isLinear() && v.runs[last].isLinear() && v.runs[last].sourceEnd == sourceStart {
+		v.runs[last].end, v.runs[last].sourceEnd = next.end, sourceEnd
+	} else {
+		v.runs = append(v.runs, next)
+	}
+}
+
+// FindOffset returns the offset in Text of the first byte that comes from sourceOffset or later.
+func (v *VisibleText) FindOffset(sourceOffset uint32) uint32 {
+	index := sort.Search(len(v.runs), func(i int) bool { return v.runs[i].sourceEnd > sourceOffset })
+	if index == len(v.runs) {
+		return uint32(len(v.Text))
+	}
+	switch run := v.runs[index]; {
+	case sourceOffset <= run.sourceStart:
+		return run.start
+	case run.isLinear():
+		return run.start + sourceOffset - run.sourceStart
+	default:
+		return run.end
+	}
+}
+
+// sourceMapper converts ranges of a VisibleText, whose starts must not decrease, to ranges of its source.
+type sourceMapper struct{ runs []textRun }
+
+func (m *sourceMapper) mapRange(start, end uint32) (sourceStart, sourceEnd uint32) {
+	for len(m.runs) > 1 && m.runs[0].end <= start {
+		m.runs = m.runs[1:]
+	}
+	first, lastIndex := m.runs[0], 0
+	for m.runs[lastIndex].end < end {
+		lastIndex++
+	}
+	last := m.runs[lastIndex]
+	if sourceStart, sourceEnd = first.sourceStart, last.sourceEnd; first.isLinear() {
+		sourceStart += start - first.start
+	}
+	if last.isLinear() {
+		sourceEnd -= last.end - end
+	}
+	return sourceStart, sourceEnd
+}
+
+// analyzeHTML is Analyze for a scheme with strip_html.
+func (s *Scheme) analyzeHTML(source []byte) []Token {
+	var visible VisibleText
+	visible.Extract(source)
+	tokens, mapper := s.WithoutHTML().Analyze(visible.Text), sourceMapper{visible.runs}
+	for i, token := range tokens {
+		start, end := mapper.mapRange(uint32(token.Start), uint32(token.End))
+		tokens[i].Start, tokens[i].End = int(start), int(end)
+	}
+	return tokens
+}
+
+// analyzeHTML is AnalyzeField for a scheme with strip_html.
+func (a *Analyzer) analyzeHTML(source []byte, field *Field) {
+	a.visible.Extract(source)
+	a.analyzePlainText(a.visible.Text, field)
+	mapper := sourceMapper{a.visible.runs}
+	for i, start := range field.Starts {
+		field.Starts[i], field.Ends[i] = mapper.mapRange(start, field.Ends[i])
+	}
+	if len(source) > maxRetainedHTMLBytes {
+		a.visible = VisibleText{}
+	}
+}

@@ -1,0 +1,34 @@
+package router
+
+import (
+	"cmp"
+	"fmt"
+
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+type sortJSON struct {
+	Attribute string  `json:"attribute"`
+	Order     *string `json:"order"`
+}
+
+// buildSort returns nil, the order by score, if s is nil.
+func (s *sortJSON) buildSort() (*pb.Sort, error) {
+	if s == nil {
+		return nil, nil
+	}
+	order := *cmp.Or(s.Order, new("asc"))
+	if order != "asc" && order != "desc" {
+		return nil, newInvalidError("sort.order is %.40q, expected asc or desc", order)
+	}
+	return &pb.Sort{Attribute: s.Attribute, Descending: order == "desc"}, validateIdentifier("sort.attribute", s.Attribute)
+}
+
+// formatCursorScope returns what a cursor is valid for: the query text and the order. Neither
+// contains the byte 0xff.
+func formatCursorScope(query *pb.SearchRequest) string {
+	if query.Sort == nil {
+		return query.Query
+	}
+	return fmt.Sprintf("%s\xff%s\xff%t", query.Query, query.Sort.Attribute, query.Sort.Descending)
+}
