@@ -16,6 +16,12 @@ const (
 	OpSetACL       = "set_acl"
 	OpAddMember    = "add_member"
 	OpRemoveMember = "remove_member"
+
+	// The feed uses these to reproduce EraseOrg and RepairRegister.
+	OpEraseOrg     = "erase_org"
+	OpResetContent = "reset_content"
+	OpResetACL     = "reset_acl"
+	OpResetMember  = "reset_member"
 )
 
 // Operation is one line of a bulk request, or one change of the feed.

@@ -17,6 +17,7 @@ const (
 	CodeForbidden          = "forbidden"
 	CodeNotFound           = "not_found"
 	CodeGenerationGone     = "generation_gone"
+	CodeOrgErased          = "org_erased"
 	CodeVersionConflict    = "version_conflict"
 	CodeGenerationExists   = "generation_exists"
 	CodeGenerationNotReady = "generation_not_ready"

@@ -22,6 +22,7 @@ const (
 	Forbidden          Code = "forbidden"
 	NotFound           Code = "not_found"
 	GenerationGone     Code = "generation_gone"
+	OrgErased          Code = "org_erased"
 	VersionConflict    Code = "version_conflict"
 	GenerationExists   Code = "generation_exists"
 	GenerationNotReady Code = "generation_not_ready"

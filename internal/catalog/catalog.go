@@ -90,6 +90,14 @@ func (c *Catalog) getOrCreateOrg(name string) *Org {
 
 // ApplyUpdate mirrors one change of the store. It returns the organization if a text changed.
 func (c *Catalog) ApplyUpdate(update store.Update) (changedText *Org) {
+	if update.ErasedOrg != "" {
+		// The organization stays, empty, so that its subscribers remove its documents from their indexes.
+		org := c.GetOrg(update.ErasedOrg)
+		if org != nil {
+			c.addSize(org.removeDocuments(0, update.Timestamp))
+		}
+		return org
+	}
 	if update.Membership.StoredMembership != nil {
 		c.getOrCreateOrg(update.Membership.Org).setMembership(update.Membership)
 		return nil

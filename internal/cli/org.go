@@ -9,7 +9,7 @@ import (
 )
 
 func newOrgCommand() *cobra.Command {
-	return newParentCommand("org", "Manage organizations", newOrgSplitCommand())
+	return newParentCommand("org", "Manage organizations", newOrgSplitCommand(), newOrgEraseCommand(), newOrgRepairCommand())
 }
 
 func newOrgSplitCommand() *cobra.Command {

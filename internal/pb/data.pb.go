@@ -80,6 +80,7 @@ const (
 	Outcome_OUTCOME_DUPLICATE        Outcome = 2
 	Outcome_OUTCOME_SUPERSEDED       Outcome = 3
 	Outcome_OUTCOME_VERSION_CONFLICT Outcome = 4
+	Outcome_OUTCOME_ORG_ERASED       Outcome = 5
 )
 
 // Enum value maps for Outcome.
@@ -90,6 +91,7 @@ var (
 		2: "OUTCOME_DUPLICATE",
 		3: "OUTCOME_SUPERSEDED",
 		4: "OUTCOME_VERSION_CONFLICT",
+		5: "OUTCOME_ORG_ERASED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -97,6 +99,7 @@ var (
 		"OUTCOME_DUPLICATE":        2,
 		"OUTCOME_SUPERSEDED":       3,
 		"OUTCOME_VERSION_CONFLICT": 4,
+		"OUTCOME_ORG_ERASED":       5,
 	}
 )
 
@@ -2651,13 +2654,14 @@ const file_data_proto_rawDesc = "" +
 	"WriteClass\x12\x14\n" +
 	"\x10WRITE_CLASS_EDIT\x10\x00\x12\x14\n" +
 	"\x10WRITE_CLASS_BULK\x10\x01\x12\x1a\n" +
-	"\x16WRITE_CLASS_PERMISSION\x10\x02*\x84\x01\n" +
+	"\x16WRITE_CLASS_PERMISSION\x10\x02*\x9c\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_DUPLICATE\x10\x02\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
-	"\x18OUTCOME_VERSION_CONFLICT\x10\x042\xca\x06\n" +
+	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
+	"\x12OUTCOME_ORG_ERASED\x10\x052\xca\x06\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +

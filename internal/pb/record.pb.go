@@ -30,6 +30,11 @@ const (
 	OperationKind_OPERATION_KIND_SET_ACL       OperationKind = 3
 	OperationKind_OPERATION_KIND_ADD_MEMBER    OperationKind = 4
 	OperationKind_OPERATION_KIND_REMOVE_MEMBER OperationKind = 5
+	OperationKind_OPERATION_KIND_ERASE_ORG     OperationKind = 6
+	// A reset returns a register to its unwritten state. Its version is the register's reset count.
+	OperationKind_OPERATION_KIND_RESET_CONTENT OperationKind = 7
+	OperationKind_OPERATION_KIND_RESET_ACL     OperationKind = 8
+	OperationKind_OPERATION_KIND_RESET_MEMBER  OperationKind = 9
 )
 
 // Enum value maps for OperationKind.
@@ -41,6 +46,10 @@ var (
 		3: "OPERATION_KIND_SET_ACL",
 		4: "OPERATION_KIND_ADD_MEMBER",
 		5: "OPERATION_KIND_REMOVE_MEMBER",
+		6: "OPERATION_KIND_ERASE_ORG",
+		7: "OPERATION_KIND_RESET_CONTENT",
+		8: "OPERATION_KIND_RESET_ACL",
+		9: "OPERATION_KIND_RESET_MEMBER",
 	}
 	OperationKind_value = map[string]int32{
 		"OPERATION_KIND_UNSPECIFIED":   0,
@@ -49,6 +58,10 @@ var (
 		"OPERATION_KIND_SET_ACL":       3,
 		"OPERATION_KIND_ADD_MEMBER":    4,
 		"OPERATION_KIND_REMOVE_MEMBER": 5,
+		"OPERATION_KIND_ERASE_ORG":     6,
+		"OPERATION_KIND_RESET_CONTENT": 7,
+		"OPERATION_KIND_RESET_ACL":     8,
+		"OPERATION_KIND_RESET_MEMBER":  9,
 	}
 )
 
@@ -331,8 +344,13 @@ type Operation struct {
 	Content *Content `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
 	// Required for SET_ACL, optional for PUT.
 	Acl *ACL `protobuf:"bytes,6,opt,name=acl,proto3" json:"acl,omitempty"`
-	// The member, for ADD_MEMBER and REMOVE_MEMBER.
-	Principal     string `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
+	// The member, for ADD_MEMBER, REMOVE_MEMBER and RESET_MEMBER.
+	Principal string `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
+	// If nonzero, the write is a repair: it applies if and only if its register has this version.
+	// A repair of an ACL repeats acl.version in version.
+	StuckVersion int64 `protobuf:"varint,8,opt,name=stuck_version,json=stuckVersion,proto3" json:"stuck_version,omitempty"`
+	// For ERASE_ORG, all keys of org that the partition holds.
+	Range         *KeyRange `protobuf:"bytes,9,opt,name=range,proto3" json:"range,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -414,6 +432,20 @@ func (x *Operation) GetPrincipal() string {
 		return x.Principal
 	}
 	return ""
+}
+
+func (x *Operation) GetStuckVersion() int64 {
+	if x != nil {
+		return x.StuckVersion
+	}
+	return 0
+}
+
+func (x *Operation) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
 }
 
 // What a partition knows of one generation.
@@ -1041,7 +1073,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03ACL\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x12\n" +
-	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xec\x01\n" +
+	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xbf\x02\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -1049,7 +1081,9 @@ const file_record_proto_rawDesc = "" +
 	"\aversion\x18\x04 \x01(\x03R\aversion\x12/\n" +
 	"\acontent\x18\x05 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x12#\n" +
 	"\x03acl\x18\x06 \x01(\v2\x11.genswitch.v1.ACLR\x03acl\x12\x1c\n" +
-	"\tprincipal\x18\a \x01(\tR\tprincipal\"\xd4\x01\n" +
+	"\tprincipal\x18\a \x01(\tR\tprincipal\x12#\n" +
+	"\rstuck_version\x18\b \x01(\x03R\fstuckVersion\x12,\n" +
+	"\x05range\x18\t \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\"\xd4\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1098,14 +1132,18 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x01 \x01(\x04R\ttextBytes\x12%\n" +
 	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xbf\x01\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xbe\x02\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x19\n" +
 	"\x15OPERATION_KIND_DELETE\x10\x02\x12\x1a\n" +
 	"\x16OPERATION_KIND_SET_ACL\x10\x03\x12\x1d\n" +
 	"\x19OPERATION_KIND_ADD_MEMBER\x10\x04\x12 \n" +
-	"\x1cOPERATION_KIND_REMOVE_MEMBER\x10\x05B,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
+	"\x1cOPERATION_KIND_REMOVE_MEMBER\x10\x05\x12\x1c\n" +
+	"\x18OPERATION_KIND_ERASE_ORG\x10\x06\x12 \n" +
+	"\x1cOPERATION_KIND_RESET_CONTENT\x10\a\x12\x1c\n" +
+	"\x18OPERATION_KIND_RESET_ACL\x10\b\x12\x1f\n" +
+	"\x1bOPERATION_KIND_RESET_MEMBER\x10\tB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once
@@ -1143,19 +1181,20 @@ var file_record_proto_depIdxs = []int32{
 	0,  // 2: genswitch.v1.Operation.kind:type_name -> genswitch.v1.OperationKind
 	3,  // 3: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	4,  // 4: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
-	8,  // 5: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	6,  // 6: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	7,  // 7: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	5,  // 8: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	9,  // 9: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 10: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	11, // 11: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 12: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	2,  // 5: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
+	8,  // 6: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	6,  // 7: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	7,  // 8: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	5,  // 9: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	9,  // 10: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 11: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	11, // 12: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 13: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }

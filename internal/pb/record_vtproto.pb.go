@@ -128,6 +128,8 @@ func (m *Operation) CloneVT() *Operation {
 	r.Content = m.Content.CloneVT()
 	r.Acl = m.Acl.CloneVT()
 	r.Principal = m.Principal
+	r.StuckVersion = m.StuckVersion
+	r.Range = m.Range.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -461,6 +463,12 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		return false
 	}
 	if this.Principal != that.Principal {
+		return false
+	}
+	if this.StuckVersion != that.StuckVersion {
+		return false
+	}
+	if !this.Range.EqualVT(that.Range) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -991,6 +999,21 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Range != nil {
+		size, err := m.Range.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.StuckVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StuckVersion))
+		i--
+		dAtA[i] = 0x40
 	}
 	if len(m.Principal) > 0 {
 		i -= len(m.Principal)
@@ -1681,6 +1704,13 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	l = len(m.Principal)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StuckVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StuckVersion))
+	}
+	if m.Range != nil {
+		l = m.Range.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2627,6 +2657,61 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Principal = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StuckVersion", wireType)
+			}
+			m.StuckVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StuckVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Range", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Range == nil {
+				m.Range = &KeyRange{}
+			}
+			if err := m.Range.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -184,6 +184,112 @@ func (x *StoredMembership) GetRemoved() bool {
 	return false
 }
 
+// How often a register has been repaired or reset, and when last.
+type StoredReset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Count         int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredReset) Reset() {
+	*x = StoredReset{}
+	mi := &file_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredReset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredReset) ProtoMessage() {}
+
+func (x *StoredReset) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredReset.ProtoReflect.Descriptor instead.
+func (*StoredReset) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *StoredReset) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *StoredReset) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+// An organization whose writes the partition refuses.
+type Erasure struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Org           string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Erasure) Reset() {
+	*x = Erasure{}
+	mi := &file_store_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Erasure) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Erasure) ProtoMessage() {}
+
+func (x *Erasure) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
+func (*Erasure) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Erasure) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *Erasure) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
 // Written in the same batch as the effects of the entry at applied_index.
 type StoredPartition struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -191,15 +297,17 @@ type StoredPartition struct {
 	Clock        uint64                 `protobuf:"fixed64,2,opt,name=clock,proto3" json:"clock,omitempty"`
 	Range        *KeyRange              `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	// Both oldest first.
-	Ancestors     []*Ancestor `protobuf:"bytes,10,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
-	Splits        []*Split    `protobuf:"bytes,11,rep,name=splits,proto3" json:"splits,omitempty"`
+	Ancestors []*Ancestor `protobuf:"bytes,10,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Splits    []*Split    `protobuf:"bytes,11,rep,name=splits,proto3" json:"splits,omitempty"`
+	// Sorted by org.
+	Erasures      []*Erasure `protobuf:"bytes,12,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredPartition) Reset() {
 	*x = StoredPartition{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -211,7 +319,7 @@ func (x *StoredPartition) String() string {
 func (*StoredPartition) ProtoMessage() {}
 
 func (x *StoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -224,7 +332,7 @@ func (x *StoredPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPartition.ProtoReflect.Descriptor instead.
 func (*StoredPartition) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredPartition) GetAppliedIndex() uint64 {
@@ -262,6 +370,13 @@ func (x *StoredPartition) GetSplits() []*Split {
 	return nil
 }
 
+func (x *StoredPartition) GetErasures() []*Erasure {
+	if x != nil {
+		return x.Erasures
+	}
+	return nil
+}
+
 // The first frame of a partition snapshot.
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -274,7 +389,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +401,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +414,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -344,14 +459,21 @@ const file_store_proto_rawDesc = "" +
 	"\x10StoredMembership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"\xdd\x01\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\"A\n" +
+	"\vStoredReset\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"9\n" +
+	"\aErasure\x12\x10\n" +
+	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x90\x02\n" +
 	"\x0fStoredPartition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x124\n" +
 	"\tancestors\x18\n" +
 	" \x03(\v2\x16.genswitch.v1.AncestorR\tancestors\x12+\n" +
-	"\x06splits\x18\v \x03(\v2\x13.genswitch.v1.SplitR\x06splits\"\xb7\x01\n" +
+	"\x06splits\x18\v \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x121\n" +
+	"\berasures\x18\f \x03(\v2\x15.genswitch.v1.ErasureR\berasures\"\xb7\x01\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +
@@ -369,30 +491,33 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_store_proto_goTypes = []any{
 	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
 	(*StoredMembership)(nil), // 1: genswitch.v1.StoredMembership
-	(*StoredPartition)(nil),  // 2: genswitch.v1.StoredPartition
-	(*SnapshotHeader)(nil),   // 3: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),              // 4: genswitch.v1.ACL
-	(*KeyRange)(nil),         // 5: genswitch.v1.KeyRange
-	(*Ancestor)(nil),         // 6: genswitch.v1.Ancestor
-	(*Split)(nil),            // 7: genswitch.v1.Split
-	(*Configuration)(nil),    // 8: genswitch.v1.Configuration
+	(*StoredReset)(nil),      // 2: genswitch.v1.StoredReset
+	(*Erasure)(nil),          // 3: genswitch.v1.Erasure
+	(*StoredPartition)(nil),  // 4: genswitch.v1.StoredPartition
+	(*SnapshotHeader)(nil),   // 5: genswitch.v1.SnapshotHeader
+	(*ACL)(nil),              // 6: genswitch.v1.ACL
+	(*KeyRange)(nil),         // 7: genswitch.v1.KeyRange
+	(*Ancestor)(nil),         // 8: genswitch.v1.Ancestor
+	(*Split)(nil),            // 9: genswitch.v1.Split
+	(*Configuration)(nil),    // 10: genswitch.v1.Configuration
 }
 var file_store_proto_depIdxs = []int32{
-	4, // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
-	5, // 1: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	6, // 2: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	7, // 3: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	2, // 4: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	8, // 5: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	6,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	7,  // 1: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	8,  // 2: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	9,  // 3: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	3,  // 4: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	4,  // 5: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	10, // 6: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -407,7 +532,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -45,7 +45,7 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	defer r.applyMutex.Unlock()
 	batch := r.service.store.NewBatch(r.id)
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	r.stored.AppliedIndex, batch.Ancestors = entry.Index, r.stored.Ancestors
+	r.stored.AppliedIndex, batch.Ancestors, batch.Erasures = entry.Index, r.stored.Ancestors, r.stored.Erasures
 
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {
@@ -105,7 +105,10 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 		return err
 	}
 	for _, operation := range record.Operations {
-		next.clock++
+		if next.clock++; operation.StuckVersion != 0 {
+			// A repair takes two positions.
+			next.clock++
+		}
 		written, err := batch.ApplyOperation(operation, next.clock)
 		if err != nil {
 			return err
@@ -123,7 +126,7 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 			return err
 		}
 	}
-	r.stored.Clock = uint64(next.clock)
+	r.stored.Clock, r.stored.Erasures = uint64(next.clock), batch.Erasures
 	return batch.Commit(r.stored)
 }
 

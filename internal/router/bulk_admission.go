@@ -67,7 +67,7 @@ func reserveLineBytes(x *exchange, lineCount int) error {
 }
 
 // admitPuts moves a request that was admitted for its permission changes to classBulk if it holds
-// puts too. If that class refuses it, only the puts fail.
+// puts too. If that class refuses it, only the puts fail, unless a reset depends on their order.
 func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) {
 	isPut := func(item bulkItem) bool { return item.operation.GetKind() == kindPut }
 	if x.class == classBulk || !slices.ContainsFunc(items, isPut) {
@@ -79,8 +79,9 @@ func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, b
 		x.ticket, x.class = ticket, classBulk
 		return
 	}
+	hasReset := slices.ContainsFunc(items, func(item bulkItem) bool { return isResetItem(&item) })
 	for i := range items {
-		if isPut(items[i]) {
+		if isPut(items[i]) || hasReset && items[i].operation != nil {
 			items[i].setOutcome(writeResultJSON{}, err)
 			items[i].operation = nil
 		}

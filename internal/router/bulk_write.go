@@ -56,14 +56,10 @@ func groupItems(current *clustermap.Map, items []*bulkItem) map[keyspace.Partiti
 }
 
 // writeItems sets the outcome of every valid line. Lines that meet a split are grouped again. A
-// failure ends all later lines of its keys, so those keep their order.
+// failure ends all later lines of its keys, so those keep their order. Erasures come last.
 func (s *server) writeItems(ctx context.Context, current *clustermap.Map, items []bulkItem) {
-	var pending []*bulkItem
-	for i := range items {
-		if items[i].operation != nil {
-			pending = append(pending, &items[i])
-		}
-	}
+	erasures, pending := takeErasures(items)
+	defer s.writeErasures(ctx, erasures)
 	for {
 		var writers sync.WaitGroup
 		for partition, batch := range groupItems(current, pending) {
@@ -94,7 +90,7 @@ func (s *server) writeBatch(ctx context.Context, partition keyspace.PartitionID,
 	for _, stream := range splitStreams(batch.ordinary) {
 		writers.Go(func() {
 			refused, err := s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_BULK, stream)
-			if apierror.HasCode(err, apierror.Overloaded) {
+			if apierror.HasCode(err, apierror.Overloaded) && !slices.ContainsFunc(refused, isResetItem) {
 				// The puts that these lines had to follow were refused, so nothing holds them back now.
 				withoutText := slices.DeleteFunc(refused, func(item *bulkItem) bool { return item.operation.Kind == kindPut })
 				_, _ = s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, withoutText)

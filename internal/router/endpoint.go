@@ -72,6 +72,8 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
 	{method: "DELETE", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
 	{method: "POST", pattern: "/v1/orgs/{org}/split", class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "DELETE", pattern: "/v1/orgs/{org}", class: classAdmin, handle: (*server).handleEraseOrg},
+	{method: "POST", pattern: "/v1/orgs/{org}/repair", class: classAdmin, handle: (*server).handleRepair, maxBodyBytes: maxTextBodyBytes},
 	{method: "GET", pattern: "/v1/openapi.json", class: classAdmin, handle: (*server).handleGetOpenAPI},
 
 	{method: "GET", pattern: "/healthz", class: classPublic, handle: (*server).handleHealth},

@@ -81,7 +81,7 @@ func TestOpenAPISchemasMatchTypes(t *testing.T) {
 		"ComparedQuery": compare.Query{}, "RecentQueries": recentQueriesJSON{}, "CompareRequest": compareRequestJSON{}, "Comparison": compare.Report{},
 		"GenerationSummary": compare.GenerationSummary{}, "QueryChange": compare.QueryChange{}, "OrgChange": compare.OrgChange{},
 		"ExplainRequest": explainRequestJSON{}, "Explanation": explanationJSON{}, "FieldExplanation": fieldExplanationJSON{}, "TermExplanation": termExplanationJSON{},
-		"Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
+		"Repair": repairJSON{}, "Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
 		"GroupStatus": clustermap.GroupStatus{}, "ReplicaStatus": clustermap.ReplicaStatus{},
 	} {
 		if actual, expected := slices.Sorted(maps.Keys(schemas[name].Properties)), listFieldNames(reflect.TypeOf(value)); !slices.Equal(actual, expected) {

@@ -15,11 +15,16 @@ const (
 	kindSetACL       = pb.OperationKind_OPERATION_KIND_SET_ACL
 	kindAddMember    = pb.OperationKind_OPERATION_KIND_ADD_MEMBER
 	kindRemoveMember = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+	kindEraseOrg     = pb.OperationKind_OPERATION_KIND_ERASE_ORG
+	kindResetContent = pb.OperationKind_OPERATION_KIND_RESET_CONTENT
+	kindResetACL     = pb.OperationKind_OPERATION_KIND_RESET_ACL
+	kindResetMember  = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
 )
 
 // operationNames holds the value of "op" for each kind.
 var operationNames = []string{
 	kindPut: "put", kindDelete: "delete", kindSetACL: "set_acl", kindAddMember: "add_member", kindRemoveMember: "remove_member",
+	kindEraseOrg: "erase_org", kindResetContent: "reset_content", kindResetACL: "reset_acl", kindResetMember: "reset_member",
 }
 
 // In the types of this file, a field that is absent or null is nil. They serve both directions,
@@ -101,34 +106,41 @@ func parseLine(data []byte) (*pb.Operation, error) {
 	if err := decodeJSON(data, &line); err != nil {
 		return nil, err
 	}
-	kind := pb.OperationKind(slices.Index(operationNames, line.Op))
+	return line.buildLineOperation()
+}
+
+func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
+	kind := pb.OperationKind(slices.Index(operationNames, l.Op))
 	if kind < kindPut {
-		return nil, newInvalidError("op is %.40q, expected put, delete, set_acl, add_member or remove_member", line.Op)
+		return nil, newInvalidError("op is %.40q, expected put, delete, set_acl, add_member or remove_member", l.Op)
 	}
-	if err := cmp.Or(line.checkFields(kind), validateIdentifier("org", line.Org), requireVersion("version", line.Version)); err != nil {
+	if err := cmp.Or(l.checkFields(kind), validateIdentifier("org", l.Org), requireVersion("version", l.Version)); err != nil {
 		return nil, err
 	}
+	if kind == kindEraseOrg {
+		return &pb.Operation{Kind: kind, Org: l.Org}, nil
+	}
 	if isMembership(kind) {
-		operation := &pb.Operation{Kind: kind, Org: line.Org, Id: getValue(line.Group), Principal: getValue(line.Principal), Version: int64(line.Version)}
+		operation := &pb.Operation{Kind: kind, Org: l.Org, Id: getValue(l.Group), Principal: getValue(l.Principal), Version: int64(l.Version)}
 		return operation, cmp.Or(validateIdentifier("group", operation.Id), validatePrincipal("principal", operation.Principal))
 	}
-	id := getValue(line.ID)
+	id := getValue(l.ID)
 	if err := validateIdentifier("id", id); err != nil {
 		return nil, err
 	}
 	switch kind {
 	case kindPut:
-		return line.buildOperation(line.Org, id)
-	case kindDelete:
-		return &pb.Operation{Kind: kind, Org: line.Org, Id: id, Version: int64(line.Version)}, nil
+		return l.buildOperation(l.Org, id)
+	case kindDelete, kindResetContent, kindResetACL:
+		return &pb.Operation{Kind: kind, Org: l.Org, Id: id, Version: int64(l.Version)}, nil
 	default:
-		acl, err := (&aclJSON{line.Version, line.Allow, line.Deny}).buildACL("")
-		return &pb.Operation{Kind: kind, Org: line.Org, Id: id, Acl: acl}, err
+		acl, err := (&aclJSON{l.Version, l.Allow, l.Deny}).buildACL("")
+		return &pb.Operation{Kind: kind, Org: l.Org, Id: id, Acl: acl}, err
 	}
 }
 
 func isMembership(kind pb.OperationKind) bool {
-	return kind == kindAddMember || kind == kindRemoveMember
+	return kind == kindAddMember || kind == kindRemoveMember || kind == kindResetMember
 }
 
 // checkFields rejects the fields of other kinds. Ignoring "deny" on a put would leak the document.
@@ -137,7 +149,7 @@ func (l *lineJSON) checkFields(kind pb.OperationKind) error {
 		name                 string
 		isPresent, isAllowed bool
 	}{
-		{"id", l.ID != nil, !isMembership(kind)},
+		{"id", l.ID != nil, !isMembership(kind) && kind != kindEraseOrg},
 		{"group", l.Group != nil, isMembership(kind)},
 		{"principal", l.Principal != nil, isMembership(kind)},
 		{"title", l.Title != nil, kind == kindPut},
@@ -181,7 +193,9 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	case kindSetACL:
 		acl := formatACL(operation.Acl)
 		line.Version, line.Allow, line.Deny = acl.Version, acl.Allow, acl.Deny
-	case kindAddMember, kindRemoveMember:
+	case kindEraseOrg:
+		line.ID = nil
+	case kindAddMember, kindRemoveMember, kindResetMember:
 		line.ID, line.Group, line.Principal = nil, line.ID, new(operation.Principal)
 	}
 	return line, err

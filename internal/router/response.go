@@ -47,6 +47,7 @@ var statusByCode = map[apierror.Code]int{
 	apierror.Forbidden:          http.StatusForbidden,
 	apierror.NotFound:           http.StatusNotFound,
 	apierror.GenerationGone:     http.StatusGone,
+	apierror.OrgErased:          http.StatusGone,
 	apierror.VersionConflict:    http.StatusConflict,
 	apierror.GenerationExists:   http.StatusConflict,
 	apierror.GenerationNotReady: http.StatusConflict,

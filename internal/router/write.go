@@ -37,6 +37,10 @@ var outcomeNames = map[pb.Outcome]string{
 func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, result *pb.WriteResult) (writeResultJSON, error) {
 	const conflict = pb.Outcome_OUTCOME_VERSION_CONFLICT
 	switch {
+	case result.Outcome == pb.Outcome_OUTCOME_ORG_ERASED:
+		return writeResultJSON{}, apierror.New(apierror.OrgErased, "organization %q has been erased", operation.Org)
+	case result.Outcome == conflict && operation.StuckVersion != 0:
+		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the register has version %d, expected stuck_version %d", result.Version, operation.StuckVersion)
 	case result.AclOutcome == conflict || result.Outcome == conflict && operation.Kind == kindSetACL:
 		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the document has a different acl with version %d", operation.Acl.GetVersion())
 	case result.Outcome == conflict:

@@ -25,13 +25,17 @@ type Batch struct {
 
 	// Ancestors must be set to those of the partition before an operation is applied.
 	Ancestors []*pb.Ancestor
+	// Erasures must be set likewise, and be committed as a part of the partition's state.
+	Erasures []*pb.Erasure
 
 	// Updates lists the registers that the batch changed, in log order.
 	Updates []Update
 }
 
-// Update is the new value of a membership, if Membership.StoredMembership is set, or else of a document.
+// Update is the erasure of ErasedOrg, if that is set, or the new value of a membership, if
+// Membership.StoredMembership is set, or else of a document.
 type Update struct {
+	ErasedOrg  string
 	Membership Membership
 	Document   Document
 	// PreviousTextTimestamp is 0 if Document was not live.
@@ -46,13 +50,29 @@ func (s *Store) NewBatch(partition keyspace.PartitionID) *Batch {
 }
 
 // ApplyOperation merges operation into its registers. If it changes any, they take timestamp, which
-// must be greater than all earlier ones of the partition.
+// must be greater than all earlier ones of the partition. For a repair, so must timestamp-1.
 func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	if operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG {
+		return b.eraseOrg(operation, timestamp)
+	}
+	if _, isErased := findErasure(b.Erasures, operation.Org); isErased {
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, nil
+	}
+	if operation.StuckVersion != 0 {
+		return b.applyRepair(operation, timestamp)
+	}
+	return b.mergeOperation(operation, timestamp, 0)
+}
+
+// mergeOperation treats a register that has ignoredVersion as unwritten.
+func (b *Batch) mergeOperation(operation *pb.Operation, timestamp keyspace.Timestamp, ignoredVersion int64) (*pb.WriteResult, error) {
 	switch operation.Kind {
 	case pb.OperationKind_OPERATION_KIND_PUT, pb.OperationKind_OPERATION_KIND_DELETE, pb.OperationKind_OPERATION_KIND_SET_ACL:
-		return b.applyToDocument(operation, timestamp)
+		return b.applyToDocument(operation, timestamp, ignoredVersion)
 	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER:
-		return b.applyToMembership(operation, timestamp)
+		return b.applyToMembership(operation, timestamp, ignoredVersion)
+	case pb.OperationKind_OPERATION_KIND_RESET_CONTENT, pb.OperationKind_OPERATION_KIND_RESET_ACL, pb.OperationKind_OPERATION_KIND_RESET_MEMBER:
+		return b.applyReset(operation, timestamp)
 	default:
 		return nil, fmt.Errorf("log record has unknown operation kind %d", operation.Kind)
 	}
@@ -62,6 +82,13 @@ func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Times
 type registerValue struct {
 	version   int64
 	isRemoval bool
+}
+
+func (v registerValue) ignoreVersion(ignored int64) registerValue {
+	if v.version == ignored {
+		v.version = 0
+	}
+	return v
 }
 
 // resolveWrite decides a write: the highest version wins, and at equal versions a removal does.
@@ -86,19 +113,19 @@ func resolveWrite(current, incoming registerValue, hasEqualPayload bool) pb.Outc
 	}
 }
 
-func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Timestamp, ignoredVersion int64) (*pb.WriteResult, error) {
 	document, err := b.takeDocument(operation.Org, operation.Id)
 	if err != nil {
 		return nil, err
 	}
 	var contentOutcome, aclOutcome pb.Outcome
 	if operation.Kind != pb.OperationKind_OPERATION_KIND_SET_ACL {
-		contentOutcome = resolveWrite(registerValue{document.Version, !document.IsLive()},
+		contentOutcome = resolveWrite(registerValue{document.Version, !document.IsLive()}.ignoreVersion(ignoredVersion),
 			registerValue{operation.Version, operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE},
 			bytes.Equal(document.TextDigest, operation.Content.GetTextDigest()) && bytes.Equal(document.Attributes, operation.Content.GetAttributes()))
 	}
 	if acl := operation.Acl; acl != nil {
-		aclOutcome = resolveWrite(registerValue{version: document.Acl.GetVersion()}, registerValue{version: acl.Version},
+		aclOutcome = resolveWrite(registerValue{version: document.Acl.GetVersion()}.ignoreVersion(ignoredVersion), registerValue{version: acl.Version},
 			slices.Equal(document.Acl.GetAllow(), acl.Allow) && slices.Equal(document.Acl.GetDeny(), acl.Deny))
 	}
 	switch {
@@ -136,8 +163,7 @@ func (b *Batch) writeDocument(document Document, operation *pb.Operation, timest
 		document.TextBytes, document.TextDigest, document.Attributes = content.GetTextBytes(), content.GetTextDigest(), content.GetAttributes()
 	}
 	if previousText.Timestamp != 0 && previousText != document.GetTextKey() {
-		b.garbage = append(b.garbage, garbageItem{key: previousText, textBytes: previousTextBytes})
-		errs = append(errs, b.batch.Set(previousText.encode(tableGarbage), nil, nil))
+		errs = append(errs, b.discardText(previousText, previousTextBytes))
 	}
 	// Both registers share one position while they hold the same put.
 	for _, previous := range slices.Compact(previousTimestamps) {
@@ -149,13 +175,19 @@ func (b *Batch) writeDocument(document Document, operation *pb.Operation, timest
 	return errors.Join(append(errs, b.writeRegister(document.encodeKey(), document.StoredDocument, timestamp))...)
 }
 
-func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+// discardText leaves a text to the sweep.
+func (b *Batch) discardText(key TextKey, textBytes uint32) error {
+	b.garbage = append(b.garbage, garbageItem{key: key, textBytes: textBytes})
+	return b.batch.Set(key.encode(tableGarbage), nil, nil)
+}
+
+func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Timestamp, ignoredVersion int64) (*pb.WriteResult, error) {
 	membership, err := b.getMembership(operation.Org, operation.Id, operation.Principal)
 	if err != nil {
 		return nil, err
 	}
 	isRemoval := operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
-	outcome := resolveWrite(registerValue{membership.Version, membership.Removed}, registerValue{operation.Version, isRemoval}, true)
+	outcome := resolveWrite(registerValue{membership.Version, membership.Removed}.ignoreVersion(ignoredVersion), registerValue{operation.Version, isRemoval}, true)
 	if outcome == pb.Outcome_OUTCOME_APPLIED {
 		previous := membership.Timestamp
 		membership.Version, membership.Timestamp, membership.Removed = operation.Version, uint64(timestamp), isRemoval

@@ -47,11 +47,15 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		}
 		return nil
 	})
+	mergeErasures(response, state, request)
 	return response, err
 }
 
 // buildChange returns the operation that reproduces the register written at timestamp.
 func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation, error) {
+	if registerKey[0] == tableResets {
+		return r.buildReset(registerKey)
+	}
 	var org, id, principal []byte
 	if registerKey[0] == tableMemberships {
 		if err := decodeRegisterKey(registerKey, &org, &id, &principal); err != nil {
@@ -75,7 +79,7 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation
 	case err != nil:
 		return nil, err
 	case document.ContentTimestamp == timestamp && document.IsLive():
-		return r.BuildPut(document)
+		return r.buildPutChange(document)
 	case document.ContentTimestamp == timestamp:
 		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: document.Org, Id: document.ID, Version: document.Version}, nil
 	case document.AclTimestamp == timestamp:

@@ -17,6 +17,7 @@ const (
 	tableGarbage       = 'g'
 	tableMemberships   = 'm'
 	tablePositions     = 'p'
+	tableResets        = 'r'
 	tablePartitions    = 's'
 	tableTexts         = 't'
 	tableFormat        = 'v'
@@ -103,6 +104,6 @@ func getRangeSpan(table byte, keys keyspace.Range) pebble.KeyRange {
 func getDataSpans(keys keyspace.Range) []pebble.KeyRange {
 	return []pebble.KeyRange{
 		getRangeSpan(tableDocuments, keys), getRangeSpan(tableGarbage, keys), getRangeSpan(tableMemberships, keys),
-		getRangeSpan(tableTexts, keys),
+		getRangeSpan(tableResets, keys), getRangeSpan(tableTexts, keys),
 	}
 }

@@ -61,9 +61,13 @@ func (w *Writer) ApplyOperation(operation *pb.Operation) (*pb.WriteResult, []sto
 	w.t.Helper()
 	batch := w.NewBatch(Partition)
 	w.State.AppliedIndex++
-	w.State.Clock++
+	if w.State.Clock++; operation.StuckVersion != 0 {
+		w.State.Clock++
+	}
+	batch.Erasures = w.State.Erasures
 	result, err := batch.ApplyOperation(operation, keyspace.Timestamp(w.State.Clock))
 	Check(w.t, err)
+	w.State.Erasures = batch.Erasures
 	Check(w.t, batch.Commit(w.State))
 	Check(w.t, batch.Close())
 	return result, batch.Updates

@@ -1,0 +1,85 @@
+package router
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// maxConcurrentErasures bounds the partitions that erase an organization at a time.
+const maxConcurrentErasures = 32
+
+func (s *server) handleEraseOrg(ctx context.Context, x *exchange) (response, error) {
+	result, err := s.eraseOrg(ctx, x.org)
+	return response{body: &result}, err
+}
+
+// eraseOrg erases the home partition last. It holds the memberships, and without them a user would
+// pass the deny lists of the documents that remain elsewhere.
+func (s *server) eraseOrg(ctx context.Context, org string) (writeResultJSON, error) {
+	keys := keyspace.GetOrgRange(org)
+	result, err := followSplits(ctx, s, keys, func(current *clustermap.Map) (writeResultJSON, error) {
+		partitions := current.FindPartitions(keys)
+		var calls errgroup.Group
+		calls.SetLimit(maxConcurrentErasures)
+		for _, partition := range partitions[1:] {
+			calls.Go(func() error {
+				_, err := s.erasePartition(ctx, partition, org)
+				return err
+			})
+		}
+		if err := calls.Wait(); err != nil {
+			return writeResultJSON{}, err
+		}
+		return s.erasePartition(ctx, partitions[0], org)
+	})
+	s.logger.Warn("erasure of an organization", "org", org, "result", result.Result, "error", err)
+	if err != nil {
+		// Some partitions may have erased their part, so no error means "not applied".
+		return result, apierror.New(apierror.Unavailable, "the erasure is incomplete, repeat it: %s", apierror.Convert(err).Detail)
+	}
+	return result, nil
+}
+
+// erasePartition fails with WrongRange unless the partition holds all keys of org that the map assigns to it.
+func (s *server) erasePartition(ctx context.Context, partition *clustermap.Partition, org string) (writeResultJSON, error) {
+	keys := keyspace.GetOrgRange(org)
+	keys.First.DocumentHash, keys.Last.DocumentHash = partition.Range.GetDocumentHashes(keys.First.OrgHash)
+	operation := &pb.Operation{Kind: kindEraseOrg, Org: org, Version: 1, Range: keys.Encode()}
+	results, err := s.writeRecord(ctx, partition.ID, pb.WriteClass_WRITE_CLASS_PERMISSION, []*pb.Operation{operation})
+	if err != nil {
+		return writeResultJSON{}, err
+	}
+	return formatWriteResult(partition.ID, operation, results[0])
+}
+
+// takeErasures returns the erase_org lines, which belong to no single partition, and the other valid lines.
+func takeErasures(items []bulkItem) (erasures, others []*bulkItem) {
+	for i := range items {
+		if item := &items[i]; item.operation.GetKind() == kindEraseOrg {
+			erasures = append(erasures, item)
+		} else if item.operation != nil {
+			others = append(others, item)
+		}
+	}
+	return erasures, others
+}
+
+// writeErasures sets the outcome of erasures. The first error fails the remaining ones.
+func (s *server) writeErasures(ctx context.Context, erasures []*bulkItem) {
+	for i, item := range erasures {
+		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		result, err := s.eraseOrg(ctx, item.operation.Org)
+		cancel()
+		if err != nil {
+			failItems(erasures[i:], err)
+			return
+		}
+		item.setOutcome(result, nil)
+	}
+}
