@@ -28,3 +28,5 @@ clusters, and identical means to three decimals in the engine comparison.
   index, for which OpenSearch lists no replica.
 - Warming a JVM with the live load failed: it never caught up with the open-loop arrivals, probably because the request threads
   starved the JIT compilers. The warm-up now uses 16 or 32 closed-loop clients.
+- The plain highlighter, tried for indexes without term vectors, made some probe queries fail with `unsupported_operation_exception`.
+  Runs with the other highlighters never showed that error, so it was dropped; the cause was not traced.

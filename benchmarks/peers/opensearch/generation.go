@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/client"
@@ -17,6 +18,8 @@ type generation struct {
 	// built is closed once the index can serve or err is set.
 	built chan struct{}
 	err   error
+	// isAnnounced is set once a client has been told that the index is built.
+	isAnnounced atomic.Bool
 }
 
 func (g *Gateway) addGeneration(name string, scheme json.RawMessage) *generation {
@@ -55,6 +58,9 @@ func (g *Gateway) describeGeneration(ctx context.Context, index *generation) (cl
 	description.State = client.StateReady
 	if index.Name == g.getRoute().Active {
 		description.State = client.StateActive
+	}
+	if !index.isAnnounced.Swap(true) {
+		return description, nil // The build has just refreshed it, and the rebuild clock is running.
 	}
 	return description, g.refreshIndex(ctx, index.Name)
 }

@@ -19,10 +19,10 @@ const (
 	maxHighlightedPhrases = 16
 )
 
-// buildHighlight avoids the default, unified highlighter, whose search for sentence boundaries
-// costs several times as much as the rest of a query.
+// buildHighlight uses the default, unified highlighter only without term vectors: its search for
+// sentence boundaries costs several times as much as the rest of a query.
 func (c *IndexConfig) buildHighlight() object {
-	body := object{"type": "plain", "number_of_fragments": 1, "fragment_size": snippetLength}
+	body := object{"number_of_fragments": 1, "fragment_size": snippetLength}
 	if c.HasTermVectors {
 		body["type"], body["phrase_limit"] = "fvh", maxHighlightedPhrases
 	}
