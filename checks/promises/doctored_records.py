@@ -1,0 +1,109 @@
+"""Proves that the checker can fail: each edit of a passing record must violate its promise."""
+
+import copy
+from collections.abc import Callable
+
+from http_client import Json
+from record_checker import RecordChecker
+from verdict import Verdict
+
+CONTENT: Json = {"title": "VPN", "body": "resetting tokens", "attributes": {"status": "open"}}
+# ln((N + 1) / (df + 1)) = 0 and tf = length = 1, so the score of the query "vpn" in g1 is 1.
+HIT: Json = {"id": "d", "version": 2, "score": 1.0, "title": "VPN", "snippet": "resetting tokens", "highlights": []}
+Record = dict[str, Json]
+
+
+def make_record() -> Record:
+    """Returns named events that run one after the other, and keep every promise."""
+    def make_write(operation: str, version: int, status: int = 200, **fields: object) -> tuple[str, Json, int, Json]:
+        return "write", {"op": operation, "org": "o", "version": version, **fields}, status, {
+            "result": "applied", "version": version}
+
+    def make_search(hits: list[Json], generation: str = "g1") -> tuple[str, Json, int, Json]:
+        return "search", {"org": "o", "query": "vpn", "user": "u", "limit": 10}, 200, {
+            "generation": generation, "stale": False, "hits": hits}
+
+    steps = {
+        "gate": ("gate", {}, 409, {"code": "gate_failed"}),
+        "put 1": make_write("put", 1, id="d", **CONTENT),
+        "put 2": make_write("put", 2, id="d", **CONTENT),
+        "refused put": make_write("put", 3, 429, id="d", **CONTENT),
+        "acl": make_write("set_acl", 1, id="d", allow=["group:outer"], deny=["group:banned"]),
+        "nest": make_write("add_member", 1, group="outer", principal="group:inner"),
+        "join": make_write("add_member", 1, group="inner", principal="user:u"),
+        "search": make_search([HIT]),
+        "get": ("get", {"org": "o", "id": "d", "user": None}, 200, {"id": "d", "version": 2, **CONTENT, "acl": {
+            "version": 1, "allow": ["group:outer"], "deny": ["group:banned"]}}),
+        "leave": make_write("remove_member", 1, group="inner", principal="user:u"),
+        "search after leave": make_search([]),
+        "rejoin": make_write("add_member", 2, group="inner", principal="user:u"),
+        "ban": make_write("add_member", 1, group="banned", principal="group:inner"),
+        "search after ban": make_search([]),
+        "unban": make_write("remove_member", 2, group="banned", principal="group:inner"),
+        "delete": make_write("delete", 2, id="d"),
+        "search after delete": make_search([]),
+        "cutover": ("switch", {"path": "/v1/generations/g2/cutover", "target": "g2", "orgs": None}, 200, {"active": "g2"}),
+        "search after cutover": make_search([], "g2"),
+        "route": ("route", {}, 200, {"active": "g2", "epoch": 2}),
+        "rollback": ("switch", {"path": "/v1/rollback", "target": "g1", "orgs": None}, 200, {"active": "g1"})}
+    changes = [steps[name][1] | {"position": str(index)}
+               for index, name in enumerate(["acl", "nest", "rejoin", "unban", "delete"])]
+    steps["feed"] = ("feed", {"after": ""}, 200, {"changes": changes, "next": "9", "caught_up": True})
+    record = copy.deepcopy({
+        name: {"kind": kind, "request": request, "status": status, "response": response,
+               "start": 100 * index, "end": 100 * index + 1}
+        for index, (name, (kind, request, status, response)) in enumerate(steps.items())})
+    record["fault"] = record["refused put"] | {"kind": "fault", "request": {"name": "kill_node"}, "response": {"exited": []}}
+    return record
+
+
+def edit_response(name: str, **fields: object) -> Callable[[Record], None]:
+    return lambda record: record[name]["response"].update(fields)
+
+
+def show_version_written_after_revocation(record: Record) -> None:
+    """One long query spans a revocation and a later put, and returns that put."""
+    put = record["refused put"]
+    record["late put"] = put | {"status": 200, "start": record["leave"]["end"] + 1, "end": record["leave"]["end"] + 2}
+    record["search"]["end"] = record["leave"]["end"] + 3
+    record["search"]["response"]["hits"] = [HIT | {"version": 3}]
+
+
+EDITS: list[tuple[str, Callable[[Record], None]]] = [
+    ("no older version", edit_response("search", hits=[HIT | {"version": 1}], stale=True)),
+    ("no older version", edit_response("get", version=1)),
+    ("no refused or unsent write is shown", edit_response("search", hits=[HIT | {"version": 3}])),
+    ("no deleted document", edit_response("search after delete", hits=[HIT], stale=True)),
+    ("no leak", edit_response("search after leave", hits=[HIT], stale=True)),
+    ("no leak", edit_response("search after ban", hits=[HIT])),
+    ("no leak", show_version_written_after_revocation),
+    ("no lost write", lambda record: record["get"].update(status=404)),
+    ("no lost write", edit_response("get", acl=None)),
+    ("fresh answer is complete", edit_response("search", hits=[])),
+    ("scores and top hits", edit_response("search", hits=[HIT | {"score": 1.0002}])),
+    ("hit matches in the named generation", lambda record: record["search"]["request"].update(query="token")),
+    ("content belongs to its version", edit_response("search", hits=[HIT | {"snippet": "printer"}])),
+    ("highlights mark query terms", edit_response("search", hits=[HIT | {"highlights": [[0, 9]]}])),
+    ("hits are ordered and distinct", edit_response("search", hits=[HIT, HIT])),
+    ("no earlier route", edit_response("search after cutover", generation="g1")),
+    ("route", edit_response("route", active="g1")),
+    ("gate refuses a paused generation", edit_response("gate", code=None)),
+    ("highest version wins", edit_response("delete", result="superseded")),
+    ("feed misses nothing", lambda record: record["feed"]["response"]["changes"].pop()),
+    ("feed is ordered", lambda record: record["feed"]["response"]["changes"].reverse()),
+    ("no process exits by itself", edit_response("fault", exited=["node1"])),
+    ("documented status", lambda record: record["search"].update(status=500)),
+    ("timing: rollback within 30 s", lambda record: record["rollback"].update(end=record["rollback"]["end"] + 30)),
+    ("timing: not stale without a fault", edit_response("search", stale=True))]
+
+
+def check_doctored_records() -> Verdict:
+    verdict = Verdict()
+    violations = RecordChecker(list(make_record().values())).check_events().violations
+    verdict.add_check("the unedited record passes", not violations, violations)
+    for promise, apply_edit in EDITS:
+        record = make_record()
+        apply_edit(record)
+        violations = RecordChecker(list(record.values())).check_events().violations
+        verdict.add_check("a doctored record fails", promise in violations, promise, violations)
+    return verdict

@@ -1,0 +1,213 @@
+"""Checks a record against the promises. No fault excuses anything but the timing promises."""
+
+import itertools
+import math
+
+from http_client import Json
+from reference_search import Query, analyze_text
+from registers import INITIAL_RANK, Model, Rank, RegisterKey, split_line
+from verdict import TIMING_PREFIX, Verdict
+
+SCORE_TOLERANCE = 1e-4
+MAX_CONTENT_STATES = 8
+RECOVERY_SECONDS = 1
+ALLOWED_STATUSES = {"write": {200}, "get": {200, 404}, "search": {200}, "feed": {200}, "route": {200},
+                    "admin": {200, 201, 202, 409}}
+
+
+class RecordChecker:
+    def __init__(self, events: list[Json]) -> None:
+        self.events = sorted(events, key=lambda event: event["end"])
+        self.verdict = Verdict()
+        self.model = Model()
+        self.faults = [event for event in self.events if event["kind"] == "fault"]
+        self.switches = [event for event in self.events if event["kind"] == "switch"]
+        self.routes: list[Json] = []
+        self.feed_ranks: dict[RegisterKey, Rank] = {}
+        for event in events:
+            if event["kind"] == "write" and not 400 <= event["status"] < 500:
+                self.model.add_attempt(event["request"], event["start"])
+
+    def check_events(self) -> Verdict:
+        for event in self.events:
+            kind, status = event["kind"], event["status"]
+            if kind in ALLOWED_STATUSES:
+                self.check_status(event)
+            if kind not in ALLOWED_STATUSES or (kind != "admin" and status in ALLOWED_STATUSES[kind]):
+                getattr(self, f"check_{kind}")(event)
+        return self.verdict
+
+    def overlaps_fault(self, event: Json, name: str = "") -> bool:
+        return any(fault["start"] < event["end"] and event["start"] < fault["end"] + RECOVERY_SECONDS
+                   for fault in self.faults if name in fault["request"]["name"])
+
+    def check_status(self, event: Json) -> None:
+        status = event["status"]
+        is_not_ready = event["response"].get("code") == "generation_not_ready" and "g2" in (
+            event["request"].get("generation"), event["request"].get("cursor_generation"))
+        # The scenario never pauses g2 after the first switch.
+        is_not_ready = is_not_ready and not any(switch["end"] < event["start"] for switch in self.switches)
+        self.verdict.add_check("documented status", is_not_ready or status in ALLOWED_STATUSES[event["kind"]]
+                               or status in (0, 429, 503), event)
+        if status == 503 and not self.overlaps_fault(event, "pause_router"):
+            self.verdict.add_check(TIMING_PREFIX + "503 within 10 s", event["end"] - event["start"] <= 10, event)
+        if not self.overlaps_fault(event):
+            self.verdict.add_check(TIMING_PREFIX + "served without a fault", status not in (0, 429, 503), event)
+
+    def check_fault(self, event: Json) -> None:
+        self.verdict.add_check("no process exits by itself", not event["response"]["exited"], event)
+
+    def check_abort(self, event: Json) -> None:
+        self.verdict.add_check("run completes", False, event["response"]["detail"])
+
+    def check_gate(self, event: Json) -> None:
+        self.verdict.add_check("gate refuses a paused generation", event["response"].get("code") == "gate_failed", event)
+
+    def check_switch(self, event: Json) -> None:
+        if event["status"] == 200 and not event["request"]["orgs"]:
+            self.verdict.add_check("route", event["response"]["active"] == event["request"]["target"], event)
+        if event["request"]["path"] == "/v1/rollback":
+            self.verdict.add_check(TIMING_PREFIX + "rollback within 30 s", event["end"] - event["start"] <= 30, event)
+
+    def get_possible_generations(self, org: str | None, event: Json) -> set[str]:
+        generations = {"g1"}
+        for switch in self.switches:
+            if switch["start"] < event["end"] and org in (switch["request"]["orgs"] or [org]):
+                is_complete = switch["status"] == 200 and switch["end"] < event["start"]
+                generations = {switch["request"]["target"]} | (set() if is_complete else generations)
+        return generations
+
+    def check_route(self, event: Json) -> None:
+        epoch = max((route["response"]["epoch"] for route in self.routes if route["end"] < event["start"]), default=0)
+        self.verdict.add_check("route", event["response"]["epoch"] >= epoch and event["response"]["active"]
+                               in self.get_possible_generations(None, event), event)
+        self.routes.append(event)
+
+    def check_write(self, event: Json) -> None:
+        response = event["response"]
+        for index, (key, rank, _) in enumerate(split_line(event["request"])):
+            register = self.model.registers[key]
+            lower_bound = register.get_lower_bound(event["start"])
+            result = response.get("acl_result" if index else "result")
+            held = [other for other in register.get_possible_ranks(event["start"], event["end"])
+                    if (other > rank if result == "superseded" else other == rank)
+                    and (index or other[0] == response["version"])]
+            is_valid = held and result in ("applied", "duplicate", "superseded") and (
+                result != "applied" or lower_bound < rank)
+            self.verdict.add_check("highest version wins", is_valid, key, lower_bound, event)
+            register.raise_lower_bound(min(held, default=rank), event["end"])
+
+    def check_value(self, key: RegisterKey, rank: Rank, event: Json) -> bool:
+        """Checks that the register can have held rank during event, and notes that it was shown."""
+        register = self.model.registers[key]
+        lower_bound = register.get_lower_bound(event["start"])
+        if not self.verdict.add_check("no refused or unsent write is shown",
+                                      register.start_times.get(rank, math.inf) < event["end"], key, rank, event):
+            return False
+        self.verdict.add_check("no deleted document", rank >= lower_bound or not lower_bound[1], key, lower_bound, event)
+        self.verdict.add_check("no older version", rank >= lower_bound or lower_bound[1], key, lower_bound, event)
+        register.raise_lower_bound(rank, event["end"])
+        return True
+
+    def check_permission(self, document_id: str, rank: Rank, event: Json) -> None:
+        org, user = event["request"]["org"], event["request"]["user"]
+        self.verdict.add_check("no leak", self.model.may_read(org, document_id, rank, user, event["start"], event["end"]),
+                               document_id, event)
+
+    def check_get(self, event: Json) -> None:
+        org, document_id, user = (event["request"][name] for name in ("org", "id", "user"))
+        interval = event["start"], event["end"]
+        principals = self.model.resolve_principals(org, user or "", *interval)
+        if event["status"] == 404:
+            register = self.model.registers["content", org, document_id]
+            tombstones = [rank for rank in register.get_possible_ranks(*interval) if rank[1]]
+            is_hidden = user and not self.model.must_read(org, document_id, principals, *interval)
+            self.verdict.add_check("no lost write", tombstones or is_hidden, event)
+            if tombstones and not user:
+                register.raise_lower_bound(tombstones[0], event["end"])
+            return
+        if not event["response"].get("acl"):
+            acl_register = self.model.registers["acl", org, document_id]
+            self.verdict.add_check("no lost write", acl_register.get_lower_bound(event["start"]) == INITIAL_RANK, event)
+        for key, rank, value in split_line(event["response"] | {"op": "put", "org": org}):
+            if self.check_value(key, rank, event):
+                self.verdict.add_check("content belongs to its version", value == self.model.registers[key].values[rank], event)
+                if user and key[0] == "content":
+                    self.check_permission(document_id, rank, event)
+
+    def check_feed(self, event: Json) -> None:
+        page, after = event["response"], event["request"]["after"]
+        if not after:
+            self.feed_ranks = {}
+        positions = [after] + [change["position"] for change in page["changes"]]
+        self.verdict.add_check("feed is ordered", positions == sorted(set(positions)) and page["next"] >= positions[-1], event)
+        for change in page["changes"]:
+            for key, rank, value in split_line(change):
+                register = self.model.registers[key]
+                self.verdict.add_check("no refused or unsent write is shown", register.start_times.get(rank, math.inf)
+                                       < event["end"] and register.values[rank] == value, change)
+                self.feed_ranks[key] = max(rank, self.feed_ranks.get(key, INITIAL_RANK))
+                register.raise_lower_bound(rank, event["end"])
+        if page["caught_up"]:
+            missing = [(key, register.get_lower_bound(event["start"])) for key, register in self.model.registers.items()
+                       if self.feed_ranks.get(key, INITIAL_RANK) < register.get_lower_bound(event["start"])]
+            self.verdict.add_check("feed misses nothing", not missing, missing, event)
+
+    def check_search(self, event: Json) -> None:
+        request, response = event["request"], event["response"]
+        org, hits, generation = request["org"], response["hits"], response["generation"]
+        named = request.get("cursor_generation") or request.get("generation")
+        expected = {named} if named else self.get_possible_generations(org, event)
+        self.verdict.add_check("no earlier route", generation in expected, expected, event)
+        order = [(-hit["score"], hit["id"].encode()) for hit in hits]
+        self.verdict.add_check("hits are ordered and distinct", order == sorted(order)
+                               and len({hit["id"] for hit in hits}) == len(hits) <= request["limit"], event)
+        if not self.overlaps_fault(event):
+            self.verdict.add_check(TIMING_PREFIX + "not stale without a fault", not response["stale"], request)
+        query = Query(generation, request)
+        for hit in hits:
+            key, rank = ("content", org, hit["id"]), (hit["version"], False)
+            if self.check_value(key, rank, event):
+                self.check_permission(hit["id"], rank, event)
+                self.check_hit(query, hit, self.model.registers[key].values[rank] or {})
+        if not response["stale"] and "cursor" not in request:
+            self.check_ranking(query, event)
+
+    def check_hit(self, query: Query, hit: Json, content: Json) -> None:
+        self.verdict.add_check("hit matches in the named generation", query.matches_document(content), query.request, hit)
+        snippet = hit.get("snippet", "")
+        self.verdict.add_check("content belongs to its version", hit.get("title", "") == content["title"]
+                               and (snippet in content["body"] or snippet in content["title"]), hit, content)
+        for start, end in hit.get("highlights") or []:
+            encoded = snippet.encode()
+            words = encoded[encoded.rfind(b" ", 0, start) + 1:end + (encoded[end:] + b" ").find(b" ")].decode(errors="replace")
+            is_partial = any(word not in content["body"].split() + content["title"].split() for word in words.split())
+            self.verdict.add_check("highlights mark query terms", 0 <= start < end <= len(encoded) and (
+                is_partial or query.scored_terms.intersection(analyze_text(query.generation, words))), query.request, hit)
+
+    def check_ranking(self, query: Query, event: Json) -> None:
+        org, interval = event["request"]["org"], (event["start"], event["end"])
+        principals = self.model.resolve_principals(org, event["request"]["user"], *interval)
+        hits = {hit["id"]: hit for hit in event["response"]["hits"]}
+        contents = {document_id: self.model.registers["content", org, document_id].get_possible_values(*interval)
+                    for document_id in self.model.document_ids[org]}
+        omitted = [document_id for document_id, values in contents.items() if document_id not in hits
+                   and all(map(query.matches_document, values))
+                   and self.model.must_read(org, document_id, principals, *interval)]
+        has_more = len(hits) == event["request"]["limit"] and event["response"].get("next_cursor")
+        self.verdict.add_check("fresh answer is complete", has_more or not omitted, omitted, event)
+        state_count = math.prod(map(len, contents.values()))
+        if not hits or not 1 <= state_count <= MAX_CONTENT_STATES:
+            return
+        # The hits are scored as the versions that they name, with the statistics of any possible state.
+        scored = {document_id: contents[document_id][0] for document_id in omitted if len(contents[document_id]) == 1}
+        scored |= {document_id: self.model.registers["content", org, document_id].values.get((hit["version"], False))
+                   for document_id, hit in hits.items()}
+        lowest_score = min(hit["score"] for hit in hits.values())
+        for state in itertools.product(*contents.values()):
+            scores = query.compute_scores({key: value for key, value in zip(contents, state) if value},
+                                          {key: value for key, value in scored.items() if value})
+            is_equal = all(math.isclose(hit["score"], scores.get(key, -1), rel_tol=SCORE_TOLERANCE) for key, hit in hits.items())
+            if is_valid := is_equal and all(scores.get(key, 0) <= lowest_score * (1 + SCORE_TOLERANCE) for key in omitted):
+                break
+        self.verdict.add_check("scores and top hits" + (" during edits" if state_count > 1 else ""), is_valid, scores, event)

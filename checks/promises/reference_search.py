@@ -1,0 +1,107 @@
+"""Brute-force matching and scoring, written from docs/api.md for the words in VOCABULARY."""
+
+import functools
+import math
+import re
+
+from http_client import Json
+
+WINDOW_SIZE, WINDOW_OVERLAP = 8, 3
+SECOND_SCHEME: Json = {
+    "analyzer": {"tokenizer": "unicode",
+                 "filters": ["split_identifiers", "lowercase", "fold_accents", "cjk_bigrams", "stem_english"]},
+    "chunker": {"type": "window", "size": WINDOW_SIZE, "overlap": WINDOW_OVERLAP},
+    "scorer": {"type": "bm25", "k1": 1.2, "b": 0.75, "title_boost": 2}}
+# The terms under SECOND_SCHEME. Most words match other documents in g1, which exposes a mixed answer.
+VOCABULARY = {
+    "vpn": "vpn", "VPN": "vpn", "token": "token", "tokens": "token", "reset": "reset", "resetting": "reset",
+    "printer": "printer", "printers": "printer", "Café": "cafe", "cafe": "cafe", "accessKey": "access key",
+    "key": "key", "mail_loop": "mail loop", "loops": "loop", "utf8": "utf 8", "東京都": "東京 京都", "京都": "京都"}
+Terms = tuple[str, ...]
+
+
+@functools.cache
+def analyze_text(generation: str, text: str) -> Terms:
+    if generation == "g1":
+        return tuple(re.findall(r"[^\W_]+", text.lower()))
+    return tuple(term for word in text.split() for term in VOCABULARY[word].split())
+
+
+@functools.cache
+def cut_chunks(generation: str, body: str) -> list[Terms]:
+    terms = analyze_text(generation, body)
+    if generation == "g1" or not terms:
+        return [terms] if terms else []
+    starts = range(0, max(1, len(terms) - WINDOW_OVERLAP), WINDOW_SIZE - WINDOW_OVERLAP)
+    return [terms[start:start + WINDOW_SIZE] for start in starts]
+
+
+def contains_phrase(fields: list[Terms], phrase: Terms) -> bool:
+    return any(terms[index:index + len(phrase)] == phrase for terms in fields for index in range(len(terms)))
+
+
+def matches_filter(attributes: Json, conditions: Json) -> bool:
+    for name, condition in conditions.items():
+        value = attributes.get(name, [])
+        elements = value if isinstance(value, list) else [value]
+        if isinstance(condition, dict):
+            is_match = any(condition["gte"] <= element < condition["lt"] for element in elements)
+        else:
+            is_match = any(element in (condition if isinstance(condition, list) else [condition])
+                           for element in elements)
+        if not is_match:
+            return False
+    return True
+
+
+class Query:
+    def __init__(self, generation: str, request: Json) -> None:
+        self.generation = generation
+        self.request = request
+        self.phrases = [analyze_text(generation, text) for text in re.findall(r'"([^"]*)"', request["query"])]
+        words = re.sub(r'"[^"]*"', " ", request["query"]).split()
+        self.exclusions = [analyze_text(generation, word[1:]) for word in words if word[0] == "-"]
+        self.bare_terms = {term for word in words if word[0] != "-" for term in analyze_text(generation, word)}
+        self.scored_terms = self.bare_terms.union(*self.phrases)
+
+    def matches_document(self, content: Json | None) -> bool:
+        if content is None or not matches_filter(content["attributes"], self.request.get("filter", {})):
+            return False
+        fields = [analyze_text(self.generation, content[name]) for name in ("title", "body")]
+        if any(contains_phrase(fields, phrase) for phrase in self.exclusions):
+            return False
+        if not all(contains_phrase(fields, phrase) for phrase in self.phrases):
+            return False
+        present_terms = self.bare_terms.intersection(fields[0] + fields[1])
+        if self.request.get("operator") == "or":
+            return bool(self.phrases or present_terms)
+        return present_terms == self.bare_terms
+
+    def compute_scores(self, documents: dict[str, Json], scored: dict[str, Json] | None = None) -> dict[str, float]:
+        """Scores the matches in scored (by default documents) with the term statistics of documents."""
+        titles = FieldStatistics(self, [analyze_text(self.generation, item["title"]) for item in documents.values()])
+        chunks = FieldStatistics(
+            self, [chunk for item in documents.values() for chunk in cut_chunks(self.generation, item["body"])])
+        title_boost = 1 if self.generation == "g1" else 2
+        return {document_id: title_boost * titles.sum_weights(analyze_text(self.generation, content["title"]))
+                + max(map(chunks.sum_weights, cut_chunks(self.generation, content["body"])), default=0)
+                for document_id, content in (scored or documents).items() if self.matches_document(content)}
+
+
+class FieldStatistics:
+    def __init__(self, query: Query, fields: list[Terms]) -> None:
+        self.uses_tfidf = query.generation == "g1"
+        self.field_count = len(fields)
+        self.average_length = sum(map(len, fields)) / max(1, len(fields))
+        self.frequencies = {term: sum(term in terms for terms in fields) for term in query.scored_terms}
+
+    def sum_weights(self, terms: Terms) -> float:
+        total = 0.0
+        for term, df in self.frequencies.items():
+            tf = terms.count(term)
+            if tf and self.uses_tfidf:
+                total += (1 + math.log((self.field_count + 1) / (df + 1))) * math.sqrt(tf / len(terms))
+            elif tf:
+                total += (math.log(1 + (self.field_count - df + 0.5) / (df + 0.5))
+                          * tf / (tf + 1.2 * (0.25 + 0.75 * len(terms) / self.average_length)))
+        return total
