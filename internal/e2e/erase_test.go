@@ -63,6 +63,30 @@ func TestErasureSurvivesSplitsRestartsAndReplay(t *testing.T) {
 	kept.requireActiveAnswers(oldGeneration)
 }
 
+// Writes race with the erasure, and a build that began before it must still pass the gate.
+func TestErasureDuringWritesAndBuildLeavesNothing(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"erased": 3}})
+	erased := f.newOrganization("erased")
+	erased.loadDocuments(1500)
+	f.createNewGeneration(false)
+	writeError := make(chan error, 1)
+	go func() {
+		for index := 0; ; index++ {
+			if err := erased.sendOperations(erased.newChange(index)); err != nil {
+				writeError <- err
+				return
+			}
+		}
+	}()
+	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.EraseOrg(f.ctx, erased.name) })
+	requireNoError(t, err)
+	requireCode(t, <-writeError, client.CodeOrgErased)
+	erased.requireErased()
+	f.waitUntilNewGenerationIsReady()
+	f.cutOver()
+	erased.requireErased()
+}
+
 func TestRepairLowersStuckVersionsInSourceAndCopy(t *testing.T) {
 	const stuckVersion = math.MaxInt64
 	source := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 2}})

@@ -29,9 +29,10 @@ func (s *server) handleListRecentQueries(context.Context, *exchange) (response, 
 	return response{body: &recentQueriesJSON{s.sample.ListQueries(time.Now())}}, nil
 }
 
-// sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation.
+// sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
+// or is not ordered by score.
 func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
-	if query.GenerationId != 0 || query.GenerationName != "" {
+	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil {
 		return
 	}
 	sampled, now := compare.Query{Org: query.Org, User: query.User, Text: query.Query, Filter: query.Filter}, time.Now()

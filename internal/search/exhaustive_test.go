@@ -86,6 +86,44 @@ func TestHTMLSnippetIsVisibleText(t *testing.T) {
 	}
 }
 
+// Markup must change no score, and the snippet must be that of the visible text.
+func TestRandomHTMLMatchesReference(t *testing.T) {
+	hitCount := 0
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		scheme := generateScheme(t, random)
+		scheme.Analyzer.StripHTML = true
+		markup := strings.NewReplacer("\n\n", `</p><p id="vpn">`, "\n", "<br>", "é", "&eacute;", "ok", "<b>ok</b>", ", ", ",<script>reset</script> ", "東", "&#x6771;")
+		var pages, visibleDocuments []reference.Document
+		for i := range 40 {
+			document := generateDocument(random, fmt.Sprint(i))
+			pages = append(pages, reference.Document{ID: document.ID, Title: markup.Replace(document.Title), Body: markup.Replace(document.Body)})
+			document.Body = strings.TrimSpace(document.Body)
+			visibleDocuments = append(visibleDocuments, document)
+		}
+		view := buildIndex(scheme, pages...).GetView()
+		references := []*reference.Index{reference.NewIndex(scheme, pages), reference.NewIndex(scheme.WithoutHTML(), visibleDocuments)}
+		for range 20 {
+			text, matchAny := generateQuery(random), random.IntN(2) == 0
+			query := ParseQuery(scheme, text, matchAny)
+			hits := searchView(t, view, query, Options{Limit: 5})
+			for _, index := range references {
+				if err := reference.CompareHits(index.Search(text, matchAny), convertHits(hits), 5); err != nil {
+					t.Fatalf("seed=%d, query=%q: %v", seed, text, err)
+				}
+			}
+			for _, hit := range hits {
+				snippet, highlights := query.BuildSnippet(hit, []byte(pages[hit.Ordinal].Body), 0)
+				checkHighlights(t, ParseQuery(scheme.WithoutHTML(), text, matchAny), hit, visibleDocuments[hit.Ordinal].Body, snippet, highlights)
+				hitCount++
+			}
+		}
+	}
+	if hitCount < 100 {
+		t.Errorf("hitCount=%d, expected at least 100", hitCount)
+	}
+}
+
 func BenchmarkExhaustiveSearch(b *testing.B) {
 	scheme := mustParseScheme(b, analysis.InitialSchemeJSON)
 	for _, documentCount := range []int{1000, 100_000} {

@@ -16,6 +16,11 @@ func checkSnippet(t testing.TB, query *Query, hit Hit, body string) {
 	t.Helper()
 	excerptStart, excerptEnd := hit.GetExcerptRange()
 	snippet, highlights := query.BuildSnippet(hit, []byte(body[excerptStart:min(excerptEnd, len(body))]), excerptStart)
+	checkHighlights(t, query, hit, body, snippet, highlights)
+}
+
+func checkHighlights(t testing.TB, query *Query, hit Hit, body, snippet string, highlights [][2]int) {
+	t.Helper()
 	if !strings.Contains(body, snippet) || !utf8.ValidString(snippet) || len(snippet) > maxMatchBytes+utf8.UTFMax {
 		t.Fatalf("snippet=%q, expected a short part of body=%q", snippet, body)
 	}
