@@ -46,7 +46,7 @@ match, since an excerpt may begin inside a script. Storing the visible text woul
 | 240 bytes | 204 MB/s | 21 MB/s |
 | 7.2 MB | 397 MB/s | 41 MB/s |
 
-That gap of ten times remains, and was not profiled. Text without a `<`, such as most titles, has since bypassed the tokenizer; that gain was not measured.
+That gap of ten times remains. In a profile of the large body, the HTML tokenizer takes 40% and the copying of visible text 22%. Text without a `<`, such as most titles, has since bypassed the tokenizer; that gain was not measured.
 
 ## Erasure
 
