@@ -58,7 +58,9 @@ On a shared, saturated machine. One answer yields several checks.
    stayed latent while `cluster --check` passed. The node found it as the reboot began, and discarded its identity with its intact log. The others
    then waited for that identity: the control group and 7 of 10 partitions gave 503 for the remaining 2 minutes, and the running node
    was shown as `unreachable`. The guarantees list each failure as survived, and "a reboot while another voter is lost for good" as not.
-   They do not say that one corrupt byte loses a voter for good. The check was left as it is, so a seed can still meet this.
+   They do not say that one corrupt byte loses a voter for good.
+   To reproduce: write 50 documents to 3 nodes, kill all, remove their mark directories, invert the middle byte of one node's `.wal` file,
+   and restart them. `recover --lost` of that node restores service. The check was left as it is, so a seed can still meet this.
 2. **Undoing a staged rollout removed the rollback target.** After a cutover to g2, a 10% rollout of g3 and a rollback from g3, a rollback
    from g2 was `no_rollback_target`. Fixed by 8f99b02, and checked by `check_rollback_after_undone_rollout`.
 3. **Prefix queries and `strip_html` are in the contract but not implemented** at 8f99b02.
