@@ -23,7 +23,7 @@ type Range struct {
 type SearchRequest struct {
 	Query string `json:"query"`
 	// User is the ID without "user:".
-	User string `json:"user"`
+	User string `json:"user,omitempty"`
 	// Operator defaults to OperatorAnd.
 	Operator string `json:"operator,omitempty"`
 	// Limit defaults to 10.

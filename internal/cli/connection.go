@@ -28,7 +28,7 @@ type connectionFlags struct {
 
 func (f *connectionFlags) registerFlags(command *cobra.Command) {
 	command.Flags().StringVar(&f.urls, "url", "", "comma-separated router `URLs` (or $"+urlVariable+")")
-	command.Flags().StringVar(&f.token, "token", "", "admin `TOKEN` (or $"+tokenVariable+", which other users cannot see)")
+	command.Flags().StringVar(&f.token, "token", "", "bearer `TOKEN` (or $"+tokenVariable+", which other users cannot see)")
 	command.Flags().StringVar(&f.dataDirectory, "data-dir", "", "`DIR` of \"genswitch up\", to read both from its cluster.json (or $"+dataDirectoryVariable+")")
 }
 

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"log/slog"
 	"path/filepath"
 	"unicode/utf8"
 
@@ -10,7 +9,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/node"
 	"github.com/genswitch/genswitch/internal/replica"
-	"github.com/genswitch/genswitch/internal/transport"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -44,15 +42,16 @@ func newNodeCommand() *cobra.Command {
 			if markDirectory != "" && isInsideDirectory(markDirectory, dataDirectory) {
 				return newUsageError("--mark-dir %s must be outside --data-dir %s", markDirectory, dataDirectory)
 			}
-			return flags.runServer(command, func(credentials *transport.Credentials, logger *slog.Logger) error {
+			return flags.runServer(command, func(environment serverEnvironment) error {
 				return node.Run(command.Context(), node.Config{
 					DataDirectory: dataDirectory,
 					MarkDirectory: markDirectory,
 					Listen:        string(flags.listen),
 					Advertise:     advertised,
 					Join:          flags.join,
-					Credentials:   credentials,
-					Logger:        logger,
+					Credentials:   environment.credentials,
+					Logger:        environment.logger,
+					Metrics:       environment.metrics,
 					Zone:          zone,
 
 					SnapshotBytesPerSecond: int64(snapshotMiBPerSecond) << 20,

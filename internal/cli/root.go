@@ -56,11 +56,13 @@ func newRootCommand() *cobra.Command {
 		newRollbackCommand(),
 		newOrgCommand(),
 		newClusterCommand(),
+		newTokenCommand(),
 		newRecoverCommand(),
 		newCheckCommand(),
 		newChaosCommand(),
 		newDemoCommand(),
 		newBenchCommand(),
+		newVersionCommand(),
 	)
 	registerCompletions(root)
 	return root

@@ -4,18 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/internal/transport"
 )
 
-const profileHeaderTimeout = 10 * time.Second
+const diagnosticHeaderTimeout = 10 * time.Second
 
 // memberFlags are the flags of every command that talks to nodes directly.
 type memberFlags struct {
@@ -42,7 +44,9 @@ type serverFlags struct {
 	memberFlags
 	listen        addressFlag
 	profileListen addressFlag
+	metricsListen addressFlag
 	logLevel      slog.Level
+	logFormat     string
 }
 
 func (f *serverFlags) registerFlags(command *cobra.Command) {
@@ -50,49 +54,81 @@ func (f *serverFlags) registerFlags(command *cobra.Command) {
 	command.Flags().Var(&f.listen, "listen", "address to serve on; loopback if it has no host")
 	command.Flags().Var(&f.profileListen, "pprof-listen", "loopback address to serve /debug/pprof/ on")
 	command.Flags().TextVar(&f.logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
+	command.Flags().StringVar(&f.logFormat, "log-format", "text", "`FORMAT` of the log: text or json")
+	command.Flags().Var(&f.metricsListen, "metrics-listen", "address to serve Prometheus metrics on, at /metrics and without a token")
 	markFlagsRequired(command, "listen")
 }
 
-// runServer provides credentials, a logger and the optional profile endpoint around serve.
-func (f *serverFlags) runServer(command *cobra.Command, serve func(*transport.Credentials, *slog.Logger) error) error {
+// serverEnvironment is what runServer provides to a node or a router.
+type serverEnvironment struct {
+	credentials *transport.Credentials
+	// auditLogger ignores --log-level.
+	logger, auditLogger *slog.Logger
+	metrics             prometheus.Registerer
+}
+
+func (f *serverFlags) newLogger(output io.Writer, level slog.Level) *slog.Logger {
+	options := &slog.HandlerOptions{Level: level}
+	if f.logFormat == "json" {
+		return slog.New(slog.NewJSONHandler(output, options))
+	}
+	return slog.New(slog.NewTextHandler(output, options))
+}
+
+// runServer provides credentials, loggers and the optional metrics and profile endpoints around serve.
+func (f *serverFlags) runServer(command *cobra.Command, serve func(serverEnvironment) error) error {
 	// Profiles need no token and expose process memory, so they never leave the machine.
 	if f.profileListen != "" && !parseHostIP(string(f.profileListen)).IsLoopback() {
 		return newUsageError("--pprof-listen %s: expected a loopback IP address", f.profileListen)
+	}
+	if f.logFormat != "text" && f.logFormat != "json" {
+		return newUsageError("--log-format is %q, expected text or json", f.logFormat)
 	}
 	credentials, err := f.loadCredentials()
 	if err != nil {
 		return err
 	}
-	logger := slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: f.logLevel}))
+	logger, registry := f.newLogger(command.ErrOrStderr(), f.logLevel), newMetricsRegistry(command.Name())
 	slog.SetDefault(logger)
-	if f.profileListen != "" {
-		server, err := startProfileServer(string(f.profileListen), logger)
+	for _, endpoint := range []struct {
+		flag    string
+		address addressFlag
+		handler http.Handler
+	}{{"--pprof-listen", f.profileListen, newProfileHandler()}, {"--metrics-listen", f.metricsListen, newMetricsHandler(registry)}} {
+		if endpoint.address == "" {
+			continue
+		}
+		server, err := startDiagnosticServer(string(endpoint.address), endpoint.handler, logger)
 		if err != nil {
-			return fmt.Errorf("--pprof-listen: %w", err)
+			return fmt.Errorf("%s: %w", endpoint.flag, err)
 		}
 		defer func() { _ = server.Close() }()
 	}
-	err = serve(credentials, logger)
+	err = serve(serverEnvironment{credentials, logger, f.newLogger(command.ErrOrStderr(), slog.LevelInfo), registry})
 	if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
 	}
 	return err
 }
 
-func startProfileServer(address string, logger *slog.Logger) (*http.Server, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
+func newProfileHandler() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/debug/pprof/", pprof.Index)
 	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: profileHeaderTimeout}
+	return mux
+}
+
+func startDiagnosticServer(address string, handler http.Handler, logger *slog.Logger) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: diagnosticHeaderTimeout}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			logger.Error("profile server stopped", "error", err)
+			logger.Error("diagnostic server stopped", "address", address, "error", err)
 		}
 	}()
 	return server, nil

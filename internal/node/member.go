@@ -82,8 +82,13 @@ func (p *process) runMember(parent context.Context) (err error) {
 		GetLog: m.getControlLog, State: controlState,
 		Watcher: p.watcher, Pool: p.pool, Dispatcher: p.dispatcher, Logger: p.Logger,
 	})
+	if p.Metrics != nil {
+		collector := &stateCollector{m, replicas, controlService}
+		p.Metrics.MustRegister(collector)
+		defer p.Metrics.Unregister(collector)
+	}
 	var requests requestTracker
-	server := transport.NewServer(p.Credentials, requests.interceptRequest)
+	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)
 	host.RegisterService(server)
 	pb.RegisterDataServer(server, replicas)
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/changelog"
 	"github.com/genswitch/genswitch/internal/clustermap"
@@ -53,15 +55,18 @@ type Config struct {
 	Join        []string
 	Credentials *transport.Credentials
 	Logger      *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
 }
 
 // process holds what outlives a change of identity.
 type process struct {
 	Config
-	directory  *dataDirectory
-	pool       *transport.Pool
-	watcher    *clustermap.Watcher
-	dispatcher *dispatch.Dispatcher
+	directory     *dataDirectory
+	pool          *transport.Pool
+	watcher       *clustermap.Watcher
+	dispatcher    *dispatch.Dispatcher
+	countFailures grpc.UnaryServerInterceptor
 }
 
 // Run serves until ctx ends or the node is drained, and then returns nil. If the node's data is corrupt
@@ -77,7 +82,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, directory.lock.Close()) }()
 
-	p := &process{Config: config, directory: directory, pool: transport.NewPool(config.Credentials)}
+	p := &process{Config: config, directory: directory, pool: transport.NewPool(config.Credentials), countFailures: newFailureCounter(config.Metrics)}
 	defer p.pool.Close()
 	p.watcher = clustermap.NewWatcher(p.pool, config.Join, config.Logger)
 	p.dispatcher = dispatch.New(p.pool, p.watcher.GetMap)

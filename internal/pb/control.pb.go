@@ -437,8 +437,10 @@ type ClusterMap struct {
 	// The greatest ID that was reserved for a split, or 0.
 	LastPartitionId uint32       `protobuf:"varint,30,opt,name=last_partition_id,json=lastPartitionId,proto3" json:"last_partition_id,omitempty"`
 	SplitLimits     *SplitLimits `protobuf:"bytes,31,opt,name=split_limits,json=splitLimits,proto3" json:"split_limits,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The token registry, in ID order.
+	Tokens        []*TokenRecord `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -572,6 +574,13 @@ func (x *ClusterMap) GetLastPartitionId() uint32 {
 func (x *ClusterMap) GetSplitLimits() *SplitLimits {
 	if x != nil {
 		return x.SplitLimits
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetTokens() []*TokenRecord {
+	if x != nil {
+		return x.Tokens
 	}
 	return nil
 }
@@ -3038,7 +3047,7 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\fgenswitch.v1\x1a\n" +
-	"data.proto\x1a\frecord.proto\"i\n" +
+	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"i\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
@@ -3067,7 +3076,7 @@ const file_control_proto_rawDesc = "" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\x90\x06\n" +
+	"\t_if_epoch\"\xc3\x06\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3088,7 +3097,8 @@ const file_control_proto_rawDesc = "" +
 	"\rdrained_nodes\x18\x15 \x03(\v2\x16.genswitch.v1.NodeInfoR\fdrainedNodes\x12H\n" +
 	"\x10placement_policy\x18\x16 \x01(\v2\x1d.genswitch.v1.PlacementPolicyR\x0fplacementPolicy\x12*\n" +
 	"\x11last_partition_id\x18\x1e \x01(\rR\x0flastPartitionId\x12<\n" +
-	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\"\x97\x02\n" +
+	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\x121\n" +
+	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +
@@ -3270,7 +3280,8 @@ const file_control_proto_rawDesc = "" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xab\b\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\x8d\n" +
+	"\n" +
 	"\aControl\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
 	"\x0fListGenerations\x12$.genswitch.v1.ListGenerationsRequest\x1a%.genswitch.v1.ListGenerationsResponse\x12Q\n" +
@@ -3284,7 +3295,11 @@ const file_control_proto_rawDesc = "" +
 	"\bSplitOrg\x12\x1d.genswitch.v1.SplitOrgRequest\x1a\x1e.genswitch.v1.SplitOrgResponse\x12K\n" +
 	"\fRegisterNode\x12!.genswitch.v1.RegisterNodeRequest\x1a\x18.genswitch.v1.ClusterMap\x12F\n" +
 	"\tDrainNode\x12\x1e.genswitch.v1.DrainNodeRequest\x1a\x19.genswitch.v1.DrainStatus\x12I\n" +
-	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMapB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
+	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMap\x12C\n" +
+	"\vCreateToken\x12\x19.genswitch.v1.TokenRecord\x1a\x19.genswitch.v1.TokenRecord\x12O\n" +
+	"\n" +
+	"ListTokens\x12\x1f.genswitch.v1.ListTokensRequest\x1a .genswitch.v1.ListTokensResponse\x12J\n" +
+	"\vRevokeToken\x12 .genswitch.v1.RevokeTokenRequest\x1a\x19.genswitch.v1.TokenRecordB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -3355,11 +3370,15 @@ var file_control_proto_goTypes = []any{
 	(*KeyRange)(nil),                   // 52: genswitch.v1.KeyRange
 	(*Configuration)(nil),              // 53: genswitch.v1.Configuration
 	(*SplitLimits)(nil),                // 54: genswitch.v1.SplitLimits
-	(*Rollout)(nil),                    // 55: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 56: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 57: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 58: genswitch.v1.VerifyResponse
-	(*AppendResponse)(nil),             // 59: genswitch.v1.AppendResponse
+	(*TokenRecord)(nil),                // 55: genswitch.v1.TokenRecord
+	(*Rollout)(nil),                    // 56: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 57: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 58: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 59: genswitch.v1.VerifyResponse
+	(*AppendResponse)(nil),             // 60: genswitch.v1.AppendResponse
+	(*ListTokensRequest)(nil),          // 61: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 62: genswitch.v1.RevokeTokenRequest
+	(*ListTokensResponse)(nil),         // 63: genswitch.v1.ListTokensResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -3374,78 +3393,85 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
 	54, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
-	6,  // 12: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 13: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 14: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 15: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 16: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 17: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 18: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 19: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 20: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 21: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	6,  // 22: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	21, // 23: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	22, // 24: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	22, // 25: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	32, // 26: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	35, // 27: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	41, // 28: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	33, // 29: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	55, // 30: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	56, // 31: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 32: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	51, // 33: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	57, // 34: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	58, // 35: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	45, // 36: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	0,  // 37: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 38: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 39: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	59, // 40: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 41: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 42: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 43: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	19, // 44: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	42, // 45: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	44, // 46: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	23, // 47: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	25, // 48: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	27, // 49: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	28, // 50: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	29, // 51: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	31, // 52: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	34, // 53: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	37, // 54: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	38, // 55: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	39, // 56: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	49, // 57: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	47, // 58: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	50, // 59: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	13, // 60: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 61: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 62: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	20, // 63: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	43, // 64: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	46, // 65: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	24, // 66: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	26, // 67: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	22, // 68: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	22, // 69: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	30, // 70: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	33, // 71: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	36, // 72: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	41, // 73: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	41, // 74: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	40, // 75: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 76: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	48, // 77: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 78: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	60, // [60:79] is the sub-list for method output_type
-	41, // [41:60] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	55, // 12: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	6,  // 13: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 14: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 15: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 16: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 17: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 18: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 19: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 20: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 21: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 22: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	6,  // 23: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	21, // 24: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	22, // 25: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	22, // 26: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	32, // 27: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
+	35, // 28: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	41, // 29: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	33, // 30: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	56, // 31: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	57, // 32: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 33: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	51, // 34: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	58, // 35: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	59, // 36: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	45, // 37: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	0,  // 38: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 39: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 40: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	60, // 41: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 42: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 43: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 44: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	19, // 45: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	42, // 46: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	44, // 47: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	23, // 48: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	25, // 49: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	27, // 50: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	28, // 51: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	29, // 52: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	31, // 53: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	34, // 54: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	37, // 55: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	38, // 56: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	39, // 57: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	49, // 58: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	47, // 59: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	50, // 60: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 61: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	61, // 62: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	62, // 63: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 64: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 65: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 66: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	20, // 67: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	43, // 68: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	46, // 69: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	24, // 70: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	26, // 71: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	22, // 72: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	22, // 73: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	30, // 74: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	33, // 75: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	36, // 76: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	41, // 77: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	41, // 78: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	40, // 79: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 80: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	48, // 81: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 82: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	55, // 83: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	63, // 84: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	55, // 85: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.TokenRecord
+	64, // [64:86] is the sub-list for method output_type
+	42, // [42:64] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3455,6 +3481,7 @@ func file_control_proto_init() {
 	}
 	file_data_proto_init()
 	file_record_proto_init()
+	file_token_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
 	file_control_proto_msgTypes[21].OneofWrappers = []any{}
 	file_control_proto_msgTypes[32].OneofWrappers = []any{}

@@ -2440,7 +2440,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\x9a\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vtoken.proto\"\x9a\x01\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12.\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x18.genswitch.v1.WriteClassR\x05class\x127\n" +
@@ -2661,7 +2661,7 @@ const file_data_proto_rawDesc = "" +
 	"\x11OUTCOME_DUPLICATE\x10\x02\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
-	"\x12OUTCOME_ORG_ERASED\x10\x052\xca\x06\n" +
+	"\x12OUTCOME_ORG_ERASED\x10\x052\x9e\a\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
@@ -2673,7 +2673,8 @@ const file_data_proto_rawDesc = "" +
 	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12N\n" +
 	"\x0eSplitPartition\x12#.genswitch.v1.SplitPartitionRequest\x1a\x17.genswitch.v1.SplitList\x12F\n" +
 	"\n" +
-	"ListSplits\x12\x1f.genswitch.v1.ListSplitsRequest\x1a\x17.genswitch.v1.SplitList\x12C\n" +
+	"ListSplits\x12\x1f.genswitch.v1.ListSplitsRequest\x1a\x17.genswitch.v1.SplitList\x12R\n" +
+	"\vGetRevision\x12 .genswitch.v1.GetRevisionRequest\x1a!.genswitch.v1.GetRevisionResponse\x12C\n" +
 	"\x06Verify\x12\x1b.genswitch.v1.VerifyRequest\x1a\x1c.genswitch.v1.VerifyResponse\x12L\n" +
 	"\tGetStatus\x12\x1e.genswitch.v1.GetStatusRequest\x1a\x1f.genswitch.v1.GetStatusResponseB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
@@ -2730,6 +2731,8 @@ var file_data_proto_goTypes = []any{
 	(*KeyRange)(nil),              // 35: genswitch.v1.KeyRange
 	(*Key)(nil),                   // 36: genswitch.v1.Key
 	(*Split)(nil),                 // 37: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),    // 38: genswitch.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),   // 39: genswitch.v1.GetRevisionResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
@@ -2773,21 +2776,23 @@ var file_data_proto_depIdxs = []int32{
 	21, // 38: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
 	24, // 39: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
 	25, // 40: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	27, // 41: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	29, // 42: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 43: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 44: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 45: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	18, // 46: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	20, // 47: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	11, // 48: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	23, // 49: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	26, // 50: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	26, // 51: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	28, // 52: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	32, // 53: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	43, // [43:54] is the sub-list for method output_type
-	32, // [32:43] is the sub-list for method input_type
+	38, // 41: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	27, // 42: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	29, // 43: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 44: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 45: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 46: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	18, // 47: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
+	20, // 48: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	11, // 49: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	23, // 50: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	26, // 51: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	26, // 52: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	39, // 53: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	28, // 54: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	32, // 55: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	44, // [44:56] is the sub-list for method output_type
+	32, // [32:44] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2799,6 +2804,7 @@ func file_data_proto_init() {
 		return
 	}
 	file_record_proto_init()
+	file_token_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

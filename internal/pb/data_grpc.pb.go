@@ -28,6 +28,7 @@ const (
 	Data_ReadChanges_FullMethodName    = "/genswitch.v1.Data/ReadChanges"
 	Data_SplitPartition_FullMethodName = "/genswitch.v1.Data/SplitPartition"
 	Data_ListSplits_FullMethodName     = "/genswitch.v1.Data/ListSplits"
+	Data_GetRevision_FullMethodName    = "/genswitch.v1.Data/GetRevision"
 	Data_Verify_FullMethodName         = "/genswitch.v1.Data/Verify"
 	Data_GetStatus_FullMethodName      = "/genswitch.v1.Data/GetStatus"
 )
@@ -57,6 +58,8 @@ type DataClient interface {
 	SplitPartition(ctx context.Context, in *SplitPartitionRequest, opts ...grpc.CallOption) (*SplitList, error)
 	// Any replica, behind the read barrier.
 	ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*SplitList, error)
+	// Any replica, behind the read barrier.
+	GetRevision(ctx context.Context, in *GetRevisionRequest, opts ...grpc.CallOption) (*GetRevisionResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -161,6 +164,16 @@ func (c *dataClient) ListSplits(ctx context.Context, in *ListSplitsRequest, opts
 	return out, nil
 }
 
+func (c *dataClient) GetRevision(ctx context.Context, in *GetRevisionRequest, opts ...grpc.CallOption) (*GetRevisionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetRevisionResponse)
+	err := c.cc.Invoke(ctx, Data_GetRevision_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VerifyResponse)
@@ -206,6 +219,8 @@ type DataServer interface {
 	SplitPartition(context.Context, *SplitPartitionRequest) (*SplitList, error)
 	// Any replica, behind the read barrier.
 	ListSplits(context.Context, *ListSplitsRequest) (*SplitList, error)
+	// Any replica, behind the read barrier.
+	GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -246,6 +261,9 @@ func (UnimplementedDataServer) SplitPartition(context.Context, *SplitPartitionRe
 }
 func (UnimplementedDataServer) ListSplits(context.Context, *ListSplitsRequest) (*SplitList, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSplits not implemented")
+}
+func (UnimplementedDataServer) GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetRevision not implemented")
 }
 func (UnimplementedDataServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -436,6 +454,24 @@ func _Data_ListSplits_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_GetRevision_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetRevisionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).GetRevision(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_GetRevision_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).GetRevision(ctx, req.(*GetRevisionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VerifyRequest)
 	if err := dec(in); err != nil {
@@ -514,6 +550,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSplits",
 			Handler:    _Data_ListSplits_Handler,
+		},
+		{
+			MethodName: "GetRevision",
+			Handler:    _Data_GetRevision_Handler,
 		},
 		{
 			MethodName: "Verify",

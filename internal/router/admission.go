@@ -13,7 +13,7 @@ import (
 type requestClass string
 
 const (
-	// classPublic has no limiter and needs no token.
+	// classPublic has no limiter.
 	classPublic requestClass = "public"
 	classQuery  requestClass = "query"
 	classBulk   requestClass = "bulk"
@@ -84,6 +84,7 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	x.class = endpoint.class
 	if x.class == classBulk {
 		x.org, x.class = classifyBulk(x)
+		x.org = x.getChargedOrg()
 		bodyBytes *= bulkExpansion
 	}
 	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)

@@ -70,11 +70,15 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	if err := s.parseItems(ctx, x, items, bodyBytes); err != nil {
 		return response{}, err
 	}
+	s.logAdminLines(x, items)
 	s.admitPuts(ctx, x, items, bodyBytes)
 	s.writeItems(ctx, current, items)
 	result := &bulkResponseJSON{Items: items}
 	for i := range items {
-		result.Errors = result.Errors || items[i].Status != http.StatusOK
+		if items[i].Status != http.StatusOK {
+			result.Errors = true
+			s.metrics.recordFailedLine(items[i].Status)
+		}
 		if items[i].Status == http.StatusTooManyRequests {
 			x.writer.Header().Set("Retry-After", retryAfterSeconds)
 			x.reportRefusal()
@@ -112,7 +116,11 @@ func (s *server) parseItems(ctx context.Context, x *exchange, items []bulkItem, 
 			defer release()
 			for i := range block {
 				item := &block[i]
-				if operation, err := parseLine(item.text); err != nil {
+				operation, err := parseLine(item.text)
+				if err == nil {
+					err = x.authorizeLine(operation)
+				}
+				if err != nil {
 					item.setOutcome(writeResultJSON{}, err)
 				} else {
 					item.operation = operation

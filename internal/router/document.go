@@ -21,10 +21,16 @@ type documentJSON struct {
 
 func (s *server) handleGetDocument(ctx context.Context, x *exchange) (response, error) {
 	user, err := x.getQueryIdentifier("user")
+	if err == nil {
+		user, err = x.authorizeUser(user)
+	}
 	if err != nil {
 		return response{}, err
 	}
 	put, err := s.readVisibleDocument(ctx, x, user)
+	if x.claims.Role != pb.Role_ROLE_ADMIN {
+		put.ACL = nil // It names other users and groups.
+	}
 	return response{body: &documentJSON{x.id, put}}, err
 }
 

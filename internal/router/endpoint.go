@@ -23,14 +23,18 @@ type endpoint struct {
 	method string
 	// pattern has "{name}" for each segment that is an identifier.
 	pattern string
-	class   requestClass
-	handle  func(*server, context.Context, *exchange) (response, error)
+	// access is required: without it, every request is forbidden.
+	access accessRule
+	class  requestClass
+	handle func(*server, context.Context, *exchange) (response, error)
 	// queryNames are the only query parameters allowed.
 	queryNames []string
 	// maxBodyBytes is 0 if the body must be empty or an empty object.
 	maxBodyBytes int64
 	// isLongRunning replaces requestTimeout with the handler's own timeouts.
 	isLongRunning bool
+	// returnsQueries makes a GET an admin action, since it discloses what users searched for.
+	returnsQueries bool
 
 	segments []string
 }
@@ -44,40 +48,44 @@ const (
 )
 
 var endpoints = compileEndpoints([]*endpoint{
-	{method: "POST", pattern: "/v1/orgs/{org}/search", class: classQuery, handle: (*server).handleSearch, maxBodyBytes: maxSearchBodyBytes},
-	{method: "GET", pattern: documentPattern, class: classQuery, handle: (*server).handleGetDocument, queryNames: []string{"user"}},
-	{method: "PUT", pattern: documentPattern, class: classEdit, handle: (*server).handlePutDocument, maxBodyBytes: maxTextBodyBytes},
-	{method: "DELETE", pattern: documentPattern, class: classPermission, handle: (*server).handleDeleteDocument, queryNames: []string{"version"}},
-	{method: "PUT", pattern: documentPattern + "/acl", class: classPermission, handle: (*server).handleSetACL, maxBodyBytes: maxACLBodyBytes},
-	{method: "PUT", pattern: memberPattern, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
-	{method: "DELETE", pattern: memberPattern, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
-	{method: "POST", pattern: "/v1/bulk", class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true},
-	{method: "GET", pattern: "/v1/changes", class: classExport, handle: (*server).handleChanges, queryNames: []string{"after", "limit", "org"}},
-	{method: "POST", pattern: "/v1/analyze", class: classExport, handle: (*server).handleAnalyze, maxBodyBytes: maxTextBodyBytes},
+	{method: "POST", pattern: "/v1/orgs/{org}/search", access: accessOrgSearch, class: classQuery, handle: (*server).handleSearch, maxBodyBytes: maxSearchBodyBytes},
+	{method: "GET", pattern: documentPattern, access: accessOrgSearch, class: classQuery, handle: (*server).handleGetDocument, queryNames: []string{"user"}},
+	{method: "PUT", pattern: documentPattern, access: accessOrgWrite, class: classEdit, handle: (*server).handlePutDocument, maxBodyBytes: maxTextBodyBytes},
+	{method: "DELETE", pattern: documentPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleDeleteDocument, queryNames: []string{"version"}},
+	{method: "PUT", pattern: documentPattern + "/acl", access: accessOrgWrite, class: classPermission, handle: (*server).handleSetACL, maxBodyBytes: maxACLBodyBytes},
+	{method: "PUT", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
+	{method: "DELETE", pattern: memberPattern, access: accessOrgWrite, class: classPermission, handle: (*server).handleMembership, queryNames: []string{"version"}},
+	{method: "POST", pattern: "/v1/bulk", access: accessBulk, class: classBulk, handle: (*server).handleBulk, maxBodyBytes: maxBulkBodyBytes, isLongRunning: true},
+	{method: "GET", pattern: "/v1/changes", access: accessFeed, class: classExport, handle: (*server).handleChanges, queryNames: []string{"after", "limit", "org"}},
+	{method: "POST", pattern: "/v1/analyze", access: accessClusterAdmin, class: classExport, handle: (*server).handleAnalyze, maxBodyBytes: maxTextBodyBytes},
 
-	{method: "POST", pattern: "/v1/generations", class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSmallBodyBytes},
-	{method: "GET", pattern: "/v1/generations", class: classAdmin, handle: (*server).handleListGenerations},
-	{method: "GET", pattern: generationPattern, class: classAdmin, handle: (*server).handleGetGeneration},
-	{method: "DELETE", pattern: generationPattern, class: classAdmin, handle: (*server).handleDropGeneration, queryNames: []string{"force"}},
-	{method: "POST", pattern: generationPattern + "/pause", class: classAdmin, handle: (*server).handlePauseGeneration},
-	{method: "POST", pattern: generationPattern + "/resume", class: classAdmin, handle: (*server).handleResumeGeneration},
-	{method: "POST", pattern: generationPattern + "/verify", class: classAdmin, handle: (*server).handleVerifyGeneration, isLongRunning: true},
-	{method: "POST", pattern: generationPattern + "/cutover", class: classAdmin, handle: (*server).handleCutover, maxBodyBytes: maxSearchBodyBytes, isLongRunning: true},
-	{method: "POST", pattern: "/v1/rollback", class: classAdmin, handle: (*server).handleRollback, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
-	{method: "POST", pattern: "/v1/compare", class: classAdmin, handle: (*server).handleCompare, maxBodyBytes: maxCompareBodyBytes, isLongRunning: true},
-	{method: "GET", pattern: "/v1/queries/recent", class: classAdmin, handle: (*server).handleListRecentQueries},
-	{method: "POST", pattern: documentPattern + "/explain", class: classExport, handle: (*server).handleExplain, maxBodyBytes: maxSearchBodyBytes},
-	{method: "GET", pattern: "/v1/route", class: classAdmin, handle: (*server).handleGetRoute},
-	{method: "GET", pattern: "/v1/cluster", class: classAdmin, handle: (*server).handleGetCluster},
-	{method: "POST", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
-	{method: "DELETE", pattern: "/v1/nodes/{name}/drain", class: classAdmin, handle: (*server).handleDrain},
-	{method: "POST", pattern: "/v1/orgs/{org}/split", class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
-	{method: "DELETE", pattern: "/v1/orgs/{org}", class: classAdmin, handle: (*server).handleEraseOrg},
-	{method: "POST", pattern: "/v1/orgs/{org}/repair", class: classAdmin, handle: (*server).handleRepair, maxBodyBytes: maxTextBodyBytes},
-	{method: "GET", pattern: "/v1/openapi.json", class: classAdmin, handle: (*server).handleGetOpenAPI},
+	{method: "POST", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSmallBodyBytes},
+	{method: "GET", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListGenerations},
+	{method: "GET", pattern: generationPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetGeneration},
+	{method: "DELETE", pattern: generationPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDropGeneration, queryNames: []string{"force"}},
+	{method: "POST", pattern: generationPattern + "/pause", access: accessClusterAdmin, class: classAdmin, handle: (*server).handlePauseGeneration},
+	{method: "POST", pattern: generationPattern + "/resume", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleResumeGeneration},
+	{method: "POST", pattern: generationPattern + "/verify", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleVerifyGeneration, isLongRunning: true},
+	{method: "POST", pattern: generationPattern + "/cutover", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCutover, maxBodyBytes: maxSearchBodyBytes, isLongRunning: true},
+	{method: "POST", pattern: "/v1/rollback", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRollback, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "POST", pattern: "/v1/compare", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCompare, maxBodyBytes: maxCompareBodyBytes, isLongRunning: true},
+	{method: "GET", pattern: "/v1/queries/recent", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListRecentQueries, returnsQueries: true},
+	{method: "POST", pattern: documentPattern + "/explain", access: accessOrgAdmin, class: classExport, handle: (*server).handleExplain, maxBodyBytes: maxSearchBodyBytes},
+	{method: "GET", pattern: "/v1/route", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetRoute},
+	{method: "GET", pattern: "/v1/cluster", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetCluster},
+	{method: "POST", pattern: "/v1/nodes/{name}/drain", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
+	{method: "DELETE", pattern: "/v1/nodes/{name}/drain", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
+	{method: "POST", pattern: "/v1/orgs/{org}/split", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
+	{method: "DELETE", pattern: "/v1/orgs/{org}", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleEraseOrg},
+	{method: "POST", pattern: "/v1/orgs/{org}/repair", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleRepair, maxBodyBytes: maxTextBodyBytes},
+	{method: "POST", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateToken, maxBodyBytes: maxSearchBodyBytes},
+	{method: "GET", pattern: "/v1/tokens", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListTokens},
+	{method: "DELETE", pattern: "/v1/tokens/{id}", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleRevokeToken, isLongRunning: true},
+	{method: "POST", pattern: "/v1/orgs/{org}/user-tokens", access: accessOrgSearch, class: classQuery, handle: (*server).handleCreateUserToken, maxBodyBytes: maxSmallBodyBytes},
+	{method: "GET", pattern: "/v1/openapi.json", access: accessAnyToken, class: classQuery, handle: (*server).handleGetOpenAPI},
 
-	{method: "GET", pattern: "/healthz", class: classPublic, handle: (*server).handleHealth},
-	{method: "GET", pattern: "/readyz", class: classPublic, handle: (*server).handleReadiness},
+	{method: "GET", pattern: "/healthz", access: accessPublic, class: classPublic, handle: (*server).handleHealth},
+	{method: "GET", pattern: "/readyz", access: accessPublic, class: classPublic, handle: (*server).handleReadiness},
 })
 
 func compileEndpoints(table []*endpoint) []*endpoint {

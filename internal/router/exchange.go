@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/admission"
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/pb"
 )
 
 const (
@@ -28,6 +29,12 @@ type exchange struct {
 	writer     http.ResponseWriter
 	request    *http.Request
 	controller *http.ResponseController
+	startTime  time.Time
+	// endpoint is nil for an unknown method or path, and claims without a validly signed token.
+	endpoint *endpoint
+	claims   *pb.TokenClaims
+	// auditFields are further keys and values for the log of an admin action. They hold no text of users.
+	auditFields []any
 
 	// The validated identifiers of the path. For a bulk request, org is only what admission charges.
 	org, id, group, principal, name string
@@ -44,7 +51,7 @@ type exchange struct {
 }
 
 func newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
-	x := &exchange{writer: writer, request: request, controller: http.NewResponseController(writer)}
+	x := &exchange{writer: writer, request: request, controller: http.NewResponseController(writer), startTime: time.Now()}
 	if request.ContentLength != 0 {
 		x.bodyReader = request.Body
 		x.setReadDeadline(0)

@@ -40,6 +40,7 @@ type fakeNode struct {
 	onSearch      func(*pb.SearchRequest) (*pb.SearchResponse, error)
 	onResolveUser func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error)
 	onReadChanges func(*pb.ReadChangesRequest) (*pb.ReadChangesResponse, error)
+	onGetRevision func(*pb.GetRevisionRequest) (*pb.GetRevisionResponse, error)
 	onCutover     func(*pb.CutoverRequest) (*pb.CutoverResponse, error)
 }
 
@@ -85,6 +86,10 @@ func (n *fakeNode) ReadChanges(_ context.Context, r *pb.ReadChangesRequest) (*pb
 
 func (n *fakeNode) Cutover(_ context.Context, r *pb.CutoverRequest) (*pb.CutoverResponse, error) {
 	return runScript(n, &n.onCutover, r)
+}
+
+func (n *fakeNode) GetRevision(_ context.Context, r *pb.GetRevisionRequest) (*pb.GetRevisionResponse, error) {
+	return runScript(n, &n.onGetRevision, r)
 }
 
 // runLocked orders a test's access to the state of its scripts with the calls of the node.

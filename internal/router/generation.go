@@ -90,6 +90,7 @@ func (s *server) handleCreateGeneration(ctx context.Context, x *exchange) (respo
 	if err != nil {
 		return response{}, err
 	}
+	x.auditFields = []any{"generation", body.Name}
 	reply, err := callControl(ctx, s, pb.ControlClient.CreateGeneration, &pb.CreateGenerationRequest{Name: body.Name, Scheme: scheme.EncodeJSON(), Paused: body.Paused})
 	result := response{body: formatGeneration(reply.GetGeneration())}
 	if reply.GetCreated() {

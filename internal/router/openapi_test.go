@@ -81,6 +81,7 @@ func TestOpenAPISchemasMatchTypes(t *testing.T) {
 		"ComparedQuery": compare.Query{}, "RecentQueries": recentQueriesJSON{}, "CompareRequest": compareRequestJSON{}, "Comparison": compare.Report{},
 		"GenerationSummary": compare.GenerationSummary{}, "QueryChange": compare.QueryChange{}, "OrgChange": compare.OrgChange{},
 		"ExplainRequest": explainRequestJSON{}, "Explanation": explanationJSON{}, "FieldExplanation": fieldExplanationJSON{}, "TermExplanation": termExplanationJSON{},
+		"CreateToken": createTokenJSON{}, "CreateUserToken": createUserTokenJSON{}, "Token": tokenJSON{}, "TokenList": tokenListJSON{},
 		"Repair": repairJSON{}, "Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
 		"GroupStatus": clustermap.GroupStatus{}, "ReplicaStatus": clustermap.ReplicaStatus{},
 	} {

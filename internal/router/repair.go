@@ -23,7 +23,7 @@ func (s *server) handleRepair(ctx context.Context, x *exchange) (response, error
 		return response{}, err
 	}
 	result, err := s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_EDIT, operation)
-	s.logger.Warn("repair of a register", "org", x.org, "op", body.Write.Op, "id", operation.Id, "principal", operation.Principal,
+	s.logger.Warn("repair of a register", "token_id", x.claims.Id, "org", x.org, "op", body.Write.Op, "id", operation.Id, "principal", operation.Principal,
 		"stuck_version", operation.StuckVersion, "version", operation.Version, "error", err)
 	return result, err
 }

@@ -123,6 +123,9 @@ func (x *exchange) writeHeader(result response) {
 	if result.status == http.StatusTooManyRequests {
 		header.Set("Retry-After", retryAfterSeconds)
 	}
+	if result.status == http.StatusUnauthorized {
+		header.Set("WWW-Authenticate", "Bearer")
+	}
 	if x.hasLargeUnreadBody() {
 		// The response goes out before finish drops the rest of the body. HTTP/2 needs no such option.
 		_ = x.controller.EnableFullDuplex()

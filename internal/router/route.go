@@ -110,6 +110,9 @@ func (s *server) handleCutover(ctx context.Context, x *exchange) (response, erro
 	if err != nil {
 		return response{}, err
 	}
+	if stage != nil {
+		x.auditFields = []any{"percent", stage.Percent, "org_count", len(stage.Orgs)}
+	}
 	reply, err := callControl(ctx, s, pb.ControlClient.Cutover, &pb.CutoverRequest{Name: x.name, IfEpoch: body.IfEpoch, Stage: stage})
 	if reply.GetFailedGate() == nil {
 		return formatSwitch(reply.GetRoute()), err
@@ -138,6 +141,7 @@ func (s *server) handleRollback(ctx context.Context, x *exchange) (response, err
 	if err := validateIdentifier("from", body.From); err != nil {
 		return response{}, err
 	}
+	x.auditFields = []any{"from", body.From}
 	route, err := callControl(ctx, s, pb.ControlClient.Rollback, &pb.RollbackRequest{From: body.From, IfEpoch: body.IfEpoch})
 	return formatSwitch(route), err
 }

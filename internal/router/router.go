@@ -3,16 +3,18 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
-	"crypto/subtle"
 	"fmt"
 	"log/slog"
 	"net/http"
-	"strings"
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/genswitch/genswitch/internal/access"
 	"github.com/genswitch/genswitch/internal/admission"
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
@@ -36,11 +38,20 @@ const (
 type Config struct {
 	// Listen is the address of the HTTP API. Without a host, it means loopback.
 	Listen string
+	// CertificateFile and KeyFile are PEM files. If they are set, the API is served over TLS.
+	CertificateFile, KeyFile string
+	// AllowsPlainHTTP permits an address beyond loopback without TLS. It is off because tokens would be
+	// readable on the network. Set it behind a proxy that ends TLS (journal/access.md).
+	AllowsPlainHTTP bool
 	// Join lists the addresses of some data nodes.
 	Join        []string
 	Credentials *transport.Credentials
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
+	// AuditLogger receives admin actions. It defaults to Logger.
+	AuditLogger *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
 }
 
 // Run serves the API until ctx ends, and then gives running requests a few seconds to finish.
@@ -48,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	listener, err := transport.Listen(config.Listen)
+	listener, err := openListener(config)
 	if err != nil {
 		return err
 	}
@@ -62,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 		DisableGeneralOptionsHandler: true,
 		ErrorLog:                     slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 	}
-	config.Logger.Info("router is listening", "address", listener.Addr().String())
+	config.Logger.Info("router is listening", "address", listener.Addr().String(), "uses_tls", config.CertificateFile != "")
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- httpServer.Serve(listener) }()
 	select {
@@ -81,7 +92,11 @@ func Run(ctx context.Context, config Config) error {
 // server is the http.Handler of the API.
 type server struct {
 	logger       *slog.Logger
+	auditLogger  *slog.Logger
+	metrics      *routerMetrics
 	tokenDigest  [sha256.Size]byte
+	signer       *access.Signer
+	lease        *access.Lease
 	cursors      cursorCodec
 	pool         *transport.Pool
 	watcher      *clustermap.Watcher
@@ -100,6 +115,9 @@ func newServer(config Config) *server {
 	s := &server{
 		logger:       config.Logger,
 		tokenDigest:  sha256.Sum256([]byte(config.Credentials.AdminToken)),
+		auditLogger:  cmp.Or(config.AuditLogger, config.Logger),
+		metrics:      newRouterMetrics(config.Metrics),
+		signer:       access.NewSigner(config.Credentials.DeriveSecret("token signature")),
 		cursors:      newCursorCodec(config.Credentials.DeriveSecret("cursor authentication"), config.Credentials.DeriveSecret("cursor encryption")),
 		pool:         transport.NewPool(config.Credentials),
 		sample:       compare.NewSample(),
@@ -109,10 +127,12 @@ func newServer(config Config) *server {
 	}
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
 	s.dispatcher = dispatch.New(s.pool, s.getMap)
+	s.lease = access.NewLease(s.confirmRegistry)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
 	s.background.Go(func() { s.watcher.Run(ctx) })
 	s.background.Go(func() { s.runMirror(ctx) })
+	s.background.Go(func() { s.lease.Run(ctx) })
 	return s
 }
 
@@ -130,6 +150,9 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if err != nil {
 		result = buildProblem(err)
 	}
+	status := max(result.status, http.StatusOK)
+	s.metrics.recordRequest(x, status)
+	s.logAdminAction(x, status)
 	if result.status == http.StatusTooManyRequests {
 		x.reportRefusal()
 	} else if result.status == http.StatusServiceUnavailable && x.ticket != nil {
@@ -144,14 +167,18 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 func (s *server) handleRequest(x *exchange) (response, error) {
 	segments := splitPath(x.request.URL)
 	endpoint, allowedMethods := findEndpoint(x.request.Method, segments)
-	if (endpoint == nil || endpoint.class != classPublic) && !s.isAuthenticated(x.request) {
-		x.writer.Header().Set("WWW-Authenticate", "Bearer")
-		return response{}, apierror.New(apierror.Unauthenticated, "the header Authorization must be \"Bearer\" and a valid token")
+	if x.endpoint = endpoint; endpoint == nil || endpoint.access != accessPublic {
+		if err := s.authenticateRequest(x); err != nil {
+			return response{}, err
+		}
 	}
 	if endpoint == nil {
 		return rejectPath(x, allowedMethods), nil
 	}
 	if err := x.parseURL(endpoint, segments); err != nil {
+		return response{}, err
+	}
+	if err := authorizeRequest(x, endpoint.access); err != nil {
 		return response{}, err
 	}
 	if endpoint.class == classPublic {
@@ -178,13 +205,6 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 		defer cancel()
 	}
 	return endpoint.handle(s, ctx, x)
-}
-
-// isAuthenticated compares digests, so that its duration reveals neither the token nor its length.
-func (s *server) isAuthenticated(request *http.Request) bool {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	digest := sha256.Sum256([]byte(strings.TrimLeft(token, " ")))
-	return strings.EqualFold(scheme, "Bearer") && subtle.ConstantTimeCompare(digest[:], s.tokenDigest[:]) == 1
 }
 
 // waitForMap returns the cluster map. It waits a moment if the router has only just started.

@@ -69,6 +69,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if err := x.ticket.ReserveBytes(2 * int64(reply.SizeVT())); err != nil {
 		return response{}, err
 	}
+	s.metrics.recordSearch(reply.Stale)
 	result := &searchResponseJSON{Generation: reply.GenerationName, Stale: reply.Stale, Hits: formatHits(reply.Hits, query.Snippets)}
 	if query.CountTotal {
 		result.Total = &reply.Total
@@ -85,6 +86,10 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
 	var body searchRequestJSON
 	if err := decodeJSON(x.body, &body); err != nil {
+		return nil, err
+	}
+	var err error
+	if body.User, err = x.authorizeUser(body.User); err != nil {
 		return nil, err
 	}
 	return s.buildSearch(x.org, &body)

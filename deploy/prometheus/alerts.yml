@@ -1,0 +1,69 @@
+# docs/operations.md says what to do about each alert. The rules expect one cluster, in the job "genswitch".
+groups:
+  - name: genswitch
+    rules:
+      - alert: GenswitchProcessDown
+        expr: up{job="genswitch"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} does not answer scrapes."}
+      - alert: GenswitchNoControlLeader
+        expr: absent(genswitch_control_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "The control group has no leader: no rollback, no token revocation and no cluster metrics."}
+      - alert: GenswitchPartitionLeaderless
+        expr: max(genswitch_cluster_partitions{state="leaderless"}) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $value }} partitions have no leader and answer nothing."}
+      - alert: GenswitchPartitionDegraded
+        expr: max(genswitch_cluster_partitions{state="degraded"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} partitions lack a healthy replica."}
+      - alert: GenswitchReplicaUnproven
+        expr: genswitch_node_replicas{state="unproven"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a node that is down."}
+      - alert: GenswitchGenerationLagging
+        expr: max by (generation) (genswitch_generation_lag_seconds) > 5 and on (generation) genswitch_generation_state{state=~"active|ready"}
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Generation {{ $labels.generation }} is {{ $value | humanizeDuration }} behind."}
+      - alert: GenswitchBuildStalled
+        expr: max by (generation) (changes(genswitch_generation_build_progress_ratio[10m])) == 0 and on (generation) genswitch_generation_state{state="building"}
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The build of {{ $labels.generation }} makes no progress."}
+      - alert: GenswitchRevocationsSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(genswitch_revocation_duration_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of permission changes is {{ $value | humanizeDuration }}."}
+      - alert: GenswitchRevocationsFailing
+        expr: sum(rate(genswitch_request_failures_total{class="permission",status=~"429|503"}[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Permission changes fail, so users keep access that they should lose."}
+      - alert: GenswitchSearchesSlow
+        expr: histogram_quantile(0.99, sum by (le) (rate(genswitch_request_duration_seconds_bucket{endpoint="POST /v1/orgs/{org}/search"}[5m]))) > 0.15
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 of searches is {{ $value | humanizeDuration }}."}
+      - alert: GenswitchSearchesStale
+        expr: sum(rate(genswitch_searches_total{stale="true"}[5m])) / sum(rate(genswitch_searches_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanizePercentage }} of searches may lack recent documents."}
+      - alert: GenswitchRequestsFailing
+        expr: sum by (class, status) (rate(genswitch_request_failures_total{class=~"query|edit",status=~"429|503"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value | humanize }} {{ $labels.class }} requests a second get {{ $labels.status }}."}
+      - alert: GenswitchDiskLow
+        expr: genswitch_node_disk_build_bytes == 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has paused builds for lack of disk space, and writes are refused next."}

@@ -1,0 +1,109 @@
+package access
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// LeaseDuration is how long a confirmation of the registry is valid, from its start.
+	LeaseDuration = 3 * time.Second
+	// RevocationDelay outlasts every lease that began earlier, on clocks whose rates differ by up to 3%.
+	RevocationDelay = LeaseDuration + 100*time.Millisecond
+	// renewalAge leaves a renewal the time of an election before a request has to wait for it.
+	renewalAge = time.Second
+	// renewalRetryDelay spaces failed renewals.
+	renewalRetryDelay = 50 * time.Millisecond
+)
+
+// Lease tells whether a router's registry was confirmed within LeaseDuration. It renews itself only
+// while it is used, so an idle router wakes no partition. It is safe for concurrent use.
+type Lease struct {
+	confirm func(context.Context) error
+	// origin makes confirmedTime monotonic.
+	origin time.Time
+	// confirmedTime is the start of the last successful confirmation, as a duration since origin.
+	confirmedTime atomic.Int64
+	requested     chan struct{}
+
+	mutex sync.Mutex
+	// renewed is closed and replaced after each successful confirmation.
+	renewed chan struct{}
+}
+
+// NewLease returns an expired lease. confirm returns nil once the registry holds every revocation
+// that all partitions had committed before the call.
+func NewLease(confirm func(context.Context) error) *Lease {
+	return &Lease{confirm: confirm, origin: time.Now().Add(-LeaseDuration), requested: make(chan struct{}, 1), renewed: make(chan struct{})}
+}
+
+func (l *Lease) getAge() time.Duration {
+	return time.Since(l.origin) - time.Duration(l.confirmedTime.Load())
+}
+
+// checkValidity requests a renewal if one is due.
+func (l *Lease) checkValidity() bool {
+	age := l.getAge()
+	if age >= renewalAge {
+		select {
+		case l.requested <- struct{}{}:
+		default:
+		}
+	}
+	return age < LeaseDuration
+}
+
+// WaitUntilValid reports whether the lease is valid, waiting up to timeout for a renewal. The caller
+// must read the registry afterward.
+func (l *Lease) WaitUntilValid(ctx context.Context, timeout time.Duration) bool {
+	if l.checkValidity() {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for {
+		l.mutex.Lock()
+		renewed := l.renewed
+		l.mutex.Unlock()
+		if l.checkValidity() {
+			return true
+		}
+		select {
+		case <-renewed:
+		case <-time.After(renewalRetryDelay):
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+// Run renews the lease on request until ctx ends.
+func (l *Lease) Run(ctx context.Context) {
+	for {
+		select {
+		case <-l.requested:
+		case <-ctx.Done():
+			return
+		}
+		if l.getAge() >= renewalAge && l.renew(ctx) != nil {
+			time.Sleep(renewalRetryDelay)
+		}
+	}
+}
+
+func (l *Lease) renew(ctx context.Context) error {
+	startTime := time.Since(l.origin)
+	ctx, cancel := context.WithTimeout(ctx, LeaseDuration)
+	defer cancel()
+	if err := l.confirm(ctx); err != nil {
+		return err
+	}
+	l.confirmedTime.Store(int64(startTime))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	close(l.renewed)
+	l.renewed = make(chan struct{})
+	return nil
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/changelog"
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/control"
+	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/replica"
+)
+
+// collectionTimeout is below the default scrape timeout of Prometheus.
+const collectionTimeout = 5 * time.Second
+
+// gaugeDescriptions lists every result of describeGauge.
+var gaugeDescriptions []*prometheus.Desc
+
+func describeGauge(name, help string, labelNames ...string) *prometheus.Desc {
+	description := prometheus.NewDesc("genswitch_"+name, help, labelNames, nil)
+	gaugeDescriptions = append(gaugeDescriptions, description)
+	return description
+}
+
+// Every node reports these.
+var (
+	replicasGauge      = describeGauge("node_replicas", "Voting replicas that the map places on this node, that of the control group included.", "state")
+	unappliedGauge     = describeGauge("node_unapplied_entries", "Committed log entries that this node has not applied.")
+	diskGauge          = describeGauge("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
+	controlLeaderGauge = describeGauge("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
+)
+
+// The leader of the control group reports these, so that a scrape surveys the cluster once.
+var (
+	nodesGauge          = describeGauge("cluster_nodes", "Members of the cluster.", "state")
+	partitionsGauge     = describeGauge("cluster_partitions", "Partitions. A degraded one has a leader and an unhealthy replica.", "state")
+	movesGauge          = describeGauge("cluster_moves", "Replicas that are being created.")
+	stateGauge          = describeGauge("generation_state", "1 for the state of each generation, which is paused for a paused one.", "generation", "state")
+	lagGauge            = describeGauge("generation_lag_seconds", "How far the generation is behind the change log.", "generation")
+	progressGauge       = describeGauge("generation_build_progress_ratio", "Share of the snapshot's bytes that is indexed.", "generation")
+	etaGauge            = describeGauge("generation_build_eta_seconds", "Estimated time until the build ends. Absent without a rate.", "generation")
+	generationDiskGauge = describeGauge("generation_disk_bytes", "Size of the generation on all reachable replicas.", "generation")
+)
+
+// newFailureCounter returns an interceptor that costs a successful call one comparison. registerer may be nil.
+func newFailureCounter(registerer prometheus.Registerer) grpc.UnaryServerInterceptor {
+	failures := promauto.With(registerer).NewCounterVec(prometheus.CounterOpts{Name: "genswitch_node_call_failures_total",
+		Help: "Calls from routers and nodes that failed. The code overloaded is a refusal."}, []string{"code"})
+	failures.WithLabelValues(string(apierror.Overloaded))
+	return func(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+		response, err := handler(ctx, request)
+		// A caller cancels the slower of two hedged calls.
+		if err != nil && ctx.Err() == nil {
+			failures.WithLabelValues(string(apierror.Convert(err).Code)).Inc()
+		}
+		return response, err
+	}
+}
+
+// stateCollector reads the state of a member during each scrape, so requests maintain no gauge.
+type stateCollector struct {
+	member   *member
+	replicas *replica.Service
+	control  *control.Service
+}
+
+type gaugeSink chan<- prometheus.Metric
+
+func (s gaugeSink) emitGauge(description *prometheus.Desc, value float64, labels ...string) {
+	s <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+}
+
+func emitCounts[State ~string](sink gaugeSink, description *prometheus.Desc, counts map[State]int) {
+	for state, count := range counts {
+		sink.emitGauge(description, float64(count), string(state))
+	}
+}
+
+// Describe implements prometheus.Collector.
+func (c *stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range gaugeDescriptions {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c *stateCollector) Collect(metrics chan<- prometheus.Metric) {
+	sink, current := gaugeSink(metrics), c.member.watcher.GetMap()
+	if current == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), collectionTimeout)
+	defer cancel()
+	c.collectNode(ctx, sink, current)
+	listed, err := c.control.ListGenerations(ctx, &pb.ListGenerationsRequest{})
+	if err != nil {
+		sink.emitGauge(controlLeaderGauge, 0)
+		return
+	}
+	sink.emitGauge(controlLeaderGauge, 1)
+	collectCluster(sink, current.CollectStatus(ctx, c.member.pool))
+	for _, generation := range listed.Generations {
+		collectGeneration(sink, generation)
+	}
+}
+
+func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, current *clustermap.Map) {
+	counts, unappliedCount := map[clustermap.ReplicaState]int{clustermap.ReplicaLeader: 0, clustermap.ReplicaFollower: 0}, uint64(0)
+	for _, group := range current.GetGroups() {
+		if group.HasReplica(c.member.id) {
+			info := describeGroup(c.member.getGroup(changelog.GroupID(group.ID)))
+			counts[group.ClassifyReplica(c.member.id, info)]++
+			unappliedCount += max(info.GetCommitIndex(), info.GetAppliedIndex()) - info.GetAppliedIndex()
+		}
+	}
+	emitCounts(sink, replicasGauge, counts)
+	sink.emitGauge(unappliedGauge, float64(unappliedCount))
+	if status, err := c.replicas.GetStatus(ctx, &pb.GetStatusRequest{}); err == nil {
+		sink.emitGauge(diskGauge, float64(status.DiskBuildBytes))
+	}
+}
+
+func collectCluster(sink gaugeSink, status *clustermap.Status) {
+	nodeCounts, partitionCounts := map[string]int{"up": 0, "down": 0}, map[string]int{"healthy": 0, "degraded": 0, "leaderless": 0}
+	for _, node := range status.Nodes {
+		if node.Healthy {
+			nodeCounts["up"]++
+		} else {
+			nodeCounts["down"]++
+		}
+	}
+	for _, partition := range status.Partitions {
+		switch {
+		case partition.Healthy:
+			partitionCounts["healthy"]++
+		case partition.Leader != "":
+			partitionCounts["degraded"]++
+		default:
+			partitionCounts["leaderless"]++
+		}
+	}
+	emitCounts(sink, nodesGauge, nodeCounts)
+	emitCounts(sink, partitionsGauge, partitionCounts)
+	sink.emitGauge(movesGauge, float64(status.MoveCount))
+}
+
+func collectGeneration(sink gaugeSink, generation *pb.GenerationInfo) {
+	state, progress, ratio := generation.State, generation.Progress, 1.0
+	if generation.Paused {
+		state = "paused"
+	}
+	if generation.State == "building" {
+		ratio = float64(progress.GetBytesDone()) / float64(max(progress.GetBytesTotal(), 1))
+	}
+	sink.emitGauge(stateGauge, 1, generation.Name, state)
+	sink.emitGauge(lagGauge, generation.LagSeconds, generation.Name)
+	sink.emitGauge(progressGauge, ratio, generation.Name)
+	sink.emitGauge(generationDiskGauge, float64(generation.DiskBytes), generation.Name)
+	if progress != nil && progress.EtaSeconds != nil {
+		sink.emitGauge(etaGauge, *progress.EtaSeconds, generation.Name)
+	}
+}

@@ -1,0 +1,167 @@
+package router
+
+import (
+	"crypto/sha256"
+	"crypto/subtle"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/access"
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// accessRule says which tokens may call an endpoint. The zero value admits none.
+type accessRule int
+
+const (
+	// accessPublic needs no token.
+	accessPublic accessRule = iota + 1
+	// accessAnyToken is for an endpoint that reads nothing of the cluster.
+	accessAnyToken
+	// These need the role, or the admin role, and the organization in the path.
+	accessOrgSearch
+	accessOrgWrite
+	accessOrgAdmin
+	// accessBulk needs the write or admin role. authorizeLine checks each line.
+	accessBulk
+	// accessFeed needs the admin role and the organization in the query, or all if it names none.
+	accessFeed
+	// accessClusterAdmin needs the admin role for all organizations.
+	accessClusterAdmin
+)
+
+// leaseTimeout keeps the wait for a lease, that for admission and requestTimeout under 10 s together.
+const leaseTimeout = 1400 * time.Millisecond
+
+// rootClaims are those of the token in the credentials directory, which is not in the registry.
+var rootClaims = &pb.TokenClaims{Id: "root", Role: pb.Role_ROLE_ADMIN}
+
+var roleNames = map[pb.Role]string{pb.Role_ROLE_SEARCH: "search", pb.Role_ROLE_WRITE: "write", pb.Role_ROLE_ADMIN: "admin"}
+
+// writeRoleKinds are the bulk operations of the write role. Any other needs the admin role.
+var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetACL, kindAddMember, kindRemoveMember}
+
+var errUnconfirmedRegistry = apierror.New(apierror.Unavailable, "the router reaches no partition, so it cannot confirm that the token is not revoked")
+
+// authenticateRequest sets x.claims if the signature is valid, even if the token no longer is.
+func (s *server) authenticateRequest(x *exchange) error {
+	scheme, token, _ := strings.Cut(x.request.Header.Get("Authorization"), " ")
+	if token = strings.TrimLeft(token, " "); strings.EqualFold(scheme, "Bearer") {
+		if x.claims = s.signer.VerifyToken(token); x.claims == nil && s.isRootToken(token) {
+			x.claims = rootClaims
+			return nil
+		}
+	}
+	switch {
+	case x.claims == nil:
+		return apierror.New(apierror.Unauthenticated, "the header Authorization must be \"Bearer\" and a valid token")
+	case access.IsExpired(x.claims, x.startTime):
+		return apierror.New(apierror.Unauthenticated, "token %s expired at %s", x.claims.Id, formatUnixTime(x.claims.ExpiryTime))
+	case !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout):
+		return errUnconfirmedRegistry
+	case access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):
+		return apierror.New(apierror.Unauthenticated, "token %s is revoked", x.claims.Id)
+	}
+	return nil
+}
+
+// isRootToken compares digests, so that its duration reveals neither the token nor its length.
+func (s *server) isRootToken(token string) bool {
+	digest := sha256.Sum256([]byte(token))
+	return subtle.ConstantTimeCompare(digest[:], s.tokenDigest[:]) == 1
+}
+
+// authorizeRequest needs the parsed URL of x.
+func authorizeRequest(x *exchange, rule accessRule) error {
+	switch rule {
+	case accessPublic, accessAnyToken:
+		return nil
+	case accessOrgSearch:
+		return checkScope(x.claims, pb.Role_ROLE_SEARCH, x.org)
+	case accessOrgWrite:
+		return checkScope(x.claims, pb.Role_ROLE_WRITE, x.org)
+	case accessOrgAdmin:
+		return checkScope(x.claims, pb.Role_ROLE_ADMIN, x.org)
+	case accessBulk:
+		return checkRole(x.claims, pb.Role_ROLE_WRITE)
+	case accessFeed:
+		return checkScope(x.claims, pb.Role_ROLE_ADMIN, x.query.Get("org"))
+	case accessClusterAdmin:
+		return checkScope(x.claims, pb.Role_ROLE_ADMIN, "")
+	}
+	return apierror.New(apierror.Forbidden, "the endpoint declares no access rule")
+}
+
+func checkRole(claims *pb.TokenClaims, role pb.Role) error {
+	if claims.Role != role && claims.Role != pb.Role_ROLE_ADMIN {
+		return apierror.New(apierror.Forbidden, "token %s has the role %s, expected %s", claims.Id, roleNames[claims.Role], roleNames[role])
+	}
+	return nil
+}
+
+// checkScope requires all organizations if org is empty.
+func checkScope(claims *pb.TokenClaims, role pb.Role, org string) error {
+	if err := checkRole(claims, role); err != nil || access.CoversOrg(claims, org) {
+		return err
+	}
+	if org == "" {
+		return apierror.New(apierror.Forbidden, "token %s is limited to some organizations, and the request concerns all", claims.Id)
+	}
+	return apierror.New(apierror.Forbidden, "token %s does not cover the organization %q", claims.Id, org)
+}
+
+func (x *exchange) authorizeLine(operation *pb.Operation) error {
+	if slices.Contains(writeRoleKinds, operation.Kind) {
+		return checkScope(x.claims, pb.Role_ROLE_WRITE, operation.Org)
+	}
+	return checkScope(x.claims, pb.Role_ROLE_ADMIN, operation.Org)
+}
+
+// authorizeUser returns the user whose permissions apply to a read. It is empty, which means no
+// permission check, only for the admin role.
+func (x *exchange) authorizeUser(requested string) (string, error) {
+	switch bound := x.claims.User; {
+	case bound != "" && requested != "" && requested != bound:
+		return "", apierror.New(apierror.Forbidden, "user is %.256q, but the token is bound to %q", requested, bound)
+	case bound != "":
+		return bound, nil
+	case requested == "" && x.claims.Role != pb.Role_ROLE_ADMIN:
+		return "", newInvalidError("user is required for a token with the role %s", roleNames[x.claims.Role])
+	}
+	return requested, nil
+}
+
+// getChargedOrg keeps a bulk request from using the admission share of an organization outside its scope.
+func (x *exchange) getChargedOrg() string {
+	if access.CoversOrg(x.claims, x.org) {
+		return x.org
+	}
+	return x.claims.Orgs[0]
+}
+
+// logAdminLines records the lines of a bulk request that the write role could not have sent.
+func (s *server) logAdminLines(x *exchange, items []bulkItem) {
+	for i := range items {
+		if operation := items[i].operation; operation != nil && !slices.Contains(writeRoleKinds, operation.Kind) {
+			s.auditLogger.Info("admin line", "token_id", x.claims.Id, "op", operationNames[operation.Kind], "org", operation.Org, "id", operation.Id,
+				"remote_address", x.request.RemoteAddr)
+		}
+	}
+}
+
+// logAdminAction records an authenticated request to an endpoint for admins, refused or not. The
+// reads that consoles poll are left out. It logs no body, since that can hold documents or queries.
+func (s *server) logAdminAction(x *exchange, status int) {
+	if x.claims == nil || x.endpoint == nil || !x.endpoint.isAudited() {
+		return
+	}
+	s.auditLogger.Info("admin action", append([]any{"token_id", x.claims.Id, "method", x.request.Method,
+		"path", x.request.URL.RequestURI(), "status", status, "remote_address", x.request.RemoteAddr}, x.auditFields...)...)
+}
+
+func (e *endpoint) isAudited() bool {
+	return e.access == accessOrgAdmin || e.access == accessFeed || e.access == accessClusterAdmin && (e.method != http.MethodGet || e.returnsQueries)
+}

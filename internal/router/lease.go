@@ -1,0 +1,62 @@
+package router
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/dispatch"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+// revisionHedgeDelay is the wait before twice as many further partitions are asked.
+const revisionHedgeDelay = 100 * time.Millisecond
+
+// confirmRegistry renews the lease. A revocation advances the configuration revision and waits until
+// every partition has it. So a map with the revision of any one partition, read behind its barrier,
+// holds all completed revocations, and the control group is not needed.
+func (s *server) confirmRegistry(ctx context.Context) error {
+	current, err := s.watcher.WaitForMap(ctx, 0)
+	if err != nil {
+		return err
+	}
+	revision, err := s.readAnyRevision(ctx, current.Partitions)
+	for err == nil && current.Configuration.GetRevision() < revision {
+		current, err = s.watcher.WaitForMap(ctx, current.Version)
+	}
+	return err
+}
+
+// readAnyRevision returns the configuration revision of the first partition to answer.
+func (s *server) readAnyRevision(ctx context.Context, partitions []*clustermap.Partition) (uint64, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	defer cancel()
+	revisions := make(chan uint64, len(partitions))
+	remaining := rand.Perm(len(partitions))
+	for batchSize := 1; ; batchSize *= 2 {
+		batchSize = min(batchSize, len(remaining))
+		for _, index := range remaining[:batchSize] {
+			id := partitions[index].ID
+			calls.Go(func() {
+				reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, id, func(ctx context.Context, client pb.DataClient) (*pb.GetRevisionResponse, error) {
+					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id)})
+				})
+				if err == nil {
+					revisions <- reply.ConfigurationRevision
+				}
+			})
+		}
+		remaining = remaining[batchSize:]
+		select {
+		case revision := <-revisions:
+			return revision, nil
+		case <-time.After(revisionHedgeDelay):
+		case <-ctx.Done():
+			return 0, ctx.Err()
+		}
+	}
+}

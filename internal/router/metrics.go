@@ -1,0 +1,78 @@
+package router
+
+import (
+	"cmp"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// durationBuckets have bounds at the targets for revocations (25 ms) and queries (150 ms).
+var durationBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .15, .25, .5, 1, 2.5, 5, 10}
+
+// routerMetrics have no label that a client chooses, so their number is bounded and they reveal no data.
+type routerMetrics struct {
+	// durations holds resolved series, so that a successful request hashes no labels.
+	durations                    map[*endpoint]prometheus.Observer
+	revocationDuration           prometheus.Observer
+	freshSearches, staleSearches prometheus.Counter
+	failures, failedLines        *prometheus.CounterVec
+}
+
+// newRouterMetrics registers nothing if registerer is nil.
+func newRouterMetrics(registerer prometheus.Registerer) *routerMetrics {
+	factory := promauto.With(registerer)
+	durations := factory.NewHistogramVec(prometheus.HistogramOpts{Name: "genswitch_request_duration_seconds", Buckets: durationBuckets,
+		Help: "Time from the headers of a successful request to its result."}, []string{"endpoint"})
+	searches := factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_searches_total", Help: "Answered searches."}, []string{"stale"})
+	metrics := &routerMetrics{
+		durations: map[*endpoint]prometheus.Observer{},
+		revocationDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "genswitch_revocation_duration_seconds", Buckets: durationBuckets,
+			Help: "Time until an ACL change, a membership change or a delete is acknowledged, and so in effect for every later query."}),
+		freshSearches: searches.WithLabelValues("false"),
+		staleSearches: searches.WithLabelValues("true"),
+		failures: factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_request_failures_total",
+			Help: "Requests with a status of 400 or more, by admission class."}, []string{"class", "status"}),
+		failedLines: factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_bulk_line_failures_total",
+			Help: "Lines of bulk requests with a status of 400 or more."}, []string{"status"}),
+	}
+	for _, e := range endpoints {
+		metrics.durations[e] = durations.WithLabelValues(e.method + " " + e.pattern)
+		// A series that starts at 0 makes rate() count its first failures.
+		for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+			metrics.failures.WithLabelValues(string(e.class), strconv.Itoa(status))
+		}
+	}
+	return metrics
+}
+
+func (m *routerMetrics) recordRequest(x *exchange, status int) {
+	class := requestClass("none")
+	if x.endpoint != nil {
+		class = cmp.Or(x.class, x.endpoint.class)
+	}
+	if status >= http.StatusBadRequest {
+		m.failures.WithLabelValues(string(class), strconv.Itoa(status)).Inc()
+		return
+	}
+	seconds := time.Since(x.startTime).Seconds()
+	m.durations[x.endpoint].Observe(seconds)
+	if class == classPermission {
+		m.revocationDuration.Observe(seconds)
+	}
+}
+
+func (m *routerMetrics) recordSearch(isStale bool) {
+	if isStale {
+		m.staleSearches.Inc()
+	} else {
+		m.freshSearches.Inc()
+	}
+}
+
+func (m *routerMetrics) recordFailedLine(status int) {
+	m.failedLines.WithLabelValues(strconv.Itoa(status)).Inc()
+}

@@ -1,0 +1,206 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/internal/access"
+	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/pb"
+)
+
+const (
+	// maxTokenOrgs keeps the largest token within maxHeaderBytes.
+	maxTokenOrgs        = 100
+	maxTokenTTL         = 100 * 365 * 24 * time.Hour
+	defaultUserTokenTTL = time.Hour
+	maxUserTokenTTL     = 24 * time.Hour
+	// revocationTimeout and access.RevocationDelay stay under 10 s together.
+	revocationTimeout = 5500 * time.Millisecond
+)
+
+type createTokenJSON struct {
+	Name *string `json:"name"`
+	Role string  `json:"role"`
+	// Orgs is nil for all organizations.
+	Orgs       []string `json:"orgs"`
+	User       *string  `json:"user"`
+	TTLSeconds *int64   `json:"ttl_seconds"`
+}
+
+type createUserTokenJSON struct {
+	User       string `json:"user"`
+	TTLSeconds *int64 `json:"ttl_seconds"`
+}
+
+type tokenJSON struct {
+	ID        string   `json:"id"`
+	Name      string   `json:"name,omitzero"`
+	Role      string   `json:"role"`
+	Orgs      []string `json:"orgs,omitempty"`
+	User      string   `json:"user,omitzero"`
+	State     string   `json:"state"`
+	CreatedAt string   `json:"created_at"`
+	ExpiresAt string   `json:"expires_at,omitzero"`
+	// Token is set only in the response that creates it.
+	Token string `json:"token,omitzero"`
+}
+
+type tokenListJSON struct {
+	Tokens []*tokenJSON `json:"tokens"`
+}
+
+func formatUnixTime(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
+
+func formatToken(record *pb.TokenRecord) *tokenJSON {
+	claims := record.Claims
+	formatted := &tokenJSON{ID: claims.Id, Name: record.Name, Role: roleNames[claims.Role], Orgs: claims.Orgs, User: claims.User,
+		State: "active", CreatedAt: formatUnixTime(record.CreationTime)}
+	if claims.ExpiryTime != 0 {
+		formatted.ExpiresAt = formatUnixTime(claims.ExpiryTime)
+	}
+	if record.RevocationRevision != 0 {
+		formatted.State = "revoked"
+	} else if access.IsExpired(claims, time.Now()) {
+		formatted.State = "expired"
+	}
+	return formatted
+}
+
+// computeExpiryTime returns the expiry of a token that x creates: after ttlSeconds unless that is nil,
+// and no later than the token of x expires. 0 means never.
+func (x *exchange) computeExpiryTime(ttlSeconds *int64, maxTTL time.Duration) (int64, error) {
+	if ttlSeconds == nil {
+		return x.claims.ExpiryTime, nil
+	}
+	if maxSeconds := int64(maxTTL.Seconds()); *ttlSeconds < 1 || *ttlSeconds > maxSeconds {
+		return 0, newInvalidError("ttl_seconds is %d, expected 1 to %d", *ttlSeconds, maxSeconds)
+	}
+	expiryTime := x.startTime.Unix() + *ttlSeconds
+	return min(expiryTime, cmp.Or(x.claims.ExpiryTime, expiryTime)), nil
+}
+
+// buildClaims refuses an empty orgs or user, which would otherwise widen the scope silently.
+func (body *createTokenJSON) buildClaims() (*pb.TokenClaims, error) {
+	claims := &pb.TokenClaims{Id: access.GenerateTokenID(), Orgs: slices.Compact(slices.Sorted(slices.Values(body.Orgs))), User: getValue(body.User)}
+	for role, name := range roleNames {
+		if name == body.Role {
+			claims.Role = role
+		}
+	}
+	if claims.Role == pb.Role_ROLE_UNSPECIFIED {
+		return nil, newInvalidError("role is %.40q, expected admin, write or search", body.Role)
+	}
+	if body.Orgs != nil && len(body.Orgs) == 0 || len(body.Orgs) > maxTokenOrgs {
+		return nil, newInvalidError("orgs has %d elements, expected 1 to %d, or no orgs for all organizations", len(body.Orgs), maxTokenOrgs)
+	}
+	for i, org := range body.Orgs {
+		if err := validateIdentifier(fmt.Sprintf("orgs[%d]", i), org); err != nil {
+			return nil, err
+		}
+	}
+	if body.User == nil {
+		return claims, nil
+	}
+	if claims.Role != pb.Role_ROLE_SEARCH || len(claims.Orgs) != 1 {
+		return nil, newInvalidError("user requires the role search and exactly one element in orgs")
+	}
+	return claims, validateIdentifier("user", claims.User)
+}
+
+// rejectNullFields keeps a client's unset variable from passing for an absent limit.
+func rejectNullFields(body []byte) error {
+	var fields map[string]jsontext.Value
+	if err := decodeJSON(body, &fields); err != nil {
+		return err
+	}
+	for name, value := range fields {
+		if value.Kind() == 'n' {
+			return newInvalidError("%s is null, expected a value or no such field", name)
+		}
+	}
+	return nil
+}
+
+func (s *server) handleCreateToken(ctx context.Context, x *exchange) (response, error) {
+	var body createTokenJSON
+	if err := cmp.Or(decodeJSON(x.body, &body), rejectNullFields(x.body)); err != nil {
+		return response{}, err
+	}
+	claims, err := body.buildClaims()
+	if err == nil && body.Name != nil {
+		err = validateIdentifier("name", *body.Name)
+	}
+	if err == nil {
+		claims.ExpiryTime, err = x.computeExpiryTime(body.TTLSeconds, maxTokenTTL)
+	}
+	if err != nil {
+		return response{}, err
+	}
+	x.auditFields = []any{"created_token_id", claims.Id, "role", body.Role, "orgs", claims.Orgs, "user", claims.User}
+	record, err := callControl(ctx, s, pb.ControlClient.CreateToken, &pb.TokenRecord{Claims: claims, Name: getValue(body.Name), CreationTime: x.startTime.Unix()})
+	if err != nil {
+		return response{}, err
+	}
+	return s.buildTokenResponse(record)
+}
+
+// handleCreateUserToken narrows the caller's token to one user. The result is not stored, so it costs
+// no consensus, and it is revoked with the caller's.
+func (s *server) handleCreateUserToken(_ context.Context, x *exchange) (response, error) {
+	if x.claims.User != "" || x.claims.Role != pb.Role_ROLE_SEARCH {
+		return response{}, apierror.New(apierror.Forbidden, "token %s cannot issue user tokens: expected the role search and no user", x.claims.Id)
+	}
+	var body createUserTokenJSON
+	if err := decodeJSON(x.body, &body); err != nil {
+		return response{}, err
+	}
+	expiryTime, err := x.computeExpiryTime(cmp.Or(body.TTLSeconds, new(int64(defaultUserTokenTTL.Seconds()))), maxUserTokenTTL)
+	if err := cmp.Or(validateIdentifier("user", body.User), err); err != nil {
+		return response{}, err
+	}
+	claims := &pb.TokenClaims{Id: x.claims.Id, MapVersion: x.claims.MapVersion, Role: pb.Role_ROLE_SEARCH, Orgs: []string{x.org}, User: body.User, ExpiryTime: expiryTime}
+	return s.buildTokenResponse(&pb.TokenRecord{Claims: claims, CreationTime: x.startTime.Unix()})
+}
+
+func (s *server) buildTokenResponse(record *pb.TokenRecord) (_ response, err error) {
+	body := formatToken(record)
+	body.Token, err = s.signer.SignClaims(record.Claims)
+	return response{status: http.StatusCreated, body: body}, err
+}
+
+func (s *server) handleListTokens(ctx context.Context, _ *exchange) (response, error) {
+	reply, err := callControl(ctx, s, pb.ControlClient.ListTokens, &pb.ListTokensRequest{})
+	if err != nil {
+		return response{}, err
+	}
+	slices.SortFunc(reply.Tokens, func(a, b *pb.TokenRecord) int { return cmp.Compare(a.Claims.MapVersion, b.Claims.MapVersion) })
+	body := &tokenListJSON{}
+	for _, record := range reply.Tokens {
+		body.Tokens = append(body.Tokens, formatToken(record))
+	}
+	return response{body: body}, nil
+}
+
+// handleRevokeToken returns 200 only after every lease that predates the revocation has expired.
+func (s *server) handleRevokeToken(ctx context.Context, x *exchange) (response, error) {
+	if x.id == rootClaims.Id {
+		return response{}, newInvalidError("token %s is not in the registry: replace admin-token in the credentials and restart the routers", x.id)
+	}
+	callContext, cancel := context.WithTimeout(ctx, revocationTimeout)
+	defer cancel()
+	record, err := callControl(callContext, s, pb.ControlClient.RevokeToken, &pb.RevokeTokenRequest{Id: x.id})
+	if err != nil {
+		return response{}, err
+	}
+	if !sleepFor(ctx, access.RevocationDelay) {
+		return response{}, ctx.Err()
+	}
+	return response{body: formatToken(record)}, nil
+}
