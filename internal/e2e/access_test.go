@@ -1,9 +1,11 @@
 package e2e
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/fault"
@@ -223,6 +225,8 @@ func TestTokensWorkWithoutTheControlGroup(t *testing.T) {
 	attemptCount := 0
 	waitUntil(t, "a restarted router accepts the token", func() error {
 		attemptCount++
-		return discardResult(writer.PutDocument(f.ctx, fmt.Sprint("org", attemptCount), "id", client.Document{Version: 1}))
+		ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
+		defer cancel()
+		return discardResult(writer.PutDocument(ctx, fmt.Sprint("org", attemptCount), "id", client.Document{Version: 1}))
 	})
 }

@@ -62,6 +62,7 @@ func TestLogsAndMetricsHoldNoText(t *testing.T) {
 		discardResult(f.api.Explain(f.ctx, "acme", "d1", client.ExplainRequest{Query: secret, User: "u1"})),
 		discardResult(f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: oldGeneration, Candidate: newGeneration})),
 		discardResult(f.api.ReadChanges(f.ctx, client.ChangesRequest{})),
+		discardResult(f.api.WriteBulk(f.ctx, []client.Operation{{Op: client.OpEraseOrg, Org: "globex", Version: 1}})),
 		discardResult(f.api.WriteBulkLines(f.ctx, []byte(`{"op": "put", "body": `+secret+"}\n"))),
 	))
 	document.Body += " changed"
@@ -99,20 +100,24 @@ func TestLogsAndMetricsHoldNoText(t *testing.T) {
 		requireNoError(t, err)
 		for line := range strings.Lines(string(log)) {
 			var entry struct {
-				Message      string `json:"msg"`
-				TokenID      string `json:"token_id"`
-				Method, Path string
-				Status       int
+				Message          string `json:"msg"`
+				TokenID          string `json:"token_id"`
+				Method, Path, Op string
+				Status           int
 			}
 			if json.Unmarshal([]byte(line), &entry) != nil || strings.Contains(line, secret) || strings.Contains(line, token.Token) || strings.Contains(line, f.Token) {
 				t.Errorf("a line of %s is not JSON, or holds text or a token: %s", process.Name, line)
+			}
+			if entry.Message == "admin line" {
+				actions[entry.Op] = entry.TokenID
 			}
 			if entry.Message == "admin action" {
 				actions[fmt.Sprint(entry.Method, " ", entry.Path, " ", entry.Status)] = entry.TokenID
 			}
 		}
 	}
-	if actions["POST /v1/tokens 201"] != "root" || actions["POST /v1/generations/g2/cutover 200"] != token.ID || actions["GET /v1/changes 200"] != token.ID {
-		t.Errorf("the admin actions are %v, expected the creation of the token, and its cutover and export", actions)
+	if actions["POST /v1/tokens 201"] != "root" || actions["POST /v1/generations/g2/cutover 200"] != token.ID || actions["GET /v1/changes?after= 200"] != token.ID ||
+		actions[client.OpEraseOrg] != token.ID {
+		t.Errorf("the admin actions are %v, expected the creation of the token, and its cutover, export and erasure", actions)
 	}
 }
