@@ -76,9 +76,9 @@ The target of twice Lucene is not met: the ratios of the medians are 0.8, 1.2 an
 - Drawing query words by occurrence instead of from a document's distinct words lowered `or` from 13,900 to about 8,000.
   The benchmark draws as Lucene's does.
 
-The profile is now flat. Three costs remain: about 25% for deriving chunk frequencies, one dictionary lookup per segment and
+The profile was then flat. Three costs remained, of which [later work](query-engine.md) removed the last two: about 25% for deriving chunk frequencies, one dictionary lookup per segment and
 term in each of the two phases, and a call of the permission filter for every match when a user reads few documents. Driving
-such a search from the permission side needs a map from principals to documents, which the catalog does not keep.
+such a search from the permission side needs a map from principals to documents, which the catalog did not keep.
 
 ## Snippets
 

@@ -48,8 +48,8 @@ One client searching for 3 s, while other clients change that user's memberships
 | 311 | 23 | 78 ms | 505 ms | 1 |
 | 1,856 | 8 | 506 ms | 509 ms | 5 |
 
-Not built: if each reply carried the timestamp of the organization's last ACL write, two rounds with equal timestamps would prove
-the answer complete, and it could be returned fresh after the second round.
+Each reply now carries the timestamp of the organization's last ACL write, which [proves such an answer complete](request-path.md)
+after the second round.
 
 ## Closing partitions for the feed
 
