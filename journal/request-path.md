@@ -95,7 +95,8 @@ is tested against a scripted node; the measurement on a cluster was not repeated
 
 ## Latency by organization, searcher and shape
 
-`genswitch bench latencies --cores 6`, one run on 375,000 documents. Milliseconds, p50 / p99, from two clients on an otherwise idle cluster. The largest
+`genswitch bench latencies --cores 6`, one run on 375,000 documents, and for the last three rows one with
+`--documents 1500000 --mean-bytes 250 --organizations 4 --queries 100`. Milliseconds, p50 / p99, from two clients on an otherwise idle cluster. The largest
 organization spans two partitions. An agent is in up to 8 teams and their parent groups.
 
 | Documents | Searcher | Word | `and` | `or` | Phrase | Paragraph |
@@ -109,6 +110,9 @@ organization spans two partitions. An agent is in up to 8 teams and their parent
 | 63,764 | Administrator | 3.3 / 5.6 | 3.8 / 5.2 | 3.6 / 6.7 | 5.2 / 15.2 | 29.3 / 66.7 |
 | | Agent | 3.7 / 5.0 | 4.6 / 7.5 | 3.6 / 6.1 | 3.9 / 10.1 | 22.5 / 46.1 |
 | | End user | 4.0 / 5.7 | 3.8 / 5.8 | 3.8 / 5.6 | 4.0 / 8.4 | 21.4 / 38.2 |
+| 720,000 short | Administrator | 7.3 / 12.0 | 7.1 / 13.0 | 7.8 / 14.3 | 5.9 / 27.0 | 24.4 / 49.5 |
+| | Agent | 5.5 / 9.8 | 5.7 / 10.7 | 6.7 / 13.9 | 4.2 / 16.9 | 27.0 / 45.6 |
+| | End user | 5.4 / 10.5 | 5.5 / 12.0 | 6.6 / 11.8 | 4.4 / 15.9 | 29.8 / 62.9 |
 
 Extrapolation: `LargeOrg` took 1.0 to 1.7 ms for the live load's mix on 60,000 documents. If that grows linearly, the full-size largest organization
 (81 million documents, 5,400 queries a second) needs 1.4 to 2.3 CPU-seconds a query, or 7,000 to 12,000 cores, against 800 in the whole cluster.
