@@ -55,6 +55,8 @@ Queries per CPU-second on real text, Lucene 10 sorted by organization, the three
 
 Lucene's first run is an unexplained outlier. Without it, the ratios with equal analysis are 1.7–1.9, 1.6–1.8 and 2.5–2.9, and with the
 benchmark scheme 0.8–0.9, 0.8–0.9 and 2.1–2.2. The target of 2 is met for phrases only. Million-document organizations were not compared.
+The harness of [the first comparison](index.md), with its own queries and minutes later, gave Lucene 12,700–17,600, 16,700–21,100 and
+4,000–5,700, so these ratios may be too high.
 
 ## Reading segments
 
