@@ -80,6 +80,17 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	return x, nil
 }
 
+// RunInBackground runs work on the goroutines that merges use, so that both together leave half of
+// the cores to requests. It returns when work has, and must not overlap with Close.
+func (x *Indexer) RunInBackground(work func()) {
+	done := make(chan struct{})
+	x.background.submitJob(func() {
+		defer close(done)
+		work()
+	}, true)
+	<-done
+}
+
 func (x *Indexer) measureDisk() {
 	usage, err := diskspace.Measure(x.FS, x.Directory)
 	if isFull := err == nil && usage.GetBuildBytes() == 0; x.isDiskFull.Swap(isFull) != isFull {

@@ -57,7 +57,7 @@ type Service struct {
 	indexer *generation.Indexer
 	cache   *resultCache // nil if disabled
 	limiter *requestLimiter
-	// auditSlots leaves half of the cores to queries during a gate.
+	// auditSlots limits a gate to a quarter of the cores, of the half that background work shares.
 	auditSlots *semaphore.Weighted
 
 	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
@@ -91,7 +91,7 @@ func Open(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newRequestLimiter(int64(max(2, runtime.GOMAXPROCS(0)))),
-		auditSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		auditSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		replicas:   map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.sweepTexts)

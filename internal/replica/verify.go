@@ -32,7 +32,7 @@ func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 		}
 		audit := &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}
 		if err = s.auditSlots.Acquire(ctx, 1); err == nil {
-			err = audit.compareAll(ctx)
+			s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
 			s.auditSlots.Release(1)
 		}
 		r.checkpoints.releaseCheckpoint(captured)
