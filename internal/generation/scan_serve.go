@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// A chunk and its framing fit the 1 MiB class of gRPC's buffer pool.
-	chunkBytes = 1000 << 10
+	// Copying runs at the priority of requests. Small, spaced chunks keep it from holding the cores of
+	// both nodes for a whole file, which raised the p99 of queries by 70% (journal/build-priority.md).
+	chunkBytes    = 128 << 10
+	chunkInterval = 2 * time.Millisecond
 	// copyFileBytes is the size after which a copy of whole organizations starts another file.
 	copyFileBytes = 16 << 20
 	// A peer can learn of a claim before its holder does, but only by this many keepalive intervals.
@@ -40,7 +42,7 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 		if err != nil {
 			return err
 		}
-		return sendFile(entries, send)
+		return sendFile(entries, spaceChunks(send))
 	}
 	var entries []segment.Entry
 	var size int
@@ -64,10 +66,22 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 
 // sendPacedFile lets a copy that no build paces back off like one.
 func (x *Indexer) sendPacedFile(ctx context.Context, entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
-	return sendFile(entries, func(chunk *pb.SegmentChunk) error {
+	return sendFile(entries, spaceChunks(func(chunk *pb.SegmentChunk) error {
 		x.Pacer.WaitForBytes(ctx, len(chunk.Data))
 		return send(chunk)
-	})
+	}))
+}
+
+// spaceChunks waits chunkInterval for each chunkBytes that it sends.
+func spaceChunks(send chunkWriter) chunkWriter {
+	unpaidBytes := 0
+	return func(chunk *pb.SegmentChunk) error {
+		if unpaidBytes += len(chunk.Data); unpaidBytes >= chunkBytes {
+			unpaidBytes -= chunkBytes
+			time.Sleep(chunkInterval)
+		}
+		return send(chunk)
+	}
 }
 
 // waitForUnit returns the segments of a unit that this replica builds, and sends keepalives until then.
