@@ -1,0 +1,39 @@
+# promtool test rules alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: only a serving generation lags, and only a running build stalls
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_control_leader', values: 1x20}
+      - {series: 'genswitch_generation_state{generation="g1",state="active"}', values: 1x20}
+      - {series: 'genswitch_generation_state{generation="g2",state="building"}', values: 1x20}
+      - {series: 'genswitch_generation_state{generation="g3",state="paused"}', values: 1x20}
+      - {series: 'genswitch_generation_state{generation="g4",state="building"}', values: 1x20}
+      - {series: 'genswitch_generation_lag_seconds{generation="g1"}', values: 8x20}
+      - {series: 'genswitch_generation_lag_seconds{generation="g2"}', values: 900x20}
+      - {series: 'genswitch_generation_build_progress_ratio{generation="g2"}', values: 0.5x20}
+      - {series: 'genswitch_generation_build_progress_ratio{generation="g3"}', values: 0.5x20}
+      - {series: 'genswitch_generation_build_progress_ratio{generation="g4"}', values: 0+0.01x20}
+    alert_rule_test:
+      - {eval_time: 16m, alertname: GenswitchNoControlLeader}
+      - eval_time: 16m
+        alertname: GenswitchGenerationLagging
+        exp_alerts: [{exp_labels: {generation: g1, severity: warning}, exp_annotations: {summary: Generation g1 is 8s behind.}}]
+      - eval_time: 16m
+        alertname: GenswitchBuildStalled
+        exp_alerts: [{exp_labels: {generation: g2, severity: warning}, exp_annotations: {summary: The build of g2 makes no progress.}}]
+  - name: stale searches without a control leader
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_control_leader', values: 0x20}
+      - {series: 'genswitch_searches_total{stale="true"}', values: 0+5x20}
+      - {series: 'genswitch_searches_total{stale="false"}', values: 0+95x20}
+    alert_rule_test:
+      - eval_time: 16m
+        alertname: GenswitchSearchesStale
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: 5% of searches may lack recent documents.}}]
+      - eval_time: 16m
+        alertname: GenswitchNoControlLeader
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "The control group has no leader: no rollback, no token revocation and no cluster metrics."}
