@@ -22,7 +22,7 @@ type Range struct {
 // SearchRequest is a query on behalf of one user. Query and User are required.
 type SearchRequest struct {
 	Query string `json:"query"`
-	// User is the ID without "user:".
+	// User is the ID without "user:". It may be empty if the token is bound to a user.
 	User string `json:"user,omitempty"`
 	// Operator defaults to OperatorAnd.
 	Operator string `json:"operator,omitempty"`

@@ -83,9 +83,8 @@ func (p *process) runMember(parent context.Context) (err error) {
 		Watcher: p.watcher, Pool: p.pool, Dispatcher: p.dispatcher, Logger: p.Logger,
 	})
 	if p.Metrics != nil {
-		collector := &stateCollector{m, replicas, controlService}
-		p.Metrics.MustRegister(collector)
-		defer p.Metrics.Unregister(collector)
+		collector := &stateCollector{member: m, replicas: replicas, control: controlService}
+		defer collector.registerCollector(p.Metrics)()
 	}
 	var requests requestTracker
 	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -68,6 +69,22 @@ type stateCollector struct {
 	member   *member
 	replicas *replica.Service
 	control  *control.Service
+
+	// mutex is held for reading during a scrape.
+	mutex    sync.RWMutex
+	isClosed bool
+}
+
+// registerCollector returns a function that unregisters c and waits for its scrapes, after which the
+// member's data may be closed.
+func (c *stateCollector) registerCollector(registerer prometheus.Registerer) (unregister func()) {
+	registerer.MustRegister(c)
+	return func() {
+		registerer.Unregister(c)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.isClosed = true
+	}
 }
 
 type gaugeSink chan<- prometheus.Metric
@@ -91,8 +108,10 @@ func (c *stateCollector) Describe(descriptions chan<- *prometheus.Desc) {
 
 // Collect implements prometheus.Collector.
 func (c *stateCollector) Collect(metrics chan<- prometheus.Metric) {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
 	sink, current := gaugeSink(metrics), c.member.watcher.GetMap()
-	if current == nil {
+	if current == nil || c.isClosed {
 		return
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), collectionTimeout)
