@@ -28,7 +28,8 @@ majority. A router makes one read a second while scoped tokens are in use, and n
 took 5.9 ms after its TLS handshake, and the next two 3.1 ms (one trial, shared machine, which includes opening connections to nodes).
 
 3 s is a judgment, not a measurement: renewal starts at 1 s, which leaves 2 s for an election, and a second partition is asked after 100 ms.
-No run has put scoped tokens under overload, where a lease that lapses would turn requests into 503s.
+`bench rebuild` with a registered token (10,000 documents, 4 cores, shared machine) had no failed request among 20,319, while five other tokens
+were created and revoked. No run has put scoped tokens under overload, where a lease that lapses would turn requests into 503s.
 
 ## The registry
 
@@ -54,6 +55,9 @@ not build one, since a search costs milliseconds.
 - Bulk gained lines that erase an organization. The write role has a list of allowed operations, so they needed the admin role without a change.
   They did bypass the audit log at first.
 - Elsewhere in the API, `null` means absent. For `orgs` and `user` that would turn an unset variable into a token for everything.
+
+To check the end-to-end tests, I planted four defects together: no check of bulk lines, no check of a bound user, no wait after a revocation, and
+a debug line with the query. Each produced failures of its own.
 
 ## Plain HTTP and metrics
 
