@@ -22,7 +22,7 @@ func requirePassingRun(t *testing.T, schedule Schedule) {
 
 func TestSeededFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
-	for _, seed := range []uint64{2, 4} {
+	for _, seed := range []uint64{1, 2, 4} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds)) })
 	}
 }

@@ -34,6 +34,8 @@ const (
 	RiskLostIdentity
 )
 
+const fullDiskKindName = "full_disk"
+
 // allKinds grows only at its end, so that a prefix of it reproduces the schedule of an earlier seed.
 var allKinds = []*Kind{
 	{"kill", 6, RiskAvailability, killNode},
@@ -57,7 +59,7 @@ var allKinds = []*Kind{
 
 	{"clock_step", 5, RiskAvailability, stepClocks},
 	{"slow_disk", 3, RiskAvailability, slowDisks},
-	{"full_disk", 4, RiskAvailability, fillDisks},
+	{fullDiskKindName, 4, RiskAvailability, fillDisks},
 	{"corrupt_segments", 3, RiskAvailability, corruptSegments},
 	{"old_disk", 2, RiskOldDisk, restoreOldDisk},
 	{"old_disk_majority", 2, RiskOldDisk, formMajorityWithOldDisk},

@@ -84,8 +84,9 @@ var plantedDefects = []plantedDefect{
 		expectedRules: []history.Rule{history.RuleNoOlderVersion},
 	},
 	{
-		bugs: []fault.Bug{fault.ApplyOlderVersions}, phase: workload.PhaseBuild, trigger: waitForWrites(400),
-		expectedRules: []history.Rule{history.RuleNoLostWrite},
+		// About 1 write in 100 is a late put that follows a put.
+		bugs: []fault.Bug{fault.ApplyOlderVersions}, phase: workload.PhaseBuild, trigger: waitForWrites(1200),
+		expectedRules: []history.Rule{history.RuleNoLostWrite, history.RuleNoOlderVersion},
 	},
 	{
 		bugs: []fault.Bug{fault.ForgetTombstones}, phase: workload.PhaseBuild, trigger: waitForWrites(500),

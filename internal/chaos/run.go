@@ -176,7 +176,8 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 	}
 	r.workload, err = workload.New(ctx, workload.Config{
 		RouterURLs: r.cluster.GetRouterURLs(), Token: r.cluster.Token, Corpus: history.Corpus{Synthetic: &documents},
-		Seed: s.Seed, HistoryPath: filepath.Join(r.directory, historyFileName), WaitsForDiskSpace: true, Logger: r.logger,
+		Seed: s.Seed, HistoryPath: filepath.Join(r.directory, historyFileName), Logger: r.logger,
+		WaitsForDiskSpace: s.hasKind(fullDiskKindName),
 	})
 	r.logger.Info("the history's clock started")
 	return err

@@ -8,6 +8,7 @@ package chaos
 import (
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/workload"
@@ -44,6 +45,16 @@ type Schedule struct {
 	// StagePercents are those of a rollout, if the job has one. Its first stage names the largest organization.
 	StagePercents []float64
 	Phases        map[workload.Phase]PhaseSchedule
+}
+
+// hasKind reports whether a step of any phase has the kind with the given name.
+func (s Schedule) hasKind(name string) bool {
+	for _, phase := range s.Phases {
+		if slices.ContainsFunc(phase.Steps, func(step Step) bool { return step.Kind.Name == name }) {
+			return true
+		}
+	}
+	return false
 }
 
 // PhaseSchedule holds the faults that start with one phase of the job.
