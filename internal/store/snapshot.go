@@ -151,12 +151,17 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 	var texts pendingTexts
 	defer texts.release()
 	var key, value []byte
+	// A garbage key precedes its text in the stream. An earlier sweep would leave that text for ever.
+	var garbage []garbageItem
 	for {
 		if key, err = readFrame(input, key); err != nil {
 			return err
 		}
 		if len(key) == 0 {
-			return s.commitWithTexts(batch, &texts)
+			if err = s.commitWithTexts(batch, &texts); err == nil {
+				s.garbage.addItems(garbage...)
+			}
+			return err
 		}
 		if value, err = readFrame(input, value); err != nil {
 			return err
@@ -167,9 +172,11 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 			return err
 		}
 		if key[0] == tableGarbage {
-			if err := s.garbage.addEncodedKey(key); err != nil {
+			textKey, err := decodeTextKey(key)
+			if err != nil {
 				return err
 			}
+			garbage = append(garbage, garbageItem{key: textKey})
 		}
 		if batch.Len()+texts.getSize() > restoreBatchBytes {
 			if err := s.commitWithTexts(batch, &texts); err != nil {

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/iotest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -169,5 +171,32 @@ func TestSupersededTextIsReadableUntilItIsSwept(t *testing.T) {
 	storetest.Check(t, errors.Join(writer.SweepTexts(time.Now().Add(-time.Hour)), readOldText(), writer.SweepTexts(time.Now().Add(time.Hour))))
 	if err := readOldText(); !errors.Is(err, store.ErrTextNotFound) {
 		t.Fatalf("error = %v, expected ErrTextNotFound", err)
+	}
+}
+
+// sweepingReader sweeps all superseded texts before each read.
+type sweepingReader struct {
+	io.Reader
+	target *storetest.Writer
+}
+
+func (r sweepingReader) Read(data []byte) (int, error) {
+	if err := r.target.SweepTexts(time.Now().Add(time.Hour)); err != nil {
+		return 0, err
+	}
+	return r.Reader.Read(data)
+}
+
+func TestSweepDuringRestoreLeaksNoText(t *testing.T) {
+	source := openWithOperations(t, []*pb.Operation{storetest.NewPut("o", "d", 1, "secret", nil)})
+	document, err := source.GetDocument("o", "d")
+	storetest.Check(t, err)
+	source.ApplyOperation(storetest.NewDelete("o", "d", 2))
+	target := storetest.OpenWriter(t, vfs.NewMem())
+	stream := sweepingReader{iotest.OneByteReader(writeSnapshot(t, source)), target}
+	storetest.Check(t, target.RestorePartition(storetest.Partition, 9, stream))
+	storetest.Check(t, target.SweepTexts(time.Now().Add(time.Hour)))
+	if err := target.ReadText(document.GetTextKey(), func(_, _ []byte) error { return nil }); !errors.Is(err, store.ErrTextNotFound) {
+		t.Fatalf("error for the deleted text is %v, expected %v", err, store.ErrTextNotFound)
 	}
 }
