@@ -5,12 +5,14 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/changelog"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
@@ -96,7 +98,10 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	start := time.Now()
 	split.Index, split.Clock = r.stored.AppliedIndex, uint64(previous.clock+1)
 	r.startedSplitCount.Add(1)
-	child, err := r.commitSplit(batch, previous, split)
+	removeSuffix := sync.OnceValue(func() []*catalog.Org {
+		return previous.catalog.RemoveSuffix(keyspace.DecodeKey(split.ChildRange.First), keyspace.Timestamp(split.Clock))
+	})
+	child, err := r.commitSplit(batch, previous, split, removeSuffix)
 	if err != nil {
 		return nil, err
 	}
@@ -112,7 +117,7 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	next.keys, next.clock, next.splits = remainder, keyspace.Timestamp(split.Clock), r.stored.Splits
 	// Cached replies state the old range.
 	next.catalogNumber = lastCatalogNumber.Add(1)
-	changed := next.catalog.RemoveSuffix(keyspace.DecodeKey(split.ChildRange.First), next.clock)
+	changed := removeSuffix()
 	for _, g := range next.generations {
 		g.NotifySplit(changed, next.clock)
 	}
@@ -135,11 +140,15 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 
 // commitSplit changes the store, and returns the child with its applyMutex held. It returns nil if
 // the child's leader has already created an empty replica here, which waits for a snapshot.
-func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Split) (*replica, error) {
+func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Split, removeSuffix func() []*catalog.Org) (*replica, error) {
 	s, id := r.service, keyspace.PartitionID(split.ChildId)
 	s.rangeMutex.Lock()
 	defer s.rangeMutex.Unlock()
 	keepsChild := s.getReplica(id) == nil
+	if !keepsChild {
+		// The commit deletes the texts at once. To an indexer, a missing text that the catalog lists is corruption.
+		removeSuffix()
+	}
 	stored, err := batch.CommitSplit(r.stored, previous.configuration, split, keepsChild)
 	if err != nil || !keepsChild {
 		return nil, err

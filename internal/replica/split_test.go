@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"strings"
 	"testing"
 	"time"
 
@@ -180,6 +181,29 @@ func TestChildSnapshotWaitsForLocalParent(t *testing.T) {
 	if !bytes.Equal(n.encodeSnapshot(child)[len(childSnapshot)/2:], childSnapshot[len(childSnapshot)/2:]) {
 		t.Fatal("destroying the parent changed the child's data")
 	}
+}
+
+// The split deletes the child's texts if the child has a replica already. A round that misses a text
+// which the catalog lists reports the store as corrupt.
+func TestSplitThatDeletesChildRangeDuringIndexingIsNoCorruption(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(1)
+	n.openReplica(splitChildID)
+	setPaused := func(isPaused bool) {
+		configuration := parent.state.Load().configuration.CloneVT()
+		configuration.Revision++
+		configuration.Generations[0].Paused = isPaused
+		n.applyRecord(parent, &pb.Record{Configuration: configuration})
+	}
+	setPaused(true)
+	record := &pb.Record{}
+	for i := range 2000 {
+		record.Operations = append(record.Operations, storetest.NewPut(fmt.Sprint("org-", i), "d", 1, strings.Repeat("ticket ", 2000), nil))
+	}
+	n.applyRecord(parent, record)
+	setPaused(false)
+	n.splitParent(parent)
+	n.requireFork(parent, false)
 }
 
 func TestReadThatOverlapsSplitRunsAgain(t *testing.T) {
