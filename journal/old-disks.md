@@ -62,8 +62,7 @@ If a voter is gone for good, the status names it, and `Host.RecoverGroups` goes 
 | None | None | The group |
 
 The cost of safety is availability: a reboot while another voter is down leaves a group of three without a majority until that
-voter returns or the operator acts. The same holds if that voter's node is up but has lost the replica, and has not been
-replaced yet.
+voter returns or the operator acts.
 
 ## A disk that is older than its replica
 
@@ -77,3 +76,8 @@ tombstone is safe too, because the asker first adopts its membership, which drop
 A fourth run failed on a disk that was copied while its replica was being created. Such a tombstone has no membership, so it answers
 only for its own member, which can be a voter only if the disk is old. It must not answer for an earlier member on the node: that one
 may have held acknowledged entries and been removed in good order, and then an old disk and a stale voter could form the old majority.
+
+A review then found the case after those: the leader has created a replacement on the old disk's node, and a node reboots before the
+forgotten voter is removed. The replacement spoke only for itself, and waited for that voter too. One rule now covers all five cases. A node's
+reply stands for every voter on that node, with an empty log for all but its own member. A new member keeps the membership of the tombstone
+that it replaces until it has its own, so every reply still drops the members that were removed in good order.

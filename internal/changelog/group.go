@@ -122,6 +122,9 @@ func (g *Group) update(change func()) (isRunning bool) {
 			g.stopReplica()
 			g.host.reportFatalError(fmt.Errorf("group %d: %w", g.id, failure.err))
 		default:
+			// Raft's state is undefined now, and the RPC server would recover the panic.
+			g.stopReplica()
+			g.host.reportFatalError(fmt.Errorf("group %d: panic: %v", g.id, failure))
 			panic(failure)
 		}
 	}()

@@ -116,6 +116,12 @@ func (h *Host) recoverReplicas() (err error) {
 			return err
 		}
 	}
+	if isProven {
+		// The log can end past the mark. Raft acknowledges those entries without another write.
+		if err := h.waitUntilDurable(h.appendRecords()); err != nil {
+			return err
+		}
+	}
 	if err := h.removeUnusedSnapshotFiles(replicas); err != nil {
 		return err
 	}

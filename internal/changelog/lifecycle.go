@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -62,7 +63,7 @@ func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (me
 		return 0, apierror.New(apierror.ReplicaNotReady, "the parent of group %d has yet to create its replica", groupID)
 	}
 	member := newMemberID(h.config.NodeID, drawNonzeroBits(incarnationBits))
-	if err := h.createGroup(groupID, &pb.RaftReplicaState{MemberId: uint64(member)}); err != nil {
+	if err := h.createGroup(groupID, &pb.RaftReplicaState{MemberId: uint64(member), PreviousMembership: tombstone.GetMembership()}); err != nil {
 		return 0, err
 	}
 	return member, h.waitUntilDurable(h.appendRecords())
@@ -169,7 +170,7 @@ func (h *Host) registerGroup(group *Group) {
 }
 
 func newTombstone(state *pb.RaftReplicaState, lifecycle pb.RaftReplicaState_Lifecycle) *pb.RaftReplicaState {
-	return &pb.RaftReplicaState{Lifecycle: lifecycle, MemberId: state.MemberId, Membership: state.Membership}
+	return &pb.RaftReplicaState{Lifecycle: lifecycle, MemberId: state.MemberId, Membership: cmp.Or(state.Membership, state.PreviousMembership)}
 }
 
 // writeTombstone replaces a group by a tombstone. The channel is closed once that is durable.

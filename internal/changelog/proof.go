@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -79,7 +80,8 @@ func (g *Group) findAwaitedVoters() []uint64 {
 	}
 	return slices.DeleteFunc(slices.Clone(g.state.Membership.Voters), func(voter uint64) bool {
 		member := memberID(voter)
-		return member == g.memberID || g.proof.replies[member] != nil || slices.Contains(g.proof.lostNodes, member.getNodeID())
+		// Another voter on this node is one that this disk has forgotten.
+		return member.getNodeID() == g.host.config.NodeID || g.proof.replies[member] != nil || slices.Contains(g.proof.lostNodes, member.getNodeID())
 	})
 }
 
@@ -107,21 +109,15 @@ func (g *Group) queryPeers() {
 	}
 }
 
-// answerQuery replies for this node's replica, proven or not. A node without one replies with term
-// 0, and with its tombstone's membership if it has one. A voter on this node that remains after that
-// membership is one that this disk never had: the disk is old, and answers as any old disk does, or the
-// member has done nothing yet. A tombstone without a membership speaks only for its own member.
+// answerQuery replies for this node's replica, proven or not. A node without an initialized one replies
+// with an empty log, and with the membership that removed its last one, if it had any.
 func (h *Host) answerQuery(query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
 	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: tombstone.GetMembership()}
-	if group != nil {
-		group.update(func() { sender, reply = group.memberID, group.buildStateReply() })
+	if group != nil && !group.update(func() { sender, reply = group.memberID, group.buildStateReply() }) {
+		return
 	}
-	reply.Nonce = query.GetQuery().Nonce
-	if tombstone != nil && tombstone.Membership == nil {
-		sender = memberID(tombstone.MemberId)
-	}
-	if reply.Membership != nil || group == nil && reply.Nonce != 0 {
+	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
 		h.transport.sendMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
 			GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
 		})
@@ -130,7 +126,7 @@ func (h *Host) answerQuery(query *pb.RaftMessage) {
 
 func (g *Group) buildStateReply() *pb.RaftStateReply {
 	last := g.log.getLastID()
-	return &pb.RaftStateReply{Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: g.findCommittedMembership()}
+	return &pb.RaftStateReply{Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: cmp.Or(g.findCommittedMembership(), g.state.PreviousMembership)}
 }
 
 func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
@@ -138,9 +134,10 @@ func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce {
 		g.proof.replies[sender] = reply
 		for _, voter := range g.state.Membership.Voters {
-			// A node without the group does not know the ID of its member.
-			if reply.Term == 0 && sender == newMemberID(memberID(voter).getNodeID(), 0) {
-				g.proof.replies[memberID(voter)] = reply
+			// A node has one member at a time, and the reply's membership has dropped those that it removed.
+			// So any other voter on it has done nothing yet, or is forgotten, and answers as an old disk does.
+			if member := memberID(voter); member != sender && member.getNodeID() == sender.getNodeID() {
+				g.proof.replies[member] = &pb.RaftStateReply{}
 			}
 		}
 		g.evaluateReplies()

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"os"
 	"slices"
 	"testing"
 
@@ -194,4 +195,104 @@ func testDiskOlderThanItsReplica(t *testing.T, content string) {
 	c.requireNoService(1, nodeB, addedNode)
 	c.startNode(nodeA)
 	c.requireValues(1, acknowledged, nodeB, nodeA, addedNode)
+}
+
+// A node whose old disk has forgotten a voter gets a new member. A reboot can precede the voter's removal.
+func TestReplacementAnswersProofForForgottenVoter(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		isLearner     bool
+		rebootedNodes []int
+	}{
+		"uninitialized, all nodes reboot":   {false, []int{nodeA, nodeB, nodeC}},
+		"uninitialized, other nodes reboot": {false, []int{nodeA, nodeB}},
+		"learner, all nodes reboot":         {true, []int{nodeA, nodeB, nodeC}},
+		"learner, its node reboots":         {true, []int{nodeC}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 3, 2, 1, nil)
+			oldDisk := c.copyDisk(nodeC)
+			c.setPlacement(nodeA, nodeB, nodeC)
+			c.waitUntilPlaced(nodeA, nodeB, nodeC)
+			acknowledged := c.appendValues(1, 3, 0)
+			// Without a placement, the leader takes no step of the replacement by itself.
+			c.stopNode(nodeA, nodeB, nodeC)
+			c.placement, c.nodes[nodeC].disk = nil, oldDisk
+			c.startNode(nodeA, nodeB, nodeC)
+			acknowledged = append(acknowledged, c.appendValues(1, 1, 0)...)
+			if scenario.isLearner {
+				c.addLearner(nodeC)
+			} else {
+				_, err := c.getHost(nodeC).createReplica(1, nil)
+				c.requireNoError(err)
+			}
+			for _, nodeIndex := range scenario.rebootedNodes {
+				c.stopNode(nodeIndex)
+				c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeIndex].id))
+			}
+			c.startNode(scenario.rebootedNodes...)
+			c.setPlacement(nodeA, nodeB, nodeC)
+			c.waitUntilPlaced(nodeA, nodeB, nodeC)
+			c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
+		})
+	}
+}
+
+// addLearner returns once a node has an initialized learner of group 1.
+func (c *testCluster) addLearner(nodeIndex int) {
+	c.waitUntil("the learner is initialized", func() bool {
+		member, err := c.getHost(nodeIndex).createReplica(1, nil)
+		leader, _ := c.findReplica(c.waitForLeader(1), 1)
+		leader.update(func() {
+			if next := leader.state.Membership.CloneVT(); err == nil && !containsMember(next, member) {
+				next.Learners = append(next.Learners, uint64(member))
+				leader.proposeMembership(next)
+			}
+		})
+		return len(c.getStatus(nodeIndex, 1).Learners) > 0
+	})
+}
+
+// An empty answer for a member that was removed is safe only with the membership that removed it.
+func TestUninitializedMemberKeepsMembershipOfEarlierTombstone(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	c.setPlacement(nodeA, nodeB)
+	c.waitUntilPlaced(nodeA, nodeB)
+	c.waitUntil("a new member is created", func() bool {
+		_, err := c.getHost(nodeC).createReplica(1, nil)
+		return err == nil
+	})
+	c.stopNode(nodeC)
+	c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeC].id))
+	c.startNode(nodeC)
+	_, tombstone := c.getHost(nodeC).findReplica(1)
+	if voters := collectNodeIDs(tombstone.GetMembership().GetVoters()); len(voters) != 2 || slices.Contains(voters, c.nodes[nodeC].id) {
+		t.Fatalf("the tombstone's voters are %v, expected %v", voters, c.collectNodeIDs(nodeA, nodeB))
+	}
+}
+
+// A process that is killed between an fsync and the mark's update acknowledges that batch after its
+// restart, without writing it again.
+func TestMarkCoversEntriesThatOpenRecovers(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	acknowledged := c.appendValues(1, 3, 0)
+	c.requireValues(1, acknowledged, nodeB)
+	c.stopNode(nodeB)
+	oldDisk, markPath := c.copyDisk(nodeB), getMarkPath(c.markDirectory, c.nodes[nodeB].id)
+	oldMark, err := os.ReadFile(markPath)
+	c.requireNoError(err)
+	c.startNode(nodeB)
+	c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeB)
+	c.stopNode(nodeA, nodeB, nodeC)
+	c.requireNoError(os.WriteFile(markPath, oldMark, 0o600))
+
+	c.startNode(nodeB)
+	c.stopNode(nodeB)
+	c.nodes[nodeB].disk = oldDisk
+	c.startNode(nodeB)
+	if status := c.getStatus(nodeB, 1); !status.Unproven {
+		t.Fatalf("status is %+v, expected an unproven replica", status)
+	}
 }

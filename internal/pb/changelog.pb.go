@@ -1076,9 +1076,11 @@ type RaftReplicaState struct {
 	// Names the last accepted snapshot file. While the file exists, its restore is unfinished.
 	SnapshotId uint64 `protobuf:"fixed64,11,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// The last index when the replica was last proven. A lost disk may have applied entries up to it.
-	ProvenIndex   uint64 `protobuf:"varint,20,opt,name=proven_index,json=provenIndex,proto3" json:"proven_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ProvenIndex uint64 `protobuf:"varint,20,opt,name=proven_index,json=provenIndex,proto3" json:"proven_index,omitempty"`
+	// The membership of the tombstone that this member replaced. It is unused once membership is set.
+	PreviousMembership *RaftMembership `protobuf:"bytes,21,opt,name=previous_membership,json=previousMembership,proto3" json:"previous_membership,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
@@ -1195,6 +1197,13 @@ func (x *RaftReplicaState) GetProvenIndex() uint64 {
 	return 0
 }
 
+func (x *RaftReplicaState) GetPreviousMembership() *RaftMembership {
+	if x != nil {
+		return x.PreviousMembership
+	}
+	return nil
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -1282,7 +1291,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xa2\x04\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xf1\x04\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -1300,7 +1309,8 @@ const file_changelog_proto_rawDesc = "" +
 	" \x01(\bR\bunproven\x12\x1f\n" +
 	"\vsnapshot_id\x18\v \x01(\x06R\n" +
 	"snapshotId\x12!\n" +
-	"\fproven_index\x18\x14 \x01(\x04R\vprovenIndex\"Q\n" +
+	"\fproven_index\x18\x14 \x01(\x04R\vprovenIndex\x12M\n" +
+	"\x13previous_membership\x18\x15 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x12previousMembership\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
@@ -1358,17 +1368,18 @@ var file_changelog_proto_depIdxs = []int32{
 	9,  // 13: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
 	0,  // 14: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
 	9,  // 15: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	3,  // 16: genswitch.v1.Raft.Send:input_type -> genswitch.v1.RaftBatch
-	10, // 17: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	12, // 18: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	1,  // 19: genswitch.v1.Raft.Send:output_type -> genswitch.v1.RaftEmpty
-	1,  // 20: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	13, // 21: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	9,  // 16: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	3,  // 17: genswitch.v1.Raft.Send:input_type -> genswitch.v1.RaftBatch
+	10, // 18: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	12, // 19: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	1,  // 20: genswitch.v1.Raft.Send:output_type -> genswitch.v1.RaftEmpty
+	1,  // 21: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	13, // 22: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }

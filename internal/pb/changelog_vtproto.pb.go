@@ -384,6 +384,7 @@ func (m *RaftReplicaState) CloneVT() *RaftReplicaState {
 	r.Unproven = m.Unproven
 	r.SnapshotId = m.SnapshotId
 	r.ProvenIndex = m.ProvenIndex
+	r.PreviousMembership = m.PreviousMembership.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -983,6 +984,9 @@ func (this *RaftReplicaState) EqualVT(that *RaftReplicaState) bool {
 		return false
 	}
 	if this.ProvenIndex != that.ProvenIndex {
+		return false
+	}
+	if !this.PreviousMembership.EqualVT(that.PreviousMembership) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1951,6 +1955,18 @@ func (m *RaftReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PreviousMembership != nil {
+		size, err := m.PreviousMembership.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xaa
+	}
 	if m.ProvenIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProvenIndex))
 		i--
@@ -2448,6 +2464,10 @@ func (m *RaftReplicaState) SizeVT() (n int) {
 	}
 	if m.ProvenIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ProvenIndex))
+	}
+	if m.PreviousMembership != nil {
+		l = m.PreviousMembership.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4823,6 +4843,42 @@ func (m *RaftReplicaState) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousMembership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PreviousMembership == nil {
+				m.PreviousMembership = &RaftMembership{}
+			}
+			if err := m.PreviousMembership.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
