@@ -170,6 +170,17 @@ type ChangesResponse struct {
 
 // ReadChanges returns a page of the change feed.
 func (c *Client) ReadChanges(ctx context.Context, page ChangesRequest) (*ChangesResponse, error) {
+	return callJSON[ChangesResponse](ctx, c, http.MethodGet, page.formatPath(), nil)
+}
+
+// ReadChangesJSON returns the JSON of a ChangesResponse without decoding it.
+func (c *Client) ReadChangesJSON(ctx context.Context, page ChangesRequest) ([]byte, error) {
+	var body rawBody
+	err := c.sendWithRetries(ctx, request{method: http.MethodGet, path: page.formatPath()}, &body)
+	return body, err
+}
+
+func (page ChangesRequest) formatPath() string {
 	parameters := url.Values{"after": {page.After}}
 	if page.Limit != 0 {
 		parameters.Set("limit", strconv.Itoa(page.Limit))
@@ -177,5 +188,5 @@ func (c *Client) ReadChanges(ctx context.Context, page ChangesRequest) (*Changes
 	if page.Org != "" {
 		parameters.Set("org", page.Org)
 	}
-	return callJSON[ChangesResponse](ctx, c, http.MethodGet, "/v1/changes?"+parameters.Encode(), nil)
+	return "/v1/changes?" + parameters.Encode()
 }

@@ -91,6 +91,9 @@ type request struct {
 	body        []byte
 }
 
+// rawBody is an output that receives the response without decoding.
+type rawBody []byte
+
 // callJSON sends input, unless it is nil, as JSON and decodes the response into a new Output.
 func callJSON[Output any](ctx context.Context, c *Client, method, path string, input any) (*Output, error) {
 	outgoing := request{method: method, path: path}
@@ -177,6 +180,10 @@ func (c *Client) send(ctx context.Context, routerURL string, outgoing request, o
 		return decodeError(response, body.Bytes())
 	}
 	if output == nil {
+		return nil
+	}
+	if raw, isRaw := output.(*rawBody); isRaw {
+		*raw = body.Bytes()
 		return nil
 	}
 	if err := json.Unmarshal(body.Bytes(), output); err != nil {

@@ -76,15 +76,20 @@ func (d *buildDisplay) showProgress(generation *client.Generation, now time.Time
 	if d.firstTime.IsZero() {
 		d.firstTime, d.firstBytes = now, generation.Progress.BytesDone
 	}
-	line := []rune(d.formatProgress(generation, now))
+	d.showLine(d.formatProgress(generation, now), generation.State, now)
+}
+
+// showLine logs text at once if state has changed.
+func (d *buildDisplay) showLine(text, state string, now time.Time) {
+	line := []rune(text)
 	switch {
 	case d.columnCount > 0:
 		// A wrapped line could not be redrawn.
 		_, _ = fmt.Fprintf(d.output, "\r%s\x1b[K", string(line[:min(len(line), d.columnCount-1)]))
 		d.isLineOpen = true
-	case generation.State != d.lastState || now.Sub(d.lastTime) >= buildLogInterval:
+	case state != d.lastState || now.Sub(d.lastTime) >= buildLogInterval:
 		_, _ = fmt.Fprintln(d.output, string(line))
-		d.lastTime, d.lastState = now, generation.State
+		d.lastTime, d.lastState = now, state
 	}
 }
 

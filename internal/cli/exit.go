@@ -19,6 +19,8 @@ const (
 	exitRefused = 3
 	// exitIncomplete means that the outcome is unknown or pending, and that a retry is safe.
 	exitIncomplete = 4
+	// exitPartial means that an import wrote some records and refused the others.
+	exitPartial = 5
 )
 
 // exitError attaches an exit code to an error.

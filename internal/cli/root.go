@@ -57,6 +57,8 @@ func newRootCommand() *cobra.Command {
 		newOrgCommand(),
 		newClusterCommand(),
 		newTokenCommand(),
+		newImportCommand(),
+		newExportCommand(),
 		newRecoverCommand(),
 		newCheckCommand(),
 		newChaosCommand(),

@@ -1,0 +1,168 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"github.com/genswitch/genswitch/internal/transfer"
+)
+
+type importFlags struct {
+	options                                  transfer.ImportOptions
+	format, compression, encoding, delimiter string
+	columns                                  []string
+}
+
+func newImportCommand() *cobra.Command {
+	var f importFlags
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Write documents from NDJSON or CSV, or restore a backup; FILE - is standard input",
+		Example: "  genswitch import tickets.csv --org acme --allow group:agents\n" +
+			"  genswitch import backup.ndjson.zst --resume",
+		Args: cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	flags.StringVar(&f.options.Org, "org", "", "`ORG` of the records that name none")
+	flags.Int64Var(&f.options.Version, "version", 1, "version of the documents that have none")
+	flags.StringSliceVar(&f.options.Allow, "allow", nil, "`PRINCIPALS` that may read documents without an allow list, such as everyone")
+	flags.StringVar(&f.format, "format", "", "ndjson or csv (default from the extension, else ndjson)")
+	flags.StringVar(&f.compression, "compression", "", compressionUsage)
+	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
+	flags.StringVar(&f.delimiter, "delimiter", "", "CSV field separator (default: the header's comma, semicolon, tab or bar)")
+	flags.StringArrayVar(&f.columns, "column", nil, "`NAME=FIELD` reads a CSV column as FIELD, and NAME=- ignores it (repeatable)")
+	flags.IntVar(&f.options.Concurrency, "concurrency", 8, "bulk requests in flight")
+	flags.BoolVar(&f.options.Resume, "resume", false, "continue from the checkpoint of an interrupted import into the same cluster")
+	flags.StringVar(&f.options.CheckpointPath, "checkpoint", "", "`PATH` of the checkpoint (default ./FILE.checkpoint)")
+	flags.StringVar(&f.options.RefusedPath, "refused", "", "`PATH` of the refused lines (default ./FILE.refused.ndjson)")
+	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
+		if err := f.completeOptions(call.arguments[0]); err != nil {
+			return err
+		}
+		return runImport(ctx, call, f.options)
+	})
+}
+
+func (f *importFlags) completeOptions(path string) (err error) {
+	options := &f.options
+	format, _ := transfer.ParseExtensions(path)
+	if options.Format = cmp.Or(transfer.Format(f.format), format); options.Format != transfer.FormatNDJSON && options.Format != transfer.FormatCSV {
+		return newUsageError("--format is %q, expected ndjson or csv", f.format)
+	}
+	if options.Compression, err = resolveCompression(f.compression, path); err != nil {
+		return err
+	}
+	if options.Encoding, err = htmlindex.Get(f.encoding); err != nil {
+		return newUsageError("--encoding is %q, expected a name such as utf-8, utf-16le, windows-1252 or shift_jis", f.encoding)
+	}
+	if options.Version < 1 {
+		return newUsageError("--version is %d, expected a positive integer", options.Version)
+	}
+	if err := checkConcurrency(options.Concurrency); err != nil {
+		return err
+	}
+	if delimiter := strings.ReplaceAll(f.delimiter, `\t`, "\t"); utf8.RuneCountInString(delimiter) > 1 {
+		return newUsageError(`--delimiter is %q, expected one character or \t`, f.delimiter)
+	} else if delimiter != "" {
+		options.Delimiter, _ = utf8.DecodeRuneInString(delimiter)
+	}
+	options.Columns = map[string]string{}
+	for _, column := range f.columns {
+		index := strings.LastIndexByte(column, '=')
+		if index < 0 {
+			return newUsageError("--column is %q, expected NAME=FIELD", column)
+		}
+		options.Columns[column[:index]] = strings.TrimSpace(column[index+1:])
+	}
+	name := filepath.Base(path)
+	if path == standardStreamPath {
+		name = "stdin"
+	}
+	options.CheckpointPath, options.RefusedPath = cmp.Or(options.CheckpointPath, name+".checkpoint"), cmp.Or(options.RefusedPath, name+".refused.ndjson")
+	if isSameFile(path, options.CheckpointPath) || isSameFile(path, options.RefusedPath) || options.CheckpointPath == options.RefusedPath {
+		return newUsageError("FILE, --checkpoint and --refused must be different files")
+	}
+	return nil
+}
+
+func isSameFile(firstPath, secondPath string) bool {
+	first, firstErr := os.Stat(firstPath)
+	second, secondErr := os.Stat(secondPath)
+	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
+}
+
+func runImport(ctx context.Context, call clientCall, options transfer.ImportOptions) error {
+	input, inputSize := call.command.InOrStdin(), int64(0)
+	if path := call.arguments[0]; path != standardStreamPath {
+		file, err := os.Open(path)
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		defer func() { _ = file.Close() }()
+		if info, err := file.Stat(); err == nil {
+			inputSize = info.Size()
+		}
+		input = file
+	}
+	display := newTransferDisplay(call.command.ErrOrStderr())
+	options.OnProgress = func(summary transfer.ImportSummary, inputBytes int64) {
+		display.showProgress(fmt.Sprintf("%d records, %d refused", summary.RecordCount, summary.RefusedCount), inputBytes, inputSize)
+	}
+	summary, err := transfer.Import(ctx, call.client, input, options)
+	display.endLine()
+	if err != nil && summary.RecordCount > 0 {
+		return fmt.Errorf("%w\n%d records are done, %d of them refused; the same command with --resume continues after them", err, summary.RecordCount, summary.RefusedCount)
+	} else if err != nil {
+		return err
+	}
+	if summary.RecordCount == 0 {
+		call.command.PrintErrln("Warning: the input has no records.")
+	}
+	if summary.NoReadersCount > 0 {
+		call.command.PrintErrf("Warning: %d documents have no allow list, and nobody finds a document without one. Add it, or pass --allow.\n", summary.NoReadersCount)
+	}
+	return printImportSummary(call, summary, options.RefusedPath)
+}
+
+func printImportSummary(call clientCall, summary transfer.ImportSummary, refusedPath string) error {
+	result := struct {
+		transfer.ImportSummary
+		RefusedPath string `json:"refused_path,omitempty"`
+	}{ImportSummary: summary}
+	var refusal error
+	if summary.RefusedCount > 0 {
+		result.RefusedPath = refusedPath
+		first := summary.FirstRefusals[0]
+		refusal = &exitError{exitPartial, fmt.Errorf("line %d: %s (%d of %d records were refused; %s has each with its reason)",
+			first.Line, escapeText(first.Detail), summary.RefusedCount, summary.RecordCount, refusedPath)}
+		if summary.RefusedCount == summary.RecordCount {
+			refusal = &exitError{exitRefused, refusal}
+		}
+	}
+	return errors.Join(refusal, call.printResult(result, table{
+		{"Records", strconv.FormatInt(summary.RecordCount, 10)},
+		{"Applied", strconv.FormatInt(summary.AppliedCount, 10)},
+		{"Duplicate", strconv.FormatInt(summary.DuplicateCount, 10)},
+		{"Superseded", strconv.FormatInt(summary.SupersededCount, 10)},
+		{"Refused", strconv.FormatInt(summary.RefusedCount, 10)},
+	}))
+}
+
+// escapeText escapes what a terminal would interpret, like formatCell, but does not shorten text.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		escaped.WriteString(formatCell(string(character)))
+	}
+	return escaped.String()
+}

@@ -1,0 +1,34 @@
+package cli
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+)
+
+func TestImportExitCodes(t *testing.T) {
+	t.Chdir(t.TempDir())
+	startMockRouter(t, func(writer http.ResponseWriter, _ *http.Request) {
+		_, _ = fmt.Fprint(writer, `{"items": [{"line": 1, "status": 200, "result": "applied"}]}`)
+	})
+	for _, test := range []struct {
+		commandLine, input string
+		expectedCode       int
+		expectedText       string
+	}{
+		{"import - --org a --json", `{"id": 1}`, exitSuccess, `"applied_count": 1`},
+		{"import - --org a --format csv", "id\n1", exitSuccess, "1 documents have no allow list"},
+		{"import - --org a --json", "{\"id\": 1}\n{", exitPartial, `"refused_path": "stdin.refused.ndjson"`},
+		{"import -", `{"id": 1}`, exitRefused, "line 1: org is missing"},
+		{"import -", `{"genswitch_backup":1}`, exitFailure, "truncated"},
+		{"import - --encoding klingon", "", exitUsage, "--encoding"},
+		{"import missing.csv", "", exitUsage, "missing.csv"},
+		{"export backup.csv", "", exitUsage, "a backup is NDJSON"},
+	} {
+		code, output, errorOutput := runArguments(t, test.commandLine, test.input)
+		if code != test.expectedCode || !strings.Contains(output+errorOutput, test.expectedText) {
+			t.Errorf("%s: exit code %d, expected %d and %q in: %s%s", test.commandLine, code, test.expectedCode, test.expectedText, output, errorOutput)
+		}
+	}
+}

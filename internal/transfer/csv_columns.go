@@ -1,0 +1,255 @@
+package transfer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+const (
+	columnID         = "id"
+	columnOrg        = "org"
+	columnVersion    = "version"
+	columnTitle      = "title"
+	columnBody       = "body"
+	columnAllow      = "allow"
+	columnDeny       = "deny"
+	columnACLVersion = "acl_version"
+	columnAttributes = "attributes"
+	ignoredColumn    = "-"
+	attributePrefix  = columnAttributes + "."
+)
+
+var (
+	fieldColumns = []string{columnID, columnOrg, columnVersion, columnTitle, columnBody, columnAllow, columnDeny, columnACLVersion, columnAttributes}
+	// joinedPrincipals matches two principals with an unsupported separator. Read as one, they would deny nobody.
+	joinedPrincipals = regexp.MustCompile(`[\s/+&](user:|group:|everyone$)`)
+	// groupedNumber matches numbers such as 1.234, in which the point may separate thousands.
+	groupedNumber = regexp.MustCompile(`^-?[1-9]\d{0,2}\.\d{3}$`)
+	// totalLabel matches the first cell of a row of sums.
+	totalLabel = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
+	// roundedID matches what a spreadsheet leaves of a long number.
+	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
+)
+
+type attributeColumn struct {
+	index           int
+	name, valueType string
+}
+
+// rowLayout converts the rows under one header.
+type rowLayout struct {
+	options      *SourceOptions
+	delimiter    rune
+	indexByField map[string]int
+	attributes   []attributeColumn
+	// unnamedIndexes are the columns with an empty name, whose cells must be empty too.
+	unnamedIndexes []int
+	// columnCount excludes unnamed columns at the end.
+	columnCount int
+}
+
+func (o *SourceOptions) renameColumn(name string) string {
+	name = strings.TrimSpace(name)
+	for original, replacement := range o.Columns {
+		if strings.EqualFold(strings.TrimSpace(original), name) {
+			return replacement
+		}
+	}
+	return name
+}
+
+func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*rowLayout, error) {
+	layout := &rowLayout{options: options, delimiter: delimiter, indexByField: map[string]int{}}
+	for index, original := range header {
+		name := options.renameColumn(original)
+		field := strings.ToLower(name)
+		switch {
+		case name == "":
+			layout.unnamedIndexes = append(layout.unnamedIndexes, index)
+			continue
+		case name == ignoredColumn:
+			layout.columnCount = index + 1
+			continue
+		case strings.HasPrefix(field, attributePrefix):
+			column := attributeColumn{index: index}
+			column.name, column.valueType, _ = strings.Cut(name[len(attributePrefix):], ":")
+			column.valueType = cmp.Or(strings.ToLower(column.valueType), "string")
+			if column.name == "" || !slices.Contains([]string{"string", "number", "boolean", "list"}, column.valueType) {
+				return nil, fmt.Errorf("column %.80q: expected attributes.NAME, optionally followed by :string, :number, :boolean or :list", name)
+			}
+			layout.attributes, field = append(layout.attributes, column), attributePrefix+column.name
+		case !slices.Contains(fieldColumns, field):
+			return nil, fmt.Errorf("column %.80q is unknown; pass --column %.80q to ignore it, or map it likewise to attributes.NAME or one of %s",
+				name, strings.TrimSpace(original)+"="+ignoredColumn, strings.Join(fieldColumns, ", "))
+		}
+		if previous, isDuplicate := layout.indexByField[field]; isDuplicate {
+			return nil, fmt.Errorf("columns %d and %d are both %.80q; rename or remove one", previous+1, index+1, field)
+		}
+		layout.indexByField[field], layout.columnCount = index, index+1
+	}
+	if _, hasOrg := layout.indexByField[columnOrg]; !hasOrg && options.Org == "" {
+		return nil, errors.New("the header has no org column; add one, or pass --org")
+	}
+	return layout, nil
+}
+
+// getCell returns the cell of field verbatim, or "" if there is no such column.
+func (l *rowLayout) getCell(cells []string, field string) string {
+	if index, exists := l.indexByField[field]; exists {
+		return cells[index]
+	}
+	return ""
+}
+
+func (l *rowLayout) getTrimmedCell(cells []string, field string) string {
+	return strings.TrimSpace(l.getCell(cells, field))
+}
+
+func (l *rowLayout) checkShape(cells []string) error {
+	if len(cells) < l.columnCount {
+		return fmt.Errorf("the row has %d fields, expected %d; write a delimiter for each empty field, and quote fields that hold line breaks", len(cells), l.columnCount)
+	}
+	for index, cell := range cells {
+		if (index >= l.columnCount || slices.Contains(l.unnamedIndexes, index)) && strings.TrimSpace(cell) != "" {
+			return fmt.Errorf("field %d is %.40q but has no column name; name the column, or quote fields that hold %q", index+1, cell, l.delimiter)
+		}
+	}
+	return nil
+}
+
+func (l *rowLayout) convertRow(cells []string, result *record) error {
+	if err := l.checkShape(cells); err != nil {
+		return err
+	}
+	put := client.Operation{Op: client.OpPut, ID: l.getTrimmedCell(cells, columnID), Title: l.getCell(cells, columnTitle), Body: l.getCell(cells, columnBody)}
+	if roundedID.MatchString(put.ID) {
+		return fmt.Errorf("id %q is a number that a spreadsheet rounded; format the column as text and save the file again", put.ID)
+	}
+	if totalLabel.MatchString(put.ID) && areBlank([]string{put.Title, put.Body}) {
+		return fmt.Errorf("id is %q and there is no title or body, as in a row of sums; delete the row, or give it a title", put.ID)
+	}
+	var orgErr, versionErr, aclErr, attributesErr error
+	put.Org, orgErr = l.options.resolveOrg(l.getTrimmedCell(cells, columnOrg))
+	put.Version, versionErr = l.parseVersion(cells, columnVersion, l.options.Version)
+	put.ACL, aclErr = l.parseACL(cells, put.Version)
+	put.Attributes, attributesErr = l.parseAttributes(cells)
+	err := cmp.Or(orgErr, versionErr, aclErr, attributesErr)
+	if err == nil {
+		result.hasNoReaders = put.ACL == nil || len(put.ACL.Allow) == 0
+		result.line, err = json.Marshal(&put, json.Deterministic(true))
+	}
+	return err
+}
+
+func (l *rowLayout) parseVersion(cells []string, field string, defaultVersion int64) (int64, error) {
+	cell := l.getTrimmedCell(cells, field)
+	if cell == "" {
+		return defaultVersion, nil
+	}
+	version, err := strconv.ParseInt(trimZeroFraction(cell), 10, 64)
+	if err != nil || version < 1 {
+		return 0, fmt.Errorf("%s is %.40q, expected an integer from 1 to 2^63-1 in plain digits", field, cell)
+	}
+	return version, nil
+}
+
+// parseACL returns nil if neither the file nor the options say who may read the document. An empty
+// allow cell means nobody.
+func (l *rowLayout) parseACL(cells []string, contentVersion int64) (*client.ACL, error) {
+	version, versionErr := l.parseVersion(cells, columnACLVersion, contentVersion)
+	allow, allowErr := parsePrincipals(columnAllow, l.getTrimmedCell(cells, columnAllow))
+	deny, denyErr := parsePrincipals(columnDeny, l.getTrimmedCell(cells, columnDeny))
+	if _, hasAllow := l.indexByField[columnAllow]; !hasAllow {
+		if allow = l.options.Allow; len(allow)+len(deny) == 0 {
+			return nil, cmp.Or(versionErr, denyErr)
+		}
+	}
+	return &client.ACL{Version: version, Allow: allow, Deny: deny}, cmp.Or(versionErr, allowErr, denyErr)
+}
+
+func parsePrincipals(field, cell string) ([]string, error) {
+	principals, err := parseList(field, cell)
+	if index := slices.IndexFunc(principals, joinedPrincipals.MatchString); index >= 0 && cell[0] != '[' {
+		return nil, fmt.Errorf("%s has %.80q, which may be several principals; separate them with commas, or write a JSON array", field, principals[index])
+	}
+	return principals, err
+}
+
+// parseList accepts a JSON array of strings, or items separated by commas, semicolons, bars or line breaks.
+func parseList(field, cell string) (items []string, err error) {
+	if strings.HasPrefix(cell, "[") {
+		if json.Unmarshal([]byte(cell), &items) != nil {
+			return nil, fmt.Errorf(`%s is %.80q, expected a JSON array such as ["a", "b"], or a, b`, field, cell)
+		}
+		return items, nil
+	}
+	for item := range strings.FieldsFuncSeq(cell, func(character rune) bool { return strings.ContainsRune(",;|\r\n", character) }) {
+		if item = strings.TrimSpace(item); item != "" {
+			items = append(items, item)
+		}
+	}
+	return items, nil
+}
+
+func (l *rowLayout) parseAttributes(cells []string) (client.Attributes, error) {
+	attributes := client.Attributes{}
+	if cell := l.getTrimmedCell(cells, columnAttributes); cell != "" {
+		var values map[string]jsontext.Value
+		if json.Unmarshal([]byte(cell), &values) != nil {
+			return nil, fmt.Errorf("attributes is %.80q, expected a JSON object", cell)
+		}
+		for name, value := range values {
+			attributes[name] = value
+		}
+	}
+	for _, column := range l.attributes {
+		cell := strings.TrimSpace(cells[column.index])
+		if cell == "" {
+			continue
+		}
+		if _, isDuplicate := attributes[column.name]; isDuplicate {
+			return nil, fmt.Errorf("attribute %q is in its own column and in attributes; keep one", column.name)
+		}
+		value, err := l.parseAttribute(attributePrefix+column.name, column.valueType, cell)
+		if err != nil {
+			return nil, err
+		}
+		attributes[column.name] = value
+	}
+	return attributes, nil
+}
+
+func (l *rowLayout) parseAttribute(field, valueType, cell string) (any, error) {
+	switch valueType {
+	case "list":
+		return parseList(field, cell)
+	case "boolean":
+		value, err := strconv.ParseBool(cell)
+		if err != nil {
+			return nil, fmt.Errorf("%s is %.40q, expected true, false, 1 or 0", field, cell)
+		}
+		return value, nil
+	case "number":
+		value := jsontext.Value(strings.TrimPrefix(cell, "+"))
+		if value.Kind() != '0' || !value.IsValid() {
+			return nil, fmt.Errorf("%s is %.40q, expected a number such as -1234.5, with a decimal point and no thousands separator or unit", field, cell)
+		}
+		// Spreadsheets write semicolons where the comma is the decimal separator.
+		if l.delimiter == ';' && groupedNumber.MatchString(cell) {
+			return nil, fmt.Errorf("%s is %q, which is ambiguous in a file with semicolons; remove the point if it separates thousands, or else append a 0", field, cell)
+		}
+		return value, nil
+	default:
+		return cell, nil
+	}
+}

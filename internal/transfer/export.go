@@ -1,0 +1,104 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/statefile"
+)
+
+// bufferedPageCount lets the cluster produce a page while earlier ones are compressed.
+const bufferedPageCount = 2
+
+// ExportOptions select what Export writes.
+type ExportOptions struct {
+	// Org is empty for the whole cluster.
+	Org string
+	// After is the Position of an earlier export, for an incremental one.
+	After       string
+	Compression Compression
+	// Concurrency is the number of pages requested at once. Below 2, the feed is read sequentially.
+	Concurrency int
+	// OnProgress, if not nil, is called after each page.
+	OnProgress func(ExportSummary)
+}
+
+// ExportSummary describes a backup.
+type ExportSummary struct {
+	ChangeCount int64 `json:"change_count"`
+	// ByteCount is the size of the changes before compression.
+	ByteCount int64  `json:"byte_count"`
+	Position  string `json:"position"`
+}
+
+// Export writes a backup to output. After an error, the backup has no trailer.
+func Export(ctx context.Context, api *client.Client, output io.Writer, options ExportOptions) (summary ExportSummary, err error) {
+	compressor, err := options.Compression.newWriter(output)
+	if err != nil {
+		return summary, err
+	}
+	defer func() { err = errors.Join(err, compressor.Close()) }()
+	if err := writeJSONLine(compressor, backupHeader{backupVersion, options.Org, options.After}); err != nil {
+		return summary, err
+	}
+	var digest lineDigest
+	pages := make(chan *feedPage, bufferedPageCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(pages)
+		reader := feedReader{api: api, org: options.Org, concurrency: options.Concurrency, output: pages}
+		return reader.readUntilCaughtUp(ctx, options.After)
+	})
+	group.Go(func() error {
+		var lines bytes.Buffer
+		for page := range pages {
+			lines.Reset()
+			for _, change := range page.Changes {
+				digest.addLine(change)
+				lines.Write(change)
+				lines.WriteByte('\n')
+			}
+			if _, err := compressor.Write(lines.Bytes()); err != nil {
+				return err
+			}
+			summary = ExportSummary{digest.lineCount, summary.ByteCount + int64(lines.Len()), page.Next}
+			if options.OnProgress != nil {
+				options.OnProgress(summary)
+			}
+		}
+		return nil
+	})
+	if err := group.Wait(); err != nil {
+		return summary, err
+	}
+	return summary, writeJSONLine(compressor, backupTrailer{digest.lineCount, digest.formatChecksum(), summary.Position})
+}
+
+// ExportFile replaces path with a complete, durable backup that only its owner can read. After an
+// error, path is unchanged.
+func ExportFile(ctx context.Context, api *client.Client, path string, options ExportOptions) (ExportSummary, error) {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return ExportSummary{}, fmt.Errorf("%s is not a regular file; use - to write to standard output", path)
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return ExportSummary{}, err
+	}
+	summary, err := Export(ctx, api, file, options)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = os.Rename(file.Name(), path)
+	}
+	if err != nil {
+		return summary, errors.Join(err, os.Remove(file.Name()))
+	}
+	return summary, statefile.SyncDirectory(vfs.Default, filepath.Dir(path))
+}

@@ -1,0 +1,198 @@
+package transfer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+// commutativeOps give the same state in any order, since the highest version wins. Every other
+// operation, also one that this build does not know, is written in order.
+var commutativeOps = []string{client.OpPut, client.OpDelete, client.OpSetACL, client.OpAddMember, client.OpRemoveMember}
+
+const opPrefix = `{"op":"`
+
+type ndjsonSource struct {
+	options    *SourceOptions
+	input      *bufio.Reader
+	lineNumber int64
+	// hasRecord is set once a line has been returned.
+	hasRecord bool
+	verifier  backupVerifier
+	// framingCount counts the headers and trailers read.
+	framingCount int
+}
+
+// readLine returns the next line that is neither blank nor the header or trailer of a backup.
+func (s *ndjsonSource) readLine() ([]byte, error) {
+	for {
+		s.lineNumber++
+		line, err := s.readRawLine()
+		if line = bytes.TrimSpace(line); err == io.EOF && len(line) == 0 {
+			if err = s.verifier.checkEnd(); err == nil {
+				return nil, io.EOF
+			}
+		}
+		if err != nil && err != io.EOF {
+			return nil, newLineError(s.lineNumber, err)
+		}
+		if len(line) == 0 {
+			continue
+		}
+		isFraming, err := s.verifier.checkLine(line)
+		if err != nil {
+			return nil, newLineError(s.lineNumber, err)
+		} else if !isFraming {
+			return line, nil
+		}
+		s.framingCount++
+	}
+}
+
+func (s *ndjsonSource) readRawLine() (line []byte, err error) {
+	for len(line) <= maxRecordBytes {
+		fragment, err := s.input.ReadSlice('\n')
+		if line = append(line, fragment...); !errors.Is(err, bufio.ErrBufferFull) {
+			return line, err
+		}
+	}
+	return nil, errRecordTooLong
+}
+
+// verifyBackup reads input to its end if it starts with the header of a backup.
+func verifyBackup(input io.Reader, options *SourceOptions) error {
+	text, decompressor, err := options.openText(input)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = decompressor.Close() }()
+	lines := &ndjsonSource{input: text}
+	for {
+		if _, err := lines.readLine(); err == io.EOF || err == nil && lines.framingCount == 0 {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *ndjsonSource) readRecord() (record, error) {
+	text, err := s.readLine()
+	if err == io.EOF && !s.hasRecord && s.framingCount == 0 {
+		return record{}, errors.New("the input is empty; check the command that produced it")
+	} else if err != nil {
+		return record{}, err
+	}
+	if !s.hasRecord && (text[0] != '{' || len(text) == 1) {
+		return record{}, newLineError(s.lineNumber, fmt.Errorf("%.40q is not a JSON object on one line; convert a JSON array with jq -c '.[]' and indented objects with jq -c ., or pass --format csv or --compression", text))
+	}
+	if !s.hasRecord && bytes.Contains(text, []byte("}\r{")) {
+		return record{}, newLineError(s.lineNumber, errBareCR)
+	}
+	s.hasRecord = true
+	result := record{lineNumber: s.lineNumber, text: text}
+	if err := validateText(text); err != nil {
+		result.setInvalid(err)
+	} else if err := s.convertLine(&result); err != nil {
+		result.setInvalid(err)
+	}
+	return result, nil
+}
+
+// inputLine has the fields that an import completes. The router validates all others.
+type inputLine struct {
+	Op      string         `json:"op"`
+	Org     jsontext.Value `json:"org,omitzero"`
+	ID      jsontext.Value `json:"id,omitzero"`
+	Version jsontext.Value `json:"version,omitzero"`
+	Allow   jsontext.Value `json:"allow,omitzero"`
+	Deny    jsontext.Value `json:"deny,omitzero"`
+	ACL     jsontext.Value `json:"acl,omitzero"`
+	Others  jsontext.Value `json:",embed"`
+}
+
+func (s *ndjsonSource) convertLine(result *record) (err error) {
+	// The lines of a backup need no decoding. The router rejects a second "op".
+	if rest, hasOp := bytes.CutPrefix(result.text, []byte(opPrefix)); hasOp && s.verifier.digest != nil && s.options.Org == "" {
+		op, _, _ := bytes.Cut(rest, []byte(`"`))
+		result.line, result.isOrdered = result.text, !slices.Contains(commutativeOps, string(op))
+		return nil
+	}
+	var line inputLine
+	if err := json.Unmarshal(result.text, &line); err != nil {
+		return fmt.Errorf("expected one JSON object: %.300s", err)
+	}
+	if line.Org, err = s.completeOrg(quoteInteger(line.Org)); err != nil {
+		return err
+	}
+	if line.ID = quoteInteger(line.ID); line.Version.Kind() == '0' {
+		line.Version = jsontext.Value(trimZeroFraction(string(line.Version)))
+	}
+	if line.Op == "" {
+		if err := s.completeDocument(&line); err != nil {
+			return err
+		}
+		result.hasNoReaders = isAbsent(line.ACL)
+	}
+	result.isOrdered = !slices.Contains(commutativeOps, line.Op)
+	result.line, err = json.Marshal(&line)
+	return err
+}
+
+func (s *ndjsonSource) completeOrg(value jsontext.Value) (jsontext.Value, error) {
+	var org string
+	if !isAbsent(value) && json.Unmarshal(value, &org) != nil {
+		return nil, fmt.Errorf("org is %.80s, expected a string", []byte(value))
+	}
+	org, err := s.options.resolveOrg(org)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(org)
+}
+
+// completeDocument turns a plain document into a put. Its allow and deny become an ACL of the same version.
+func (s *ndjsonSource) completeDocument(line *inputLine) (err error) {
+	line.Op = client.OpPut
+	if isAbsent(line.Version) {
+		line.Version = strconv.AppendInt(nil, s.options.Version, 10)
+	}
+	hasLists := !isAbsent(line.Allow) || !isAbsent(line.Deny)
+	if !isAbsent(line.ACL) && hasLists {
+		return errors.New("the document has both acl and allow or deny; keep one of them")
+	}
+	if isAbsent(line.ACL) && (hasLists || len(s.options.Allow) > 0) {
+		acl := struct {
+			Version jsontext.Value `json:"version"`
+			Allow   any            `json:"allow"`
+			Deny    jsontext.Value `json:"deny,omitzero"`
+		}{line.Version, line.Allow, line.Deny}
+		if isAbsent(line.Allow) {
+			acl.Allow = s.options.Allow
+		}
+		line.ACL, err = json.Marshal(acl)
+	}
+	line.Allow, line.Deny = nil, nil
+	return err
+}
+
+func isAbsent(value jsontext.Value) bool { return cmp.Or(value.Kind(), 'n') == 'n' }
+
+// quoteInteger turns the identifier 17 into "17", with every digit kept.
+func quoteInteger(value jsontext.Value) jsontext.Value {
+	if digits := trimZeroFraction(string(value)); value.Kind() == '0' && !strings.ContainsAny(digits, ".eE") {
+		return jsontext.Value(strconv.Quote(digits))
+	}
+	return value
+}

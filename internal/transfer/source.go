@@ -1,0 +1,123 @@
+package transfer
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+const (
+	// maxRecordBytes fits a document of 8 MiB with every byte escaped, and a batch of one such
+	// record fits a bulk request.
+	maxRecordBytes  = 60 << 20
+	readBufferBytes = 256 << 10
+)
+
+var (
+	errInvalidUTF8   = errors.New("the text is not valid UTF-8; save the file as UTF-8, or pass its encoding, such as --encoding windows-1252")
+	errBareCR        = errors.New("lines end with CR alone; save the file with LF or CRLF line endings")
+	errMissingOrg    = errors.New("org is missing; add it, or pass --org")
+	errRecordTooLong = fmt.Errorf("the record exceeds %d bytes; check the line endings and, in CSV, the closing quotes", maxRecordBytes)
+)
+
+// SourceOptions say how input becomes operations.
+type SourceOptions struct {
+	Format      Format
+	Compression Compression
+	// Encoding is nil for UTF-8. A byte order mark overrides it.
+	Encoding encoding.Encoding
+	// Org is the organization of records that name none. A record of another one is refused.
+	Org string
+	// Version is the version of plain documents that have none.
+	Version int64
+	// Allow is the allow list of plain documents that have no ACL.
+	Allow []string
+	// Delimiter separates CSV fields. If it is 0, the header determines it.
+	Delimiter rune
+	// Columns maps names in a CSV header to documented ones, or to "-" to ignore a column.
+	Columns map[string]string
+}
+
+// record is one NDJSON line or CSV row. Its slices are never reused.
+type record struct {
+	// lineNumber counts from 1. It is that of the first line of a CSV row.
+	lineNumber int64
+	// text is the record as the input has it.
+	text []byte
+	// line is the bulk line without a terminator, or nil if the record is invalid.
+	line []byte
+	// isOrdered marks an operation that does not commute with others, such as a repair.
+	isOrdered bool
+	// hasNoReaders marks a plain document without an allow list.
+	hasNoReaders bool
+	// outcome has the status 0 until the record is written or refused.
+	outcome client.BulkItem
+}
+
+func (r *record) setInvalid(err error) {
+	r.line, r.outcome = nil, client.BulkItem{Status: http.StatusBadRequest, Code: client.CodeInvalidRequest, Detail: err.Error()}
+}
+
+// source yields records, and then io.EOF. Any other error ends the import.
+type source interface {
+	readRecord() (record, error)
+}
+
+func newLineError(lineNumber int64, err error) error {
+	return fmt.Errorf("line %d: %w", lineNumber, err)
+}
+
+// openText decompresses and decodes input. The caller closes the decompressor.
+func (o *SourceOptions) openText(input io.Reader) (*bufio.Reader, io.Closer, error) {
+	decompressor, err := o.Compression.newReader(input)
+	if err != nil {
+		return nil, nil, err
+	}
+	// Invalid UTF-8 passes through, so that its record is refused instead of altered.
+	var decoder transform.Transformer = transform.Nop
+	if o.Encoding != nil && o.Encoding != unicode.UTF8 {
+		decoder = o.Encoding.NewDecoder()
+	}
+	decoded := transform.NewReader(bufio.NewReaderSize(decompressor, readBufferBytes), unicode.BOMOverride(decoder))
+	return bufio.NewReaderSize(decoded, readBufferBytes), decompressor, nil
+}
+
+// resolveOrg returns the organization of a record whose own one is org, or empty.
+func (o *SourceOptions) resolveOrg(org string) (string, error) {
+	switch {
+	case org == "" && o.Org == "":
+		return "", errMissingOrg
+	case org == "":
+		return o.Org, nil
+	case o.Org != "" && org != o.Org:
+		return "", fmt.Errorf("org is %.80q but --org is %q; remove one of them", org, o.Org)
+	}
+	return org, nil
+}
+
+// trimZeroFraction turns 7.0 into 7, as data frames write the integers of a column with gaps. It
+// leaves longer numbers, which have lost digits by then.
+func trimZeroFraction(number string) string {
+	const maxExactDigits = 15
+	if digits, hasFraction := strings.CutSuffix(number, ".0"); hasFraction && len(digits) <= maxExactDigits {
+		return digits
+	}
+	return number
+}
+
+func validateText(text []byte) error {
+	if !utf8.Valid(text) {
+		return errInvalidUTF8
+	}
+	return nil
+}
