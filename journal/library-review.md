@@ -1,0 +1,45 @@
+# Review of the safety-critical code
+
+A model that had not written this code read it for interleavings that lose an acknowledged write, give a wrong answer, crash or hang.
+It is one reading, not a proof. Each defect below has a test that failed before its fix.
+
+## What was read
+
+| Code | Against | Assumptions that hold |
+| --- | --- | --- |
+| `changelog`, `wal` | etcd-io/raft 3.7.0: `Step`, `stepFollower`, `restore`, `switchToConfig`, the leader's `MsgReadIndex`, `read_only.go` | A sole voter answers ReadIndex before it has committed in its term, and the barrier guards that. A transfer vote passes the lease, as the proof needs. A snapshot that matches the log only advances the commit index, and its file is discarded. |
+| `store`, `textfile` | Pebble 2.1.7: `Flush`, `AsyncFlush`, `commitWrite`, `DisableWAL` | A flush waits for the newest memtable. Texts are synced before each manifest write, and a relocation is flushed before its source is deleted. |
+| `transport`, `dispatch` | gRPC 1.86.0: `mem.NewBuffer`, `MaterializeToBuffer` | No decoded message aliases a pooled buffer. A write is not refused as overloaded after an unknown outcome, also across a split. |
+| `replica`, `generation`; the gate, delivery, route and splits of `control` | The invariants in `docs/architecture.md` | Views, cache keys and copied segments all go by the catalog. |
+
+The placement planner, the search engine and most of the router and the catalog were not read.
+
+## Defects
+
+| Interleaving | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| A parent applies a split whose child already has an empty replica on the node, while a round is indexing. The store deleted the child's texts before the catalog dropped their documents. | The node reported a healthy store as corrupt, in 10 of 10 runs of the test. | The catalog goes first. | `TestSplitThatDeletesChildRangeDuringIndexingIsNoCorruption` |
+| An old disk forgets a voter, the leader creates a replacement on that node, and a node reboots before the voter is removed. | Proofs waited for ever. A reboot of that node alone stopped the replacement, and one of the others stopped the group. | A reply stands for all voters on its node ([old-disks.md](old-disks.md)). | `TestReplacementAnswersProofForForgottenVoter` |
+| A process is killed between an fsync and the update of the mark. After its restart, Raft acknowledges that batch without a write. The disk is then replaced by a copy that ends at the mark. | The old disk passed as proven, and its vote could erase an acknowledged write. | Open moves the mark. | `TestMarkCoversEntriesThatOpenRecovers` |
+| A restore takes longer than the 10 s retention, so the sweep passes a garbage key before its text arrives. | A deleted or erased text stayed on disk for ever. | Garbage is queued after the last batch. | `TestSweepDuringRestoreLeaksNoText` |
+| Raft panics under an RPC handler, and the server recovers it. No trigger is known. | The replica ran on from a half-made change. | The host stops. | `TestRecoveredPanicStopsHost` |
+
+The three earlier rules for a disk that is older than its replica were found safe with one old disk. They were incomplete, as the second row shows.
+
+## Suspected, not shown
+
+- Apply commits to the store before it updates the catalog. A process that is paused between the two for over 10 s could sweep a text that
+  the catalog still lists, and a round would report corruption as in the first row.
+- A proof asks the voters of the newest committed membership that a reply names. A voter whose promotion is committed, but known as such
+  to none of them, is not asked. Overlapping majorities seem to cover it; this was argued, not model-checked.
+- Empty answers make a second old disk in one group silent: entries that only those two held are lost, and no operator is asked.
+- Pebble's source marks `DisableWAL` as untested. That a crash leaves a prefix of the batches rests on this repository's crash tests,
+  and should be checked again at each upgrade.
+
+## The chaos step `dead_node`
+
+It is classed as a lost identity, so it overlaps no empty or corrupt disk, reboot or old disk. Each excluded pair either loses two voters of three,
+or makes a proof wait for a voter that is gone for good, for which the design requires an operator's command. It still overlaps kills, pauses, network
+faults, splits and moves, and it now ends only when the cluster is healthy. `drain_node` excludes no class. So the schedule is as strict as the
+design's promises. The exclusion lasts until the node has joined again, somewhat longer than the risk. The earlier class was never committed, so this
+judges the present schedule and the account in [placement.md](placement.md), not a diff.
