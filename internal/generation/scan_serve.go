@@ -12,8 +12,8 @@ import (
 
 const (
 	// Copying runs at the priority of requests. Small, spaced chunks keep it from holding the cores of
-	// both nodes for a whole file, which raised the p99 of queries by 70% (journal/build-priority.md).
-	chunkBytes    = 128 << 10
+	// both nodes for a whole file (journal/build-priority.md). A chunk and its framing fit 128 KiB.
+	chunkBytes    = 127 << 10
 	chunkInterval = 2 * time.Millisecond
 	// copyFileBytes is the size after which a copy of whole organizations starts another file.
 	copyFileBytes = 16 << 20

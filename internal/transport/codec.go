@@ -14,7 +14,9 @@ type message interface {
 	UnmarshalVT([]byte) error
 }
 
-var bufferPool = mem.DefaultBufferPool()
+// bufferPool has a class for every power of two. A pool clears a whole buffer before it hands it out,
+// and gRPC's default one has no class between 32 KiB and 1 MiB.
+var bufferPool = mem.NewTieredBufferPool(2<<10, 4<<10, 8<<10, 16<<10, 32<<10, 64<<10, 128<<10, 256<<10, 512<<10, 1<<20, 2<<20)
 
 // codec is the protobuf wire format through generated code instead of reflection.
 type codec struct{}
