@@ -26,6 +26,8 @@ The placement planner, the search engine and most of the router and the catalog 
 
 The three earlier rules for a disk that is older than its replica were found safe with one old disk. They were incomplete, as the second row shows.
 
+After the fixes, seeds 1 to 12 passed on a shared machine with `genswitch chaos --faults split,split_and_kill,old_disk,old_disk_majority,reboot,reboot_all,add_node,drain_node`.
+
 ## Suspected, not shown
 
 - Apply commits to the store before it updates the catalog. A process that is paused between the two for over 10 s could sweep a text that
