@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-
-	"github.com/genswitch/genswitch/internal/analysis"
 )
 
 const (
@@ -107,23 +105,18 @@ func (r *FaultResult) followSchedule(ctx context.Context, e *environment) error 
 }
 
 func (e *environment) executeStep(ctx context.Context, step ScheduleStep) error {
-	switch step.Kind {
-	case StepBuild:
-		if err := e.workload.CreateGeneration(ctx, newGeneration, analysis.BenchmarkSchemeJSON, false); err != nil {
-			return err
-		}
-		_, err := e.workload.WaitUntilReady(ctx, newGeneration, e.showBuildProgress)
-		return err
-	case StepCutover:
-		return e.workload.CutOver(ctx, newGeneration)
-	case StepRollback:
-		return e.workload.RollBack(ctx, newGeneration)
-	default:
-		e.workload.MarkPhase(step.Description)
-		defer e.workload.MarkPhase("after " + step.Description)
-		defer e.workload.BeginFault(step.Description)()
-		return sleepFor(ctx, step.End-step.Start)
+	if step.Kind == StepFault {
+		return e.excuseFault(ctx, step.Description, step.End-step.Start)
 	}
+	return e.changeGeneration(ctx, step.Kind, newGeneration)
+}
+
+// excuseFault waits for duration, in which the checker excuses slow and stale answers.
+func (e *environment) excuseFault(ctx context.Context, description string, duration time.Duration) error {
+	e.workload.MarkPhase(description)
+	defer e.workload.MarkPhase("after " + description)
+	defer e.workload.BeginFault(description)()
+	return sleepFor(ctx, duration)
 }
 
 // newHealthSampler returns a function that adds one observation to r.Outages.

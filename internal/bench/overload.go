@@ -203,7 +203,7 @@ func (r *OverloadResult) computeVerdict() {
 	for i := range r.Scenarios {
 		scenario := &r.Scenarios[i]
 		for second := 1; second <= recoverySeconds; second++ {
-			if live := findPhase(r.Report, getRecoveryPhase(scenario.Name, second)); countDegradedRequests(live) > 0 || live.Queries.P99 > queryLatencyLimit {
+			if live := findPhase(r.Report, getRecoveryPhase(scenario.Name, second)); live.GetDegradedCount() > 0 || live.Queries.P99 > queryLatencyLimit {
 				scenario.RecoverySeconds = second
 			}
 		}

@@ -82,13 +82,11 @@ func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
 
 func (r *rebuildRun) measureLoad(ctx context.Context, revocationsPerSecond float64) error {
 	startCPU := r.monitor.readCPUUsage()
-	stopProbe := startRevocationProbe(ctx, r.client, revocationsPerSecond)
-	loaded, err := r.loadCorpus(ctx)
-	revocations := stopProbe()
+	loaded, err := r.loadWithRevocations(ctx, revocationsPerSecond)
 	if err != nil {
 		return err
 	}
-	r.result.Load = LoadFigures{loaded.TextBytes, loaded.Elapsed, getMegabyteRate(loaded.TextBytes, loaded.Elapsed), revocations}
+	r.result.Load = loaded
 	r.waitUntilIdle(ctx, "load")
 	r.loadCPU = r.monitor.readCPUUsage().subtract(startCPU)
 
@@ -149,9 +147,7 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 		defer r.startTraffic(ctx, traffic)()
 	}
 	timings, err := r.runMainJob(ctx, job)
-	figures := &r.result.Job
-	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
-	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
+	r.result.Job.setTimings(timings)
 	return cmp.Or(err, killErr, replicaErr, routerErr)
 }
 

@@ -45,6 +45,13 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 	return loaded, e.waitUntilIndexed(ctx, initialGeneration)
 }
 
+// loadWithRevocations is loadCorpus with a probe of the latency of revocations.
+func (e *environment) loadWithRevocations(ctx context.Context, revocationsPerSecond float64) (LoadFigures, error) {
+	stopProbe := startRevocationProbe(ctx, e.client, revocationsPerSecond)
+	loaded, err := e.loadCorpus(ctx)
+	return LoadFigures{loaded.TextBytes, loaded.Elapsed, getMegabyteRate(loaded.TextBytes, loaded.Elapsed), stopProbe()}, err
+}
+
 // waitUntilIndexed returns once the generation with a name has indexed the acknowledged writes.
 func (e *environment) waitUntilIndexed(ctx context.Context, name string) error {
 	const maxLagSeconds = 0.25
@@ -62,16 +69,22 @@ func (e *environment) waitUntilIndexed(ctx context.Context, name string) error {
 
 // startTraffic starts the traffic and warms up. stop is idempotent.
 func (e *environment) startTraffic(ctx context.Context, traffic workload.Traffic) (stop func()) {
+	e.workload.MarkPhase(warmUpPhase)
+	stop = e.startReportedTraffic(traffic)
+	_ = sleepFor(ctx, e.config.Profile.WarmUpDuration) // The next step reports a cancellation.
+	return stop
+}
+
+// startReportedTraffic starts the traffic and prints its counters periodically. stop is idempotent.
+func (e *environment) startReportedTraffic(traffic workload.Traffic) (stop func()) {
 	e.progress.printStep("Starting traffic: %.0f queries, %.0f edits and %.1f permission changes a second",
 		traffic.QueriesPerSecond, traffic.EditsPerSecond, traffic.PermissionChangesPerSecond)
-	e.workload.MarkPhase(warmUpPhase)
 	stopTraffic := e.workload.StartTraffic(traffic)
 	stopPrinting := callPeriodically(progressInterval, func() {
 		c := e.workload.GetCounters()
 		e.progress.printStatus(fmt.Sprintf("%d queries, %d edits, %d permission changes; %d stale, %d refused, %d failed",
 			c.Queries, c.Edits, c.PermissionChanges, c.Stale, c.Refused, c.Failed))
 	})
-	_ = sleepFor(ctx, e.config.Profile.WarmUpDuration) // The next step reports a cancellation.
 	return func() {
 		stopTraffic()
 		stopPrinting()

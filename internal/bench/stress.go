@@ -86,14 +86,10 @@ func newRevocationGuards(name string, probe RevocationFigures, live history.Figu
 	}
 }
 
-func countDegradedRequests(f history.Figures) int64 {
-	return f.StaleCount + f.RefusedCount + f.FailedCount + f.RetriedCount
-}
-
 // newServiceGuards requires that the live traffic of a phase met the promises of normal operation.
 func newServiceGuards(name, description string, live history.Figures) []Guard {
 	return []Guard{
 		newDurationGuard(name+"_query_p99", description+": query p99", live.WorstWindowP99, live.Queries.Count, queryLatencyLimit, queryLatencyTarget),
-		newShareGuard(name+"_degraded_requests", description+": stale, refused or failed", countDegradedRequests(live), live.RequestCount, 0.1, 0.01),
+		newShareGuard(name+"_degraded_requests", description+": stale, refused or failed", live.GetDegradedCount(), live.RequestCount, 0.1, 0.01),
 	}
 }

@@ -16,7 +16,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	return newParentCommand("bench", "Measure a cluster", newBenchRebuildCommand(), newBenchQueriesCommand(), newBenchLatenciesCommand(), newBenchWritesCommand(), newBenchGrowCommand(),
-		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
+		newBenchOverloadCommand(), newBenchBacklogCommand(), newBenchFaultsCommand(), newBenchScriptCommand(), newBenchResizeCommand(), newBenchCoordinationCommand(),
 		newBenchGeneratorCommand())
 }
 

@@ -59,10 +59,15 @@ type PhaseFigures struct {
 	Figures
 }
 
-// GetDegradedShare returns the share of requests that were stale, refused or failed, if only in
+// GetDegradedCount returns the number of requests that were stale, refused or failed, if only in
 // their first attempt.
+func (f *Figures) GetDegradedCount() int64 {
+	return f.StaleCount + f.RefusedCount + f.FailedCount + f.RetriedCount
+}
+
+// GetDegradedShare returns GetDegradedCount as a share of all requests.
 func (f *Figures) GetDegradedShare() float64 {
-	return float64(f.StaleCount+f.RefusedCount+f.FailedCount+f.RetriedCount) / float64(max(f.RequestCount, 1))
+	return float64(f.GetDegradedCount()) / float64(max(f.RequestCount, 1))
 }
 
 // WriteText writes the figures as a table.

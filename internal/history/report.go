@@ -66,6 +66,7 @@ type Report struct {
 	Coverage Coverage       `json:"coverage"`
 	Figures  Figures        `json:"figures"`
 	Phases   []PhaseFigures `json:"phases,omitempty"`
+	Seconds  []Second       `json:"seconds,omitempty"`
 }
 
 // GetRule returns the verdict on rule.

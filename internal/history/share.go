@@ -34,5 +34,6 @@ func MergeShares(shares []*Share) *Report {
 		}
 	}
 	report.Figures, report.Phases = measurements.computeFigures()
+	report.Seconds = summarizeSeconds(measurements.Samples)
 	return report
 }

@@ -156,6 +156,9 @@ func (w *Workload) findDocument(org history.OrgIndex, id string) history.Documen
 // GetSource returns the corpus.
 func (w *Workload) GetSource() corpus.Source { return w.source }
 
+// GetTime returns the present on the clock of the history.
+func (w *Workload) GetTime() history.Time { return w.recorder.GetTime() }
+
 // GetCounters returns the totals so far.
 func (w *Workload) GetCounters() Counters {
 	others := notifyFollowers[Counters](&w.followers, "GetCounters", Empty{})
