@@ -147,7 +147,9 @@ func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffi
 		defer r.startTraffic(ctx, traffic)()
 	}
 	timings, err := r.runMainJob(ctx, job)
-	r.result.Job.setTimings(timings)
+	figures := &r.result.Job
+	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
+	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
 	return cmp.Or(err, killErr, replicaErr, routerErr)
 }
 

@@ -44,11 +44,6 @@ type JobFigures struct {
 	RouterWaits []time.Duration `json:"router_waits_ns"`
 }
 
-func (f *JobFigures) setTimings(timings workload.JobTimings) {
-	f.SnapshotBytes, f.Build, f.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
-	f.CreateToCutover, f.Rollback, f.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
-}
-
 // Result is the outcome of RunRebuild. A megabyte is 1,000,000 bytes.
 type Result struct {
 	// RebuildRate is RawRate if the run had traffic and its own cores and broke no guard, else nil.

@@ -20,13 +20,11 @@ type ScriptResult struct {
 	StressResult
 	Load  LoadFigures        `json:"load"`
 	Steps []ScriptStepResult `json:"steps"`
-	// Job is set if the script completed the main job.
-	Job *JobFigures `json:"job,omitempty"`
 	// Generations has one sample a second of each generation.
 	Generations []GenerationSample `json:"generations"`
 }
 
-// ScriptStepResult is one executed line of a script, or one phase of the main job.
+// ScriptStepResult is one executed line of a script.
 type ScriptStepResult struct {
 	Line  string       `json:"line"`
 	Start history.Time `json:"start_ns"`
@@ -188,9 +186,6 @@ func (r *scriptRun) executeOperation(ctx context.Context, step scriptStep) error
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	if step.kind == stepJob {
-		return r.executeJob(ctx)
-	}
 	r.workload.MarkPhase(step.line)
 	defer r.workload.MarkPhase("after " + step.line)
 	switch step.kind {
@@ -203,16 +198,6 @@ func (r *scriptRun) executeOperation(ctx context.Context, step scriptStep) error
 	default:
 		return r.changeGeneration(ctx, step.kind, step.generation)
 	}
-}
-
-func (r *scriptRun) executeJob(ctx context.Context) error {
-	timings, err := r.runMainJob(ctx, workload.Job{ServeDuration: r.config.Profile.ServeDuration})
-	r.workload.MarkPhase("after job")
-	if err == nil {
-		r.result.Job = new(JobFigures)
-		r.result.Job.setTimings(timings)
-	}
-	return err
 }
 
 // changeGeneration builds the generation with a name, cuts over to it, or rolls back from it.
@@ -248,10 +233,6 @@ func (r *ScriptResult) WriteText(w io.Writer) error {
 	fmt.Fprintf(&text, "Step\tFrom\tTo\tError\nload of %s\t\t%.1f s\n", formatMegabytes(r.Load.TextBytes), r.Load.Duration.Seconds())
 	for _, step := range r.Steps {
 		fmt.Fprintf(&text, "%s\t%.1f s\t%.1f s\t%s\n", step.Line, step.Start.Seconds(), step.End.Seconds(), step.Error)
-	}
-	if job := r.Job; job != nil {
-		fmt.Fprintf(&text, "\nMain job on %s: build %s, cutover %s, rollback %s, second cutover %s\n", formatMegabytes(job.SnapshotBytes),
-			formatDuration(job.Build), formatDuration(job.Cutover), formatDuration(job.Rollback), formatDuration(job.SecondCutover))
 	}
 	return r.writeText(w, r.Report.Phases, text.String())
 }

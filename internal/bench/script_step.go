@@ -11,7 +11,6 @@ import (
 // The kinds of step that only a script has.
 const (
 	stepTraffic StepKind = "traffic"
-	stepJob     StepKind = "job"
 	stepDrop    StepKind = "drop"
 	stepWait    StepKind = "wait"
 	stepRecover StepKind = "recover"
@@ -37,7 +36,7 @@ func parseScriptStep(line string) (step scriptStep, err error) {
 	}
 	step.line, step.kind = strings.Join(fields, " "), StepKind(fields[0])
 	switch kind, arguments := step.kind, fields[1:]; {
-	case len(arguments) == 0 && (kind == stepJob || kind == stepRecover || kind == stepCancel || kind == stepEnd):
+	case len(arguments) == 0 && (kind == stepRecover || kind == stepCancel || kind == stepEnd):
 	case len(arguments) == 1 && (kind == StepBuild || kind == StepCutover || kind == StepRollback || kind == stepDrop):
 		step.generation = arguments[0]
 	case len(arguments) == 1 && kind == stepTraffic:

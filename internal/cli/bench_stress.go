@@ -105,7 +105,6 @@ These steps start at once:
 
 Operations run one after another:
 
-  job                   build g2, cut over, roll back and cut over again
   build|cutover|rollback|drop GENERATION
   wait DURATION [TEXT]
   recover               wait until every replica is healthy and passes the gate`,
