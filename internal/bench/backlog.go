@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/workload"
 )
 
@@ -96,7 +97,7 @@ func (r *BacklogResult) measureBacklog(ctx context.Context, e *environment) (err
 		})
 	})
 	runPhase(string(workload.PhaseCutover), &r.CutoverDuration, func() error { return e.workload.CutOver(ctx, newGeneration) })
-	runPhase(string(workload.PhaseServe), new(time.Duration), func() error { return sleepFor(ctx, e.config.Profile.ServeDuration) })
+	runPhase(string(workload.PhaseServe), new(time.Duration), func() error { return ctxtime.Sleep(ctx, e.config.Profile.ServeDuration) })
 	r.Revocations = stopProbe()
 	stopSampling()
 	return errors.Join(err, logErr)

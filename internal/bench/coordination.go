@@ -13,6 +13,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/localcluster"
 )
@@ -76,7 +77,7 @@ func (e *environment) waitUntilQuiet(ctx context.Context) (*client.Cluster, erro
 	if err != nil {
 		return nil, err
 	}
-	return cluster, sleepFor(ctx, e.config.Profile.WarmUpDuration)
+	return cluster, ctxtime.Sleep(ctx, e.config.Profile.WarmUpDuration)
 }
 
 func measureDuration(action func() error) (time.Duration, error) {
@@ -100,7 +101,7 @@ func (r *CoordinationResult) measureSwitches(ctx context.Context, e *environment
 	// Each call finds the groups quiescent.
 	addSample := func(samples *[]time.Duration, action func() error) {
 		if err == nil {
-			err = sleepFor(ctx, time.Second)
+			err = ctxtime.Sleep(ctx, time.Second)
 		}
 		if err == nil {
 			var duration time.Duration
@@ -150,7 +151,7 @@ func (r *CoordinationResult) measureIdleUsage(ctx context.Context, e *environmen
 	e.progress.printStep("Measuring the idle cluster for %s", r.Profile.ServeDuration)
 	start := time.Now()
 	before, beforeErr := readCounters(e.cluster.GetProcesses())
-	sleepErr := sleepFor(ctx, r.Profile.ServeDuration)
+	sleepErr := ctxtime.Sleep(ctx, r.Profile.ServeDuration)
 	seconds := time.Since(start).Seconds()
 	after, afterErr := readCounters(e.cluster.GetProcesses())
 	table, tableErr := readProcessTable()

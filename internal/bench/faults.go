@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const (
@@ -71,7 +73,7 @@ func (r *FaultResult) followSchedule(ctx context.Context, e *environment) error 
 	// Faults keep their times. An operation also waits for the previous one.
 	steps, stepCtx := errgroup.WithContext(ctx)
 	runStep := func(step *StepResult) error {
-		if err := sleepFor(stepCtx, time.Until(start.Add(step.Start))); err != nil {
+		if err := ctxtime.Sleep(stepCtx, time.Until(start.Add(step.Start))); err != nil {
 			return err
 		}
 		e.progress.printStep("Starting %s %s", step.Kind, step.Description)
@@ -101,7 +103,7 @@ func (r *FaultResult) followSchedule(ctx context.Context, e *environment) error 
 		return err
 	}
 	e.workload.MarkPhase("recovered")
-	return sleepFor(ctx, e.config.Profile.ServeDuration)
+	return ctxtime.Sleep(ctx, e.config.Profile.ServeDuration)
 }
 
 func (e *environment) executeStep(ctx context.Context, step ScheduleStep) error {
@@ -116,7 +118,7 @@ func (e *environment) excuseFault(ctx context.Context, description string, durat
 	e.workload.MarkPhase(description)
 	defer e.workload.MarkPhase("after " + description)
 	defer e.workload.BeginFault(description)()
-	return sleepFor(ctx, duration)
+	return ctxtime.Sleep(ctx, duration)
 }
 
 // newHealthSampler returns a function that adds one observation to r.Outages.
@@ -156,7 +158,7 @@ func (e *environment) waitForRecovery(ctx context.Context) error {
 				return err
 			}
 		}
-		if ctxErr := sleepFor(ctx, time.Second); ctxErr != nil {
+		if ctxErr := ctxtime.Sleep(ctx, time.Second); ctxErr != nil {
 			return fmt.Errorf("wait for the recovery: %w", errors.Join(ctxErr, err))
 		}
 	}

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 // floodStream is one kind of request of a flood. Its requests are not recorded in the history, and
@@ -55,7 +57,7 @@ func (s *floodStream) measureCapacity(ctx context.Context, duration time.Duratio
 		clients.Go(func() {
 			for ctx.Err() == nil && time.Since(start) < duration {
 				if s.sendRequest(ctx, &tally) == 0 {
-					_ = sleepFor(ctx, pollInterval) // The loop's condition notices a cancellation.
+					_ = ctxtime.Sleep(ctx, pollInterval) // The loop's condition notices a cancellation.
 				}
 			}
 		})
@@ -92,7 +94,7 @@ func scheduleArrivals(ctx context.Context, ratePerSecond float64, start func(num
 	first := time.Now()
 	for number := int64(1); ctx.Err() == nil; number++ {
 		scheduled := first.Add(time.Duration(float64(number-1) / ratePerSecond * float64(time.Second)))
-		if delay := time.Until(scheduled); delay <= 0 || sleepFor(ctx, delay) == nil {
+		if delay := time.Until(scheduled); delay <= 0 || ctxtime.Sleep(ctx, delay) == nil {
 			start(number, scheduled)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/document"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -106,7 +107,7 @@ func writeAllLines(ctx context.Context, api *client.Client, lines []byte) error 
 		if !client.IsOutcomeUnknown(err) && !client.HasCode(err, client.CodeOverloaded) {
 			return err
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -65,7 +66,7 @@ func (r *GrowthResult) measureGrowth(ctx context.Context, e *environment, traffi
 
 	stopTraffic := e.startTraffic(ctx, traffic)
 	e.workload.MarkPhase(servePhase)
-	err = sleepFor(ctx, r.Profile.ServeDuration)
+	err = ctxtime.Sleep(ctx, r.Profile.ServeDuration)
 	if stopTraffic(); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -155,7 +156,7 @@ func (e *environment) runScenario(ctx context.Context, scenario overloadScenario
 		running.Go(func() { stream.offerLoad(ctx, options.Duration, &result.Streams[i]) })
 	}
 	for half := range result.Memory {
-		result.Memory[half] = e.measurePeakMemory(func() { _ = sleepFor(ctx, options.Duration/2) })
+		result.Memory[half] = e.measurePeakMemory(func() { _ = ctxtime.Sleep(ctx, options.Duration/2) })
 	}
 	endFault()
 	running.Go(func() { result.Revocations = stopProbe() })
@@ -163,10 +164,10 @@ func (e *environment) runScenario(ctx context.Context, scenario overloadScenario
 	e.progress.printStep("%s: recovering", scenario.name)
 	for second := 1; second <= recoverySeconds; second++ {
 		e.workload.MarkPhase(getRecoveryPhase(scenario.name, second))
-		_ = sleepFor(ctx, time.Second) // The last sleep reports a cancellation.
+		_ = ctxtime.Sleep(ctx, time.Second) // The last sleep reports a cancellation.
 	}
 	e.workload.MarkPhase(scenario.name + "/after")
-	err = sleepFor(ctx, e.config.Profile.ServeDuration)
+	err = ctxtime.Sleep(ctx, e.config.Profile.ServeDuration)
 	running.Wait()
 	return result, err
 }

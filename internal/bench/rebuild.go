@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/workload"
 )
 
@@ -177,7 +178,7 @@ func (r *rebuildRun) waitUntilReplicasAnswer(ctx context.Context) (time.Duration
 		if err == nil && !slices.ContainsFunc(cluster.Partitions, hasUnhealthyReplica) {
 			return waited, nil
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return 0, err
 		}
 	}

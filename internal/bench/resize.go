@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/localcluster"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -189,7 +190,7 @@ func waitForCluster(ctx context.Context, api *client.Client, condition func(*cli
 		if time.Since(start) > settleTimeout {
 			return nil, fmt.Errorf("the cluster has not settled after %s: %d moves, nodes %+v", settleTimeout, cluster.MoveCount, cluster.Nodes)
 		}
-		if err := sleepFor(ctx, 2*pollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, 2*pollInterval); err != nil {
 			return nil, err
 		}
 	}

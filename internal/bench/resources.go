@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const (
@@ -125,7 +127,7 @@ func (m *resourceMonitor) waitUntilIdle(ctx context.Context) bool {
 	limit := time.Duration(idleCoresPerProcess * float64(len(m.nodePIDs)+len(m.routerPIDs)) * float64(idleSampleInterval))
 	for start := time.Now(); time.Since(start) < idleTimeout; {
 		before := m.readCPUUsage()
-		if sleepFor(ctx, idleSampleInterval) != nil {
+		if ctxtime.Sleep(ctx, idleSampleInterval) != nil {
 			return false
 		}
 		if m.readCPUUsage().subtract(before).getClusterTime() < limit {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const restartTimeout = 5 * time.Minute
@@ -30,7 +32,7 @@ func (e *environment) measureRestart(ctx context.Context) (*RestartFigures, erro
 		if cluster, err := e.client.GetCluster(ctx); err == nil && cluster.Healthy {
 			break
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return nil, fmt.Errorf("wait for %s after its restart: %w", node.Name, err)
 		}
 	}

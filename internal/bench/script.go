@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -190,7 +191,7 @@ func (r *scriptRun) executeOperation(ctx context.Context, step scriptStep) error
 	defer r.workload.MarkPhase("after " + step.line)
 	switch step.kind {
 	case stepWait:
-		return sleepFor(ctx, step.duration)
+		return ctxtime.Sleep(ctx, step.duration)
 	case stepRecover:
 		return r.waitForRecovery(ctx)
 	case stepDrop:

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -61,7 +62,7 @@ func (e *environment) waitUntilIndexed(ctx context.Context, name string) error {
 			return err
 		}
 		e.showBuildProgress(*generation)
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return err
 		}
 	}
@@ -71,7 +72,7 @@ func (e *environment) waitUntilIndexed(ctx context.Context, name string) error {
 func (e *environment) startTraffic(ctx context.Context, traffic workload.Traffic) (stop func()) {
 	e.workload.MarkPhase(warmUpPhase)
 	stop = e.startReportedTraffic(traffic)
-	_ = sleepFor(ctx, e.config.Profile.WarmUpDuration) // The next step reports a cancellation.
+	_ = ctxtime.Sleep(ctx, e.config.Profile.WarmUpDuration) // The next step reports a cancellation.
 	return stop
 }
 
@@ -131,15 +132,6 @@ func (e *environment) checkHistory(ctx context.Context) (*history.Report, error)
 	e.workload = nil
 	e.progress.printStep("Checking every answer against the promises")
 	return finished.CloseAndCheck(ctx)
-}
-
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 func getMegabyteRate(byteCount int64, duration time.Duration) float64 {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 // minNodeCount nodes must remain during a drain.
@@ -20,7 +21,7 @@ func addNode(j *injection) error {
 	actions := []func() error{func() error { return j.joinNode(spare) }}
 	if j.random.IntN(2) == 0 {
 		actions = append(actions, func() error {
-			sleepFor(j.ctx, drawDuration(j.random, 0, j.duration/2))
+			ctxtime.TrySleep(j.ctx, drawDuration(j.random, 0, j.duration/2))
 			return j.runWhileKilled(j.holdFault, spare)
 		})
 	}

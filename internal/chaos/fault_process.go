@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/fault"
 )
 
@@ -87,7 +88,7 @@ func killNodeRepeatedly(j *injection) error {
 		if err := j.applyToAll("killing and starting", process.Restart, node); err != nil {
 			return err
 		}
-		sleepFor(j.ctx, drawLogUniform(j.random, 20*time.Millisecond, time.Second))
+		ctxtime.TrySleep(j.ctx, drawLogUniform(j.random, 20*time.Millisecond, time.Second))
 	}
 	return nil
 }
@@ -121,7 +122,7 @@ func (j *injection) findReplicaNodes(group client.Partition) []process {
 // snapshots.
 func disableNodeDuringBulkLoad(j *injection) error {
 	return j.disableNodes(func() error {
-		sleepFor(j.ctx, j.duration/2)
+		ctxtime.TrySleep(j.ctx, j.duration/2)
 		ctx, cancel := context.WithTimeout(j.ctx, fillerTimeout)
 		defer cancel()
 		data := make([]byte, fillerBytes)
@@ -142,9 +143,9 @@ func disableNodeWhileIdle(j *injection) error {
 	j.trafficMutex.Lock()
 	defer j.trafficMutex.Unlock()
 	j.stopTraffic()
-	sleepFor(j.ctx, idleDuration)
+	ctxtime.TrySleep(j.ctx, idleDuration)
 	return j.disableNodes(func() error {
-		sleepFor(j.ctx, drawDuration(j.random, 0, idleDuration))
+		ctxtime.TrySleep(j.ctx, drawDuration(j.random, 0, idleDuration))
 		j.stopTraffic = j.workload.StartTraffic(traffic)
 		return j.holdFault()
 	}, j.drawNode())

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/localcluster"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -61,14 +62,14 @@ func (r *run) startPhase(ctx context.Context, phase workload.Phase) {
 	}
 	for index, step := range scheduled.Steps {
 		r.steps.Go(func() {
-			sleepFor(ctx, leadTime+step.Offset)
+			ctxtime.TrySleep(ctx, leadTime+step.Offset)
 			name := fmt.Sprintf("%s/%d/%s", phase, index, step.Kind.Name)
 			if err := r.executeStep(ctx, name, step); err != nil && ctx.Err() == nil {
 				r.abort(fmt.Errorf("step %s: %w", name, err))
 			}
 		})
 	}
-	sleepFor(ctx, leadTime)
+	ctxtime.TrySleep(ctx, leadTime)
 	r.logger.Info("phase started", "phase", phase)
 }
 
@@ -92,7 +93,7 @@ func (r *run) executeStep(ctx context.Context, name string, step Step) error {
 
 // holdFault waits for the step's duration.
 func (j *injection) holdFault() error {
-	sleepFor(j.ctx, j.duration)
+	ctxtime.TrySleep(j.ctx, j.duration)
 	return nil
 }
 
@@ -167,14 +168,4 @@ func runInOrder(actions ...func() error) error {
 		}
 	}
 	return nil
-}
-
-// sleepFor reports false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
 }

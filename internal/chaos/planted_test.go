@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/testcluster"
@@ -30,7 +31,7 @@ type plantedDefect struct {
 func waitForWrites(count int64) func(*injection) error {
 	return func(j *injection) error {
 		countWrites := func() int64 { counters := j.workload.GetCounters(); return counters.Edits + counters.PermissionChanges }
-		for target := countWrites() + count; countWrites() < target && sleepFor(j.ctx, pollInterval); {
+		for target := countWrites() + count; countWrites() < target && ctxtime.TrySleep(j.ctx, pollInterval); {
 		}
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const (
@@ -34,7 +35,7 @@ func waitUntil(ctx context.Context, condition string, check func(context.Context
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if !sleepFor(ctx, pollInterval) {
+		if !ctxtime.TrySleep(ctx, pollInterval) {
 			return fmt.Errorf("wait until %s: %w; last attempt: %w", condition, context.Cause(ctx), lastErr)
 		}
 	}
@@ -50,7 +51,7 @@ func (r *run) fetchStatus(ctx context.Context) (*client.Cluster, error) {
 
 // monitorStatus keeps lastStatus current, so that a step can aim at a leader without a delay.
 func (r *run) monitorStatus(ctx context.Context) {
-	for sleepFor(ctx, pollInterval) {
+	for ctxtime.TrySleep(ctx, pollInterval) {
 		_, _ = r.fetchStatus(ctx) // During a fault, the previous status stays in use.
 	}
 }

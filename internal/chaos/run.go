@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/localcluster"
@@ -199,7 +200,7 @@ func (r *run) runJob(ctx context.Context) error {
 		r.stopTraffic()
 	}()
 
-	sleepFor(ctx, r.schedule.WarmUpDuration)
+	ctxtime.TrySleep(ctx, r.schedule.WarmUpDuration)
 	_, err := r.workload.RunMainJob(ctx, workload.Job{
 		Generation: newGeneration, ProbeGate: true, ServeDuration: r.schedule.ServeDuration, Stages: r.stages,
 		OnPhase: func(phase workload.Phase) { r.startPhase(stepCtx, phase) },
@@ -212,7 +213,7 @@ func (r *run) runJob(ctx context.Context) error {
 	if err := r.waitForRecovery(ctx); err != nil {
 		return err
 	}
-	sleepFor(ctx, r.schedule.CoolDownDuration)
+	ctxtime.TrySleep(ctx, r.schedule.CoolDownDuration)
 	r.stopTraffic()
 	if err := r.workload.Audit(ctx); err != nil {
 		return fmt.Errorf("audit: %w", err)

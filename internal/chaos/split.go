@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const (
@@ -43,7 +44,7 @@ func killNodesDuringSplit(j *injection) error {
 	targets := j.drawNodes()
 	unlock := j.lockProcesses(targets...)
 	go func() { ended <- split() }()
-	sleepFor(j.ctx, time.Duration(j.random.Int64N(int64(maxSplitCrashDelay))))
+	ctxtime.TrySleep(j.ctx, time.Duration(j.random.Int64N(int64(maxSplitCrashDelay))))
 	err := j.runWhileKilled(j.holdFault, targets...)
 	unlock()
 	return errors.Join(err, <-ended)

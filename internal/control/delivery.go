@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -55,7 +56,7 @@ func (c *controller) claimPendingPartitions(m *clustermap.Map) (partitions []*cl
 // if that partition may need another append.
 func (c *controller) deliverConfiguration(ctx context.Context, m *clustermap.Map, partitions []*clustermap.Partition, finished chan<- struct{}) {
 	if fault.IsPlanted(fault.AcknowledgeRouteEarly) && !isRouteDelivered(m.Encoded) {
-		sleepFor(ctx, 2*time.Second)
+		ctxtime.TrySleep(ctx, 2*time.Second)
 	}
 	record := &pb.AppendRequest{Configuration: m.Configuration, CloseTimestamp: getLastSnapshotTimestamp(m.Configuration)}
 	c.appendRecords(ctx, partitions, record, func(partition *clustermap.Partition, response *pb.AppendResponse, err error) {
@@ -119,7 +120,7 @@ func (c *controller) runDeliveryRecorder(ctx context.Context) {
 				}
 				return nil
 			})
-			if err == nil || !sleepFor(ctx, retryDelay) {
+			if err == nil || !ctxtime.TrySleep(ctx, retryDelay) {
 				break
 			}
 		}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/pb"
 )
@@ -166,7 +167,7 @@ func (g *gate) runChecks(ctx context.Context) error {
 // its duration grows with the data. A node that has answered is probed again only while it verifies:
 // probing all nodes throughout would cost their number times the duration, which also grows with it.
 func (g *gate) waitUntilUnreachable(ctx context.Context, node clustermap.Node, monitor *nodeMonitor) {
-	for failureCount, hasAnswered := 0, false; failureCount < maxProbeFailures && sleepFor(ctx, probeInterval); {
+	for failureCount, hasAnswered := 0, false; failureCount < maxProbeFailures && ctxtime.TrySleep(ctx, probeInterval); {
 		if hasAnswered && failureCount == 0 && !monitor.isVerifying.Load() {
 			continue
 		}

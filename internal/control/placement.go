@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
@@ -35,7 +36,7 @@ func (c *controller) runPlacement(ctx context.Context) {
 		if err == nil {
 			c.logEvents(before, events)
 		}
-		if !sleepFor(ctx, scaleInterval(activePlacementInterval, before)) {
+		if !ctxtime.TrySleep(ctx, scaleInterval(activePlacementInterval, before)) {
 			return
 		}
 		if !hasPlacementWork(before.Encoded, observed) {

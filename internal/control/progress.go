@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/transport"
 )
@@ -174,7 +175,7 @@ func isIndexingUnready(generation *pb.Generation) bool {
 
 // runReadiness marks generations ready. Only a pause takes that back: lag does not.
 func (c *controller) runReadiness(ctx context.Context) {
-	for sleepFor(ctx, scaleInterval(readinessInterval, c.Watcher.GetMap())) {
+	for ctxtime.TrySleep(ctx, scaleInterval(readinessInterval, c.Watcher.GetMap())) {
 		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
 			return slices.ContainsFunc(m.Configuration.Generations, isIndexingUnready)
 		})

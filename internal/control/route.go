@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/pb"
 )
@@ -77,7 +78,7 @@ func checkEpoch(m *pb.ClusterMap, ifEpoch *uint64, isRepeated bool) error {
 func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*pb.RouteInfo, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.RouteInfo, error) {
 		if fault.IsPlanted(fault.DelayRollback) {
-			sleepFor(ctx, 31*time.Second)
+			ctxtime.TrySleep(ctx, 31*time.Second)
 		}
 		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error { return applyRollback(next, request) })
 		if err != nil {

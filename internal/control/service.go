@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/changelog"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/transport"
@@ -82,7 +83,7 @@ func (s *Service) leadTerm(ctx context.Context, log Log, term uint64) {
 	c := newController(ctx, s.config, log, term)
 	tasks.Go(func() {
 		defer cancel()
-		for c.isLeader() && sleepFor(ctx, leadershipPollInterval) {
+		for c.isLeader() && ctxtime.TrySleep(ctx, leadershipPollInterval) {
 		}
 	})
 	first, err := c.commitFirstMap(ctx)
@@ -120,14 +121,4 @@ func runOnLeader[Reply any](ctx context.Context, s *Service, handle func(context
 		return reply, apierror.Convert(err)
 	}
 	return reply, nil
-}
-
-// sleepFor reports false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
 )
@@ -42,7 +43,7 @@ type splitPolicy map[keyspace.PartitionID]*partitionLoad
 // runSplits splits partitions by size and by load, and completes the splits of earlier controllers.
 func (c *controller) runSplits(ctx context.Context) {
 	policy := splitPolicy{}
-	for sleepFor(ctx, scaleInterval(splitSurveyInterval, c.Watcher.GetMap())) {
+	for ctxtime.TrySleep(ctx, scaleInterval(splitSurveyInterval, c.Watcher.GetMap())) {
 		s := c.surveyNodes(ctx)
 		c.recordMissingSplits(ctx, s)
 		if requests := policy.planSplits(s, time.Now()); len(requests) > 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/changelog"
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/control"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -126,7 +127,7 @@ func (m *member) keepRegistered(ctx context.Context) {
 		if err == nil {
 			err = m.watcher.OfferMap(updated)
 		}
-		if sleepFor(ctx, followInterval) && err != nil {
+		if ctxtime.TrySleep(ctx, followInterval) && err != nil {
 			m.Logger.Warn("cannot register with the control group", "error", err)
 		}
 	}
@@ -142,18 +143,18 @@ func (m *member) keepMapSaved(ctx context.Context) {
 		}
 		if err := m.directory.saveMap(current.Encoded); err != nil {
 			m.Logger.Warn("cannot store the cluster map", "version", current.Version, "error", err)
-			sleepFor(ctx, time.Second)
+			ctxtime.TrySleep(ctx, time.Second)
 			continue
 		}
 		savedVersion = current.Version
-		sleepFor(ctx, mapSaveInterval)
+		ctxtime.TrySleep(ctx, mapSaveInterval)
 	}
 }
 
 // deleteDiscardedOnceHealed frees the data of earlier identities once this one is a voter with a
 // leader in all its groups.
 func (m *member) deleteDiscardedOnceHealed(ctx context.Context) {
-	for sleepFor(ctx, followInterval) {
+	for ctxtime.TrySleep(ctx, followInterval) {
 		if m.isHealed(m.watcher.GetMap()) {
 			if err := m.directory.deleteDiscardedState(); err != nil {
 				m.Logger.Warn("cannot delete the data of earlier identities", "error", err)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/control"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/transport"
 )
@@ -171,7 +172,7 @@ func retryUntilSuccess(ctx context.Context, attempt func() error) error {
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err
 		}
-		if !sleepFor(ctx, commandRetryDelay) {
+		if !ctxtime.TrySleep(ctx, commandRetryDelay) {
 			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
 		}
 	}

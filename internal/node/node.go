@@ -17,6 +17,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/changelog"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/replica"
@@ -108,7 +109,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 		if errors.Is(err, syscall.ENOSPC) && !isCorruption(err) && ctx.Err() == nil {
 			config.Logger.Error("the disk is full: reopening the data once there is space", "cause", err)
-			if !sleepFor(ctx, rejoinDelay) {
+			if !ctxtime.TrySleep(ctx, rejoinDelay) {
 				return nil
 			}
 			continue
@@ -123,7 +124,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		if err := directory.discardState(); err != nil {
 			return err
 		}
-		if !sleepFor(ctx, rejoinDelay) {
+		if !ctxtime.TrySleep(ctx, rejoinDelay) {
 			return nil
 		}
 	}
@@ -152,14 +153,4 @@ func (p *process) openListener() (net.Listener, error) {
 	}
 	p.Listen = bound.String()
 	return listener, nil
-}
-
-// sleepFor reports false if ctx ends first.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
@@ -47,6 +48,6 @@ func (t *requestTracker) drainRequests(ctx context.Context) {
 	defer cancel()
 	for isDrained := false; !isDrained; {
 		isDrained = t.runningCount.Load() == 0
-		isDrained = !sleepFor(ctx, requestDrainInterval) || isDrained
+		isDrained = !ctxtime.TrySleep(ctx, requestDrainInterval) || isDrained
 	}
 }

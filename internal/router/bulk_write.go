@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
 )
@@ -144,7 +145,7 @@ func (s *server) writeRecordWithBackoff(ctx context.Context, partition keyspace.
 	deadline := time.Now().Add(overloadRetryTimeout)
 	for delay := overloadRetryDelay; ; delay *= 2 {
 		results, err := s.writeRecord(ctx, partition, class, operations)
-		if !apierror.HasCode(err, apierror.Overloaded) || delay > time.Until(deadline) || !sleepFor(ctx, delay) {
+		if !apierror.HasCode(err, apierror.Overloaded) || delay > time.Until(deadline) || !ctxtime.TrySleep(ctx, delay) {
 			return results, err
 		}
 	}

@@ -222,13 +222,3 @@ func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
 }
 
 var errNoClusterMap = apierror.New(apierror.Unavailable, "no cluster map is known: the cluster is not initialized, or no node is reachable")
-
-// sleepFor returns false if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

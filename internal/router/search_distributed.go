@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/rollout"
 )
@@ -44,7 +45,7 @@ func (d *distributedSearch) run(ctx context.Context, hint *pb.Configuration) (*p
 			return reply, err
 		case d.query.GenerationName != "":
 			return nil, apierror.New(apierror.GenerationNotReady, "%s", apierror.Convert(err).Detail)
-		case !sleepFor(ctx, generationRetryDelay):
+		case !ctxtime.TrySleep(ctx, generationRetryDelay):
 			return nil, apierror.New(apierror.Unavailable, "the partitions do not agree on a generation: %v", err)
 		}
 	}

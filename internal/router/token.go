@@ -12,6 +12,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/access"
 	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
@@ -199,7 +200,7 @@ func (s *server) handleRevokeToken(ctx context.Context, x *exchange) (response, 
 	if err != nil {
 		return response{}, err
 	}
-	if !sleepFor(ctx, access.RevocationDelay) {
+	if !ctxtime.TrySleep(ctx, access.RevocationDelay) {
 		return response{}, ctx.Err()
 	}
 	return response{body: formatToken(record)}, nil

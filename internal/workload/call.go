@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -65,7 +66,7 @@ func (w *Workload) runDataCall(ctx context.Context, call *history.Call, isWrite 
 	_ = w.runAttempt(ctx, call, attemptTimeout, attempt) // call holds the error.
 	firstStart := call.Start
 	for call.Outcome == history.OutcomeUnknown && call.RetryCount+1 < maxAttempts {
-		if sleepFor(ctx, getBackoff(call.RetryCount+1)) != nil {
+		if ctxtime.Sleep(ctx, getBackoff(call.RetryCount+1)) != nil {
 			break
 		}
 		call.RetryCount++
@@ -96,7 +97,7 @@ func (w *Workload) retryUntilDone(ctx context.Context, action string, isRetryabl
 			return fmt.Errorf("%s: %w", action, err)
 		}
 		w.logger.Debug("retrying", "action", action, "failure_count", failureCount, "error", err)
-		if ctxErr := sleepFor(ctx, getBackoff(failureCount)); ctxErr != nil {
+		if ctxErr := ctxtime.Sleep(ctx, getBackoff(failureCount)); ctxErr != nil {
 			return fmt.Errorf("%s: %w; the last of %d attempts failed with: %w", action, ctxErr, failureCount, err)
 		}
 	}

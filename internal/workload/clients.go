@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -33,7 +34,7 @@ func (r *trafficRun) startEditClients(ctx context.Context) {
 					failureCount = 0
 				} else {
 					failureCount++
-					_ = sleepFor(ctx, getBackoff(failureCount)) // The loop's condition sees a cancellation.
+					_ = ctxtime.Sleep(ctx, getBackoff(failureCount)) // The loop's condition sees a cancellation.
 				}
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -184,7 +185,7 @@ func (w *Workload) WaitUntilReady(ctx context.Context, name string, onProgress f
 			w.setLive(name, true)
 			return *generation, nil
 		}
-		if err := sleepFor(ctx, pollInterval); err != nil {
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
 			return *generation, errors.Join(errors.New("generation "+name+" is still "+state), err)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -80,7 +81,7 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 		if _, err := w.getGeneration(ctx, job.Generation, ""); err != nil {
 			return err
 		}
-		return sleepFor(ctx, job.ServeDuration)
+		return ctxtime.Sleep(ctx, job.ServeDuration)
 	}
 	type jobStep struct {
 		phase    Phase
@@ -102,7 +103,7 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 				if err := rollBack(); err != nil {
 					return err
 				}
-				return sleepFor(ctx, stageDuration)
+				return ctxtime.Sleep(ctx, stageDuration)
 			}, nil},
 			jobStep{PhaseSecondRollout, func() error { return w.rollOut(ctx, job.Generation, job.Stages[:1], stageDuration) }, nil})
 	}
@@ -131,7 +132,7 @@ func (w *Workload) rollOut(ctx context.Context, name string, stages []history.St
 		if err := w.cutOverStage(ctx, name, &stage); err != nil {
 			return err
 		}
-		if err := sleepFor(ctx, stageDuration); err != nil {
+		if err := ctxtime.Sleep(ctx, stageDuration); err != nil {
 			return err
 		}
 	}

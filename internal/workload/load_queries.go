@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -47,7 +48,7 @@ func (w *Workload) startLoadQueries(ctx context.Context, queriesPerSecond float6
 	r.tasks.Go(func() {
 		for scheduled := w.recorder.GetTime(); ; {
 			scheduled += time.Duration(random.ExpFloat64() / queriesPerSecond * float64(time.Second))
-			if sleepFor(arrivalCtx, scheduled-w.recorder.GetTime()) != nil {
+			if ctxtime.Sleep(arrivalCtx, scheduled-w.recorder.GetTime()) != nil {
 				return
 			}
 			if document, isFound := loaded.drawDocument(random); isFound {

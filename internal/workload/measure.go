@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -55,7 +56,7 @@ func (w *Workload) MeasureTraffic(ctx context.Context, traffic Traffic, duration
 	w.setSamples(samples)
 	start, startHitCount := time.Now(), w.hitCount.Load()
 	stop := w.StartTraffic(traffic)
-	err := sleepFor(ctx, duration)
+	err := ctxtime.Sleep(ctx, duration)
 	stop()
 	w.setSamples(nil)
 	return Measurement{

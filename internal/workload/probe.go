@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -48,7 +49,7 @@ func (w *Workload) ProbeAllRouters(ctx context.Context) (time.Duration, error) {
 				if probe.Outcome == history.OutcomeOK && probe.Router == router {
 					return nil
 				}
-				if attemptCount == maxAttempts || sleepFor(ctx, getBackoff(attemptCount)) != nil {
+				if attemptCount == maxAttempts || ctxtime.Sleep(ctx, getBackoff(attemptCount)) != nil {
 					return fmt.Errorf("router %d answered none of %d queries", router, attemptCount)
 				}
 			}
@@ -108,7 +109,7 @@ func (w *Workload) probeUntilVisible(ctx context.Context, probe *history.Search,
 			probe.Probe.VisibleAfter = &delay
 		}
 		w.recordSearch(probe)
-		if isLast || sleepFor(ctx, getBackoff(attemptCount)) != nil {
+		if isLast || ctxtime.Sleep(ctx, getBackoff(attemptCount)) != nil {
 			return
 		}
 	}

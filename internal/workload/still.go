@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const (
@@ -32,7 +34,7 @@ func (r *trafficRun) holdOrgsStill(ctx context.Context, random *rand.Rand) {
 		}
 		r.stillOrg.Store(org)
 		for range comparisonsPerPeriod {
-			if sleepFor(ctx, r.traffic.StillPeriod/time.Duration(comparisonsPerPeriod)) != nil {
+			if ctxtime.Sleep(ctx, r.traffic.StillPeriod/time.Duration(comparisonsPerPeriod)) != nil {
 				return
 			}
 			search := r.drawSearch(random, org)

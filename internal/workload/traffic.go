@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 )
 
@@ -144,7 +145,7 @@ func (r *trafficRun) scheduleArrivals(ctx context.Context) {
 	}
 	for scheduled := r.recorder.GetTime(); ; {
 		scheduled += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
-		if sleepFor(ctx, scheduled-r.recorder.GetTime()) != nil {
+		if ctxtime.Sleep(ctx, scheduled-r.recorder.GetTime()) != nil {
 			return
 		}
 		switch draw := random.Float64() * rate; {

@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/corpus"
@@ -274,14 +273,3 @@ func forkRandom(random *rand.Rand) *rand.Rand {
 
 // drawChance returns true with the given probability.
 func drawChance(random *rand.Rand, probability float64) bool { return random.Float64() < probability }
-
-// sleepFor returns ctx.Err() if ctx ends before duration has passed.
-func sleepFor(ctx context.Context, duration time.Duration) error {
-	if duration > 0 {
-		select {
-		case <-ctx.Done():
-		case <-time.After(duration):
-		}
-	}
-	return ctx.Err()
-}
