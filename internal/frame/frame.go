@@ -52,21 +52,27 @@ type Reader struct {
 func NewReader(input io.Reader) *Reader { return &Reader{input: input} }
 
 // Read returns the next frame, which is valid until the next call, or io.EOF between frames.
-func (r *Reader) Read() ([]byte, error) {
-	r.buffer = slices.Grow(r.buffer[:0], PrefixBytes)[:PrefixBytes]
-	if _, err := io.ReadFull(r.input, r.buffer); err != nil {
+func (r *Reader) Read() (data []byte, err error) {
+	r.buffer, err = ReadInto(r.input, r.buffer)
+	return r.buffer, err
+}
+
+// ReadInto returns the next frame of input, in buffer if it fits, or io.EOF between frames.
+func ReadInto(input io.Reader, buffer []byte) ([]byte, error) {
+	buffer = slices.Grow(buffer[:0], PrefixBytes)[:PrefixBytes]
+	if _, err := io.ReadFull(input, buffer); err != nil {
 		return nil, err
 	}
-	length := int(binary.BigEndian.Uint32(r.buffer))
+	length := int(binary.BigEndian.Uint32(buffer))
 	if length > maxFrameBytes {
 		return nil, fmt.Errorf("frame has %d bytes, limit %d", length, maxFrameBytes)
 	}
-	r.buffer = slices.Grow(r.buffer[:0], length)[:length]
-	_, err := io.ReadFull(r.input, r.buffer)
+	buffer = slices.Grow(buffer[:0], length)[:length]
+	_, err := io.ReadFull(input, buffer)
 	if errors.Is(err, io.EOF) {
 		err = io.ErrUnexpectedEOF
 	}
-	return r.buffer, err
+	return buffer, err
 }
 
 // ReadMessage decodes the next frame into message.

@@ -3,21 +3,17 @@ package store
 import (
 	"bufio"
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 
+	"github.com/genswitch/genswitch/internal/frame"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/store/textfile"
 )
 
-const (
-	maxFrameBytes     = 64 << 20
-	restoreBatchBytes = 2 << 20
-)
+const restoreBatchBytes = 2 << 20
 
 // Snapshot is an immutable view of one partition.
 type Snapshot struct {
@@ -51,13 +47,9 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 		return 0, err
 	}
 	buffered := bufio.NewWriterSize(output, 256<<10)
-	writeFrame := func(frame []byte) error {
-		written += 4 + int64(len(frame))
-		if _, err := buffered.Write(binary.BigEndian.AppendUint32(buffered.AvailableBuffer(), uint32(len(frame)))); err != nil {
-			return err
-		}
-		_, err := buffered.Write(frame)
-		return err
+	writeFrame := func(data []byte) error {
+		written += frame.PrefixBytes + int64(len(data))
+		return frame.Write(buffered, data)
 	}
 	if err := writeFrame(header); err != nil {
 		return written, err
@@ -87,16 +79,8 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 }
 
 func readFrame(input io.Reader, buffer []byte) ([]byte, error) {
-	var prefix [4]byte
-	if _, err := io.ReadFull(input, prefix[:]); err != nil {
-		return nil, fmt.Errorf("read snapshot frame: %w", err)
-	}
-	length := int(binary.BigEndian.Uint32(prefix[:]))
-	if length > maxFrameBytes {
-		return nil, fmt.Errorf("snapshot frame has %d bytes, limit %d", length, maxFrameBytes)
-	}
-	buffer = slices.Grow(buffer[:0], length)[:length]
-	if _, err := io.ReadFull(input, buffer); err != nil {
+	buffer, err := frame.ReadInto(input, buffer)
+	if err != nil {
 		return nil, fmt.Errorf("read snapshot frame: %w", err)
 	}
 	return buffer, nil
@@ -104,12 +88,12 @@ func readFrame(input io.Reader, buffer []byte) ([]byte, error) {
 
 // ReadSnapshotHeader reads the first frame of a stream from Snapshot.WriteTo.
 func ReadSnapshotHeader(input io.Reader) (*pb.SnapshotHeader, error) {
-	frame, err := readFrame(input, nil)
+	encoded, err := readFrame(input, nil)
 	if err != nil {
 		return nil, err
 	}
 	header := &pb.SnapshotHeader{Partition: &pb.StoredPartition{}}
-	if err := header.UnmarshalVT(frame); err != nil {
+	if err := header.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode snapshot header: %w", err)
 	}
 	if header.FormatVersion != formatVersion {
