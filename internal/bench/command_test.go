@@ -43,16 +43,23 @@ func newRunCommand(t *testing.T, arguments string) (command *exec.Cmd, assertCle
 	}
 }
 
-func runBenchmark(t *testing.T, arguments string) *bench.Result {
-	command, assertCleanedUp := newRunCommand(t, "bench rebuild --json "+arguments)
+// runForJSON runs a benchmark to completion, decodes its output into result, and returns that output.
+func runForJSON(t *testing.T, arguments string, result any) []byte {
+	t.Helper()
+	command, assertCleanedUp := newRunCommand(t, "bench "+arguments+" --json")
 	var progress strings.Builder
 	command.Stderr = &progress
 	output, err := command.Output()
-	result := new(bench.Result)
 	if err := errors.Join(err, json.Unmarshal(output, result)); err != nil {
 		t.Fatalf("%v\n%s\n%s", err, &progress, output)
 	}
 	assertCleanedUp(progress.String())
+	return output
+}
+
+func runBenchmark(t *testing.T, arguments string) *bench.Result {
+	result := new(bench.Result)
+	output := runForJSON(t, "rebuild "+arguments, result)
 	if result.RawRate <= 0 || result.Profile.DocumentCount != 600 || (result.RebuildRate == nil) != (len(result.NoRateReasons) > 0) {
 		t.Errorf("inconsistent result:\n%s", output)
 	}

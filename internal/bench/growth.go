@@ -28,6 +28,9 @@ type GrowthResult struct {
 	Report *history.Report `json:"report"`
 }
 
+// GetReport returns the verdict on the run's history.
+func (r *GrowthResult) GetReport() *history.Report { return r.Report }
+
 // RunGrowth loads a new cluster under traffic's queries, which lets its partitions split by
 // themselves. It then serves all of traffic, and checks every answer.
 func RunGrowth(ctx context.Context, config Config, traffic workload.Traffic) (*GrowthResult, error) {

@@ -1,9 +1,6 @@
 package bench_test
 
 import (
-	"encoding/json"
-	"errors"
-	"strings"
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/bench"
@@ -13,14 +10,7 @@ import (
 
 func runServingBenchmark(t *testing.T, arguments string, result any) {
 	testcluster.RunInParallel(t)
-	command, assertCleanedUp := newRunCommand(t, "bench "+arguments+" --json --cores=2 --warm-up=200ms --serve=2s")
-	var progress strings.Builder
-	command.Stderr = &progress
-	output, err := command.Output()
-	if err := errors.Join(err, json.Unmarshal(output, result)); err != nil {
-		t.Fatalf("%v\n%s\n%s", err, &progress, output)
-	}
-	assertCleanedUp(progress.String())
+	runForJSON(t, arguments+" --cores=2 --warm-up=200ms --serve=2s", result)
 }
 
 func TestQueryBenchmarkChecksAnswersWithoutResultCache(t *testing.T) {

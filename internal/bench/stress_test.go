@@ -1,7 +1,6 @@
 package bench_test
 
 import (
-	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
@@ -16,14 +15,7 @@ import (
 func runStress(t *testing.T, arguments string, result any, common *bench.StressResult) {
 	t.Helper()
 	testcluster.RunInParallel(t)
-	command, assertCleanedUp := newRunCommand(t, "bench "+arguments+" --json --cores=2 --warm-up=100ms --serve=1s")
-	var progress strings.Builder
-	command.Stderr = &progress
-	output, err := command.Output()
-	if err := errors.Join(err, json.Unmarshal(output, result)); err != nil {
-		t.Fatalf("%v\n%s\n%s", err, &progress, output)
-	}
-	assertCleanedUp(progress.String())
+	output := runForJSON(t, arguments+" --cores=2 --warm-up=100ms --serve=1s", result)
 	if len(common.Guards) == 0 || common.Report.Figures.RequestCount == 0 {
 		t.Errorf("the run checked nothing:\n%s", output)
 	}

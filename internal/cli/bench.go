@@ -48,6 +48,19 @@ type benchResult interface {
 	GetReport() *history.Report
 }
 
+// printBenchResult prints result, and returns an error if its report has a violation.
+func printBenchResult(output *printer, result benchResult, seed uint64) (err error) {
+	if output.usesJSON {
+		err = output.printResult(result, nil)
+	} else {
+		err = result.WriteText(output.command.OutOrStdout())
+	}
+	if err != nil {
+		return err
+	}
+	return checkNoViolation(result.GetReport(), seed)
+}
+
 func newBenchRebuildCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rebuild",
@@ -91,15 +104,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 		if err != nil {
 			return err
 		}
-		if output.usesJSON {
-			err = output.printResult(result, nil)
-		} else {
-			err = result.WriteText(command.OutOrStdout())
-		}
-		if err != nil {
-			return err
-		}
-		return checkNoViolation(result.GetReport(), f.config.Seed)
+		return printBenchResult(output, result, f.config.Seed)
 	}
 	output.command = command
 	registerRunFlags(command, &f.config)

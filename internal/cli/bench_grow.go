@@ -40,15 +40,7 @@ With --url or --data-dir, the run uses an existing cluster, which must be new.`,
 			if err != nil {
 				return err
 			}
-			if output.usesJSON {
-				err = output.printResult(result, nil)
-			} else {
-				err = result.WriteText(command.OutOrStdout())
-			}
-			if err != nil {
-				return err
-			}
-			return checkNoViolation(result.Report, config.Seed)
+			return printBenchResult(output, result, config.Seed)
 		},
 	}
 	output.command = command
