@@ -10,8 +10,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -23,13 +25,36 @@ import (
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 
+var startedRunCount atomic.Int64
+
+// getAffinityPrefix returns a taskset command that rotates the runs over the machine's CPUs. A run
+// pins its cluster to the first CPUs that it may use, so parallel runs would otherwise share those.
+func getAffinityPrefix(t *testing.T) []string {
+	const cpusPerRun = 4
+	cpus, err := bench.ListUsableCPUs()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if _, err := exec.LookPath("taskset"); err != nil || len(cpus) <= cpusPerRun {
+		return nil
+	}
+	first := int(startedRunCount.Add(1)) * 2 % (len(cpus) - cpusPerRun + 1)
+	var numbers []string
+	for _, cpu := range cpus[first : first+cpusPerRun] {
+		numbers = append(numbers, strconv.Itoa(cpu))
+	}
+	return []string{"taskset", "--cpu-list", strings.Join(numbers, ",")}
+}
+
 var processIDPattern = regexp.MustCompile(`pid (\d+)`)
 
 // newRunCommand returns a short run as a separate process, since a benchmark pins its own process.
 // assertCleanedUp checks the directory, and the processes that the progress text names.
 func newRunCommand(t *testing.T, arguments string) (command *exec.Cmd, assertCleanedUp func(progress string)) {
 	directory := t.TempDir()
-	command = exec.CommandContext(t.Context(), testcluster.GetBinary(t), append(strings.Fields(arguments), "--documents=600", "--seed=1", "--temp-dir", directory)...)
+	argv := slices.Concat(getAffinityPrefix(t), []string{testcluster.GetBinary(t)}, strings.Fields(arguments),
+		[]string{"--documents=600", "--seed=1", "--temp-dir", directory})
+	command = exec.CommandContext(t.Context(), argv[0], argv[1:]...)
 	return command, func(progress string) {
 		t.Helper()
 		if entries, err := os.ReadDir(directory); err != nil || len(entries) > 0 {

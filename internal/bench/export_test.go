@@ -1,0 +1,4 @@
+package bench
+
+// ListUsableCPUs is for the tests of the commands.
+var ListUsableCPUs = listUsableCPUs
