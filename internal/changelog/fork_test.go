@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -226,5 +227,18 @@ func TestVoterThatIsBeingReplacedFoundsNoFork(t *testing.T) {
 	c.waitUntil("a fork is allowed again", isAllowed)
 	if group.CheckForkVoters(earlierVoters) == nil {
 		t.Errorf("the voters %x are accepted after C was removed", earlierVoters)
+	}
+}
+
+// The fork's log starts from the inherited state, so replaying it on an empty one would lose that.
+func TestForkWithoutItsInitialStateIsCorrupt(t *testing.T) {
+	c, inherited := startParent(t, 1, 3)
+	c.waitUntil("the fork is acknowledged", c.proposeFork)
+	c.requireValues(forkID, inherited, nodeA, nodeB, nodeC)
+	_, machine := c.findReplica(nodeA, forkID)
+	c.stopNode(nodeA)
+	c.requireNoError(c.nodes[nodeA].disk.Remove(machine.path))
+	if err := c.tryStartNode(nodeA); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("Open returned %v, expected ErrCorrupt", err)
 	}
 }

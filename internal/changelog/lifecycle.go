@@ -138,7 +138,11 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 	if err == nil && isRestoreUnfinished {
 		err = h.restoreSnapshotFile(state.SnapshotId, appliedIndex, stateMachine)
 	} else if state.TruncatedIndex > 0 {
-		appliedIndex = max(stateMachine.GetAppliedIndex(), bootstrapIndex)
+		appliedIndex = stateMachine.GetAppliedIndex()
+		// Only a bootstrapped group starts from the empty state. A fork without its state has lost it.
+		if len(state.Membership.GetAncestors()) == 0 {
+			appliedIndex = max(appliedIndex, bootstrapIndex)
+		}
 	}
 	if err != nil {
 		return nil, err

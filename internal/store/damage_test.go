@@ -23,6 +23,7 @@ import (
 const (
 	damageFlushCount  = 3
 	documentsPerFlush = 20
+	syncedCount       = damageFlushCount * documentsPerFlush
 )
 
 func openOnDisk(directory string, onCorruption func(error)) (*store.Store, error) {
@@ -35,7 +36,7 @@ func createFlushedStore(t *testing.T) string {
 	t.Run("write", func(t *testing.T) {
 		writer := storetest.OpenWriter(t, vfs.Default)
 		text, random := make([]byte, 200), rand.NewChaCha8([32]byte{})
-		for index := range damageFlushCount * documentsPerFlush {
+		for index := range syncedCount {
 			_, _ = random.Read(text) // It cannot fail.
 			writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(index), 1, base64.StdEncoding.EncodeToString(text), nil))
 			if (index+1)%documentsPerFlush == 0 {
@@ -46,8 +47,8 @@ func createFlushedStore(t *testing.T) string {
 	return "store"
 }
 
-// readWholeStore requires the documents of exactly the applied entries. A store that has gone back
-// to an earlier entry is correct: the change log replays the rest, or reports that it cannot.
+// readWholeStore requires every entry, since all were synced. The change log cannot replay a store
+// that has gone back before a split or a destruction.
 func readWholeStore(directory string) (err error) {
 	var reported atomic.Pointer[error]
 	opened, err := openOnDisk(directory, func(err error) { reported.Store(&err) })
@@ -69,8 +70,8 @@ func readWholeStore(directory string) (err error) {
 		_, err := opened.BuildPut(document)
 		return err
 	})
-	if err == nil && count != state.AppliedIndex {
-		err = fmt.Errorf("%d documents at applied index %d", count, state.AppliedIndex)
+	if err == nil && (count != syncedCount || state.GetAppliedIndex() != syncedCount) {
+		err = fmt.Errorf("%d documents at applied index %d, expected %d", count, state.GetAppliedIndex(), syncedCount)
 	}
 	return err
 }

@@ -21,6 +21,7 @@ const (
 	tablePartitions    = 's'
 	tableTexts         = 't'
 	tableFormat        = 'v'
+	tableSyncCount     = 'y'
 )
 
 // keyPrefixBytes is the length of a table byte and a keyspace.Key.

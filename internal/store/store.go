@@ -74,6 +74,7 @@ type Store struct {
 	syncMutex  sync.Mutex
 	nextSync   func() error
 	flushMutex sync.Mutex
+	syncs      syncCounter
 }
 
 // Open opens or creates the store in config.Directory.
@@ -97,7 +98,7 @@ func Open(config Config) (*Store, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := &Store{db: db, config: config, texts: texts, stopBackground: cancel}
 	s.Reader = Reader{db, s}
-	if err := errors.Join(s.checkFormatVersion(), s.loadGarbage()); err != nil {
+	if err := errors.Join(s.checkFormatVersion(), s.openSyncCounter(), s.loadGarbage()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())
 	}
 	s.background.Go(func() { s.runWriteback(ctx) })
@@ -166,7 +167,7 @@ func (s *Store) Sync() error {
 			s.syncMutex.Lock()
 			s.nextSync = nil
 			s.syncMutex.Unlock()
-			return s.db.Flush()
+			return s.flushWithSyncCount()
 		})
 	}
 	flush := s.nextSync
@@ -178,7 +179,7 @@ func (s *Store) Sync() error {
 func (s *Store) Close() error {
 	s.stopBackground()
 	s.background.Wait()
-	return errors.Join(s.db.Close(), s.texts.Close())
+	return errors.Join(s.db.Close(), s.texts.Close(), s.syncs.closeMarker())
 }
 
 // pebbleLogger adapts slog to Pebble.
