@@ -61,9 +61,13 @@ that a large organization repeats in each of its partitions are what the catalog
 | Packed catalog; 5 million, 4,000 organizations | 73 | 39 | 112 | 6 |
 | Packed catalog; 5 million, 40,000 organizations | 92 | 51 | 142 | 10 |
 | And the packed index; 2 million, 1,600 organizations | 77 | 23 | 100 | 5 |
+| And the packed index; 20 million, 40,000 organizations | 76 | 26 | 101 | under 3 |
+
+That is at the target and not under it. Bounded caches and buffers added 48 bytes in the last run, about 120 MB a node.
 
 ## Restart
 
 Partitions were loaded one after another. They are now loaded in parallel, unless a snapshot restore or a removal is unfinished. With 5
 million short documents on the node, `GOMAXPROCS=8` and the files in the page cache, it was healthy 3.26 s after SIGKILL (target: 10 s;
-one run on an otherwise idle machine). I did not measure the sequential version, or a cold disk.
+one run on an otherwise idle machine). With 2.5 million and `GOMAXPROCS=2` it took 6.5 s, so two cores would
+miss the target. I did not measure the sequential version, or a cold disk.
