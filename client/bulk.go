@@ -157,6 +157,8 @@ type ChangesRequest struct {
 	After string
 	Limit int
 	Org   string
+	// Shard is "I/N" for part I, from 0, of N disjoint parts of the organizations. It excludes Org.
+	Shard string
 }
 
 // ChangesResponse is a page of the change feed, in position order. It can be empty although
@@ -187,6 +189,9 @@ func (page ChangesRequest) formatPath() string {
 	}
 	if page.Org != "" {
 		parameters.Set("org", page.Org)
+	}
+	if page.Shard != "" {
+		parameters.Set("shard", page.Shard)
 	}
 	return "/v1/changes?" + parameters.Encode()
 }

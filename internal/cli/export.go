@@ -47,7 +47,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Org, "org", "", "export only this `ORG`")
 	command.Flags().StringVar(&options.After, "after", "", "export only the changes after the `POSITION` that an earlier export printed")
 	command.Flags().StringVar(&compression, "compression", "", compressionUsage)
-	command.Flags().IntVar(&options.Concurrency, "concurrency", 4, "pages requested at once")
+	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "shards of the change feed that are read at once, at most one for each partition")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) (err error) {
 		path := call.arguments[0]
 		if format, _ := transfer.ParseExtensions(path); format != transfer.FormatNDJSON {

@@ -19,6 +19,9 @@ import (
 	"github.com/genswitch/genswitch/internal/transfer"
 )
 
+// exportShardCount makes the shards cut through partitions.
+const exportShardCount = 3
+
 // registerKey names the content or the ACL of a document.
 type registerKey struct {
 	org, id string
@@ -30,8 +33,8 @@ type writeLog struct {
 	mutex        sync.Mutex
 	sent         map[registerKey]map[int64]client.Operation
 	acknowledged map[registerKey]int64
-	// beforeLastPage is acknowledged at the start of the export's latest request.
-	beforeLastPage map[registerKey]int64
+	// beforeLastPage is acknowledged at the start of the export's latest request of each shard.
+	beforeLastPage map[string]map[registerKey]int64
 	batchCount     int
 	batchWritten   *sync.Cond
 }
@@ -67,7 +70,9 @@ func (l *writeLog) RoundTrip(request *http.Request) (*http.Response, error) {
 	for count := l.batchCount; l.batchCount == count; {
 		l.batchWritten.Wait()
 	}
-	l.beforeLastPage = maps.Clone(l.acknowledged)
+	if shard := request.URL.Query().Get("shard"); shard != "" {
+		l.beforeLastPage[shard] = maps.Clone(l.acknowledged)
+	}
 	l.mutex.Unlock()
 	return http.DefaultTransport.RoundTrip(request)
 }
@@ -106,11 +111,14 @@ func readRegisters(f *fixture) (registers []string) {
 }
 
 // requireStateAtEndOfExport requires that each restored register holds a write that was sent, and
-// none older than the export's last request. It returns those writes as the models of orgs.
+// none older than the export's last requests. It returns those writes as the models of orgs.
 func requireStateAtEndOfExport(destination *fixture, log *writeLog, orgs []*organization) map[string]*organization {
 	models := map[string]*organization{}
 	for _, org := range orgs {
 		models[org.name] = destination.newOrganization(org.name)
+	}
+	if len(log.beforeLastPage) != exportShardCount {
+		destination.t.Fatalf("the export read %d shards, expected %d", len(log.beforeLastPage), exportShardCount)
 	}
 	restored := map[registerKey]int64{}
 	changes, _ := followFeed(destination, "", "")
@@ -122,7 +130,10 @@ func requireStateAtEndOfExport(destination *fixture, log *writeLog, orgs []*orga
 			restored[registerKey{change.Org, change.ID, true}] = change.ACL.Version
 		}
 	}
-	for key, version := range log.beforeLastPage {
+	for key, version := range log.acknowledged {
+		for _, acknowledged := range log.beforeLastPage {
+			version = min(version, acknowledged[key])
+		}
 		if restored[key] < version {
 			destination.t.Fatalf("%+v is restored at version %d, but %d was acknowledged before the export's last request", key, restored[key], version)
 		}
@@ -148,6 +159,7 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 	destination := startFixture(t, localcluster.Config{PartitionCount: 2})
 	orgs := []*organization{source.newOrganization("single"), source.newOrganization("split")}
 	log := &writeLog{sent: map[registerKey]map[int64]client.Operation{}, acknowledged: map[registerKey]int64{}}
+	log.beforeLastPage = map[string]map[registerKey]int64{}
 	log.batchWritten = sync.NewCond(&log.mutex)
 	for _, org := range orgs {
 		requireNoError(t, log.writeRange(org, 0, documentCount, func(index int) client.Operation { return org.newPut(formatID(index)) }))
@@ -172,7 +184,7 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 	}
 	path := filepath.Join(t.TempDir(), "backup.ndjson.zst")
 	exporter := client.New(source.GetRouterURLs(), source.Token, client.WithHTTPClient(&http.Client{Transport: log}))
-	summary, err := transfer.ExportFile(source.ctx, exporter, path, transfer.ExportOptions{Compression: transfer.CompressionZstd, Concurrency: 4})
+	summary, err := transfer.ExportFile(source.ctx, exporter, path, transfer.ExportOptions{Compression: transfer.CompressionZstd, Concurrency: exportShardCount})
 	close(exported)
 	requireNoError(t, errors.Join(err, writers.Wait()))
 
@@ -197,4 +209,39 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestRestoreKeepsRepairsAndErasures(t *testing.T) {
+	const stuckVersion = 1 << 60
+	source := startParallelFixture(t, localcluster.Config{PartitionCount: 4, SplitOrgs: map[string]int{"erased": 2}})
+	destination := startFixture(t, localcluster.Config{PartitionCount: 2})
+	repaired, erased := source.newOrganization("repaired"), source.newOrganization("erased")
+	repaired.loadDocuments(20)
+	erased.loadDocuments(20)
+	stuck := repaired.newPut(formatID(0))
+	stuck.Version = stuckVersion
+	repaired.writeOperations(stuck)
+	path := filepath.Join(t.TempDir(), "backup.ndjson.gz")
+	options := transfer.ExportOptions{Compression: transfer.CompressionGzip, Concurrency: exportShardCount}
+	summary, err := transfer.ExportFile(source.ctx, source.api, path, options)
+	requireNoError(t, err)
+	restoreBackup(destination, path)
+
+	repair := repaired.newPut(formatID(0))
+	repair.ACL = nil
+	_, err = callUntilAnswered(source.ctx, func() (*client.WriteResult, error) {
+		return source.api.RepairRegister(source.ctx, stuckVersion, repair)
+	})
+	requireNoError(t, err)
+	_, err = callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.EraseOrg(source.ctx, erased.name) })
+	requireNoError(t, err)
+	options.After = summary.Position
+	_, err = transfer.ExportFile(source.ctx, source.api, path, options)
+	requireNoError(t, err)
+	restoreBackup(destination, path)
+
+	if expected, actual := readRegisters(source), readRegisters(destination); !slices.Equal(actual, expected) {
+		t.Fatalf("the %d restored registers differ from the %d of the source", len(actual), len(expected))
+	}
+	requireCode(t, destination.newOrganization(erased.name).sendOperations(erased.newPut("late")), client.CodeOrgErased)
 }

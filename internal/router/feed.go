@@ -34,7 +34,7 @@ type changesResponseJSON struct {
 }
 
 func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, err error) {
-	request := feedPage{server: s, limit: maxPageLimit}
+	request := feedPage{server: s, limit: maxPageLimit, keys: keyspace.FullRange}
 	if request.org, err = x.getQueryIdentifier("org"); err != nil {
 		return response{}, err
 	}
@@ -51,13 +51,19 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 			return response{}, newInvalidError("after: %v", err)
 		}
 	}
-	keys := keyspace.FullRange
-	if request.org != "" {
-		keys = keyspace.GetOrgRange(request.org)
+	switch hasShard := x.query.Has("shard"); {
+	case hasShard && request.org != "":
+		return response{}, newInvalidError("shard and org exclude each other")
+	case hasShard:
+		if request.keys, err = parseShard(x.query.Get("shard")); err != nil {
+			return response{}, err
+		}
+	case request.org != "":
+		request.keys = keyspace.GetOrgRange(request.org)
 	}
-	return followSplits(ctx, s, keys, func(current *clustermap.Map) (response, error) {
+	return followSplits(ctx, s, request.keys, func(current *clustermap.Map) (response, error) {
 		page := request
-		caughtUp, err := page.fill(ctx, current.FindPartitions(keys))
+		caughtUp, err := page.fill(ctx, current.FindPartitions(request.keys))
 		return response{body: &changesResponseJSON{page.changes, page.next.String(), caughtUp}, isStreamed: true}, err
 	})
 }
@@ -98,6 +104,8 @@ type feedPage struct {
 	server *server
 	org    string
 	limit  int
+	// keys holds whole organizations. A partition may also have others, which the page skips.
+	keys keyspace.Range
 
 	sources []*feedSource
 	// horizon is the latest clock that a read of an incomplete source returned. Complete sources
@@ -167,15 +175,17 @@ func (p *feedPage) findBlockers(first *feedSource) (blockers []*feedSource) {
 
 func (p *feedPage) moveChange(source *feedSource) error {
 	operation := source.buffer[0].Operation
+	p.next, source.buffer = source.getFrontier(), source.buffer[1:]
+	if !p.keys.Contains(keyspace.GetHomeKey(operation.Org)) {
+		return nil
+	}
 	line, err := formatLine(operation)
 	if err != nil {
 		return err
 	}
-	p.next = source.getFrontier()
 	line.Position = new(p.next.String())
 	p.changes = append(p.changes, line)
 	p.byteCount += operation.SizeVT() - len(operation.Content.GetText()) + int(operation.Content.GetTextBytes())
-	source.buffer = source.buffer[1:]
 	return nil
 }
 

@@ -26,7 +26,7 @@ type ExportOptions struct {
 	// After is the Position of an earlier export, for an incremental one.
 	After       string
 	Compression Compression
-	// Concurrency is the number of pages requested at once. Below 2, the feed is read sequentially.
+	// Concurrency limits the shards of the feed that are read at once. One organization is one shard.
 	Concurrency int
 	// OnProgress, if not nil, is called after each page.
 	OnProgress func(ExportSummary)
@@ -36,12 +36,17 @@ type ExportOptions struct {
 type ExportSummary struct {
 	ChangeCount int64 `json:"change_count"`
 	// ByteCount is the size of the changes before compression.
-	ByteCount int64  `json:"byte_count"`
-	Position  string `json:"position"`
+	ByteCount int64 `json:"byte_count"`
+	// Position is set at the end. Every change up to it is in the backup, or superseded in it.
+	Position string `json:"position"`
 }
 
 // Export writes a backup to output. After an error, the backup has no trailer.
 func Export(ctx context.Context, api *client.Client, output io.Writer, options ExportOptions) (summary ExportSummary, err error) {
+	cursors, err := planCursors(ctx, api, options)
+	if err != nil {
+		return summary, err
+	}
 	compressor, err := options.Compression.newWriter(output)
 	if err != nil {
 		return summary, err
@@ -51,12 +56,13 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 		return summary, err
 	}
 	var digest lineDigest
+	var position string
 	pages := make(chan *feedPage, bufferedPageCount)
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
+	group.Go(func() (err error) {
 		defer close(pages)
-		reader := feedReader{api: api, org: options.Org, concurrency: options.Concurrency, output: pages}
-		return reader.readUntilCaughtUp(ctx, options.After)
+		position, err = readFeed(ctx, api, cursors, pages)
+		return err
 	})
 	group.Go(func() error {
 		var lines bytes.Buffer
@@ -70,7 +76,7 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 			if _, err := compressor.Write(lines.Bytes()); err != nil {
 				return err
 			}
-			summary = ExportSummary{digest.lineCount, summary.ByteCount + int64(lines.Len()), page.Next}
+			summary.ChangeCount, summary.ByteCount = digest.lineCount, summary.ByteCount+int64(lines.Len())
 			if options.OnProgress != nil {
 				options.OnProgress(summary)
 			}
@@ -80,6 +86,7 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 	if err := group.Wait(); err != nil {
 		return summary, err
 	}
+	summary.Position = position
 	return summary, writeJSONLine(compressor, backupTrailer{digest.lineCount, digest.formatChecksum(), summary.Position})
 }
 
