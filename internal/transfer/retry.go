@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -32,7 +33,7 @@ func retryTransientErrors(ctx context.Context, attempt func() error) error {
 		}
 		select {
 		case <-ctx.Done():
-			return errors.Join(ctx.Err(), err)
+			return fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
 		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 	}

@@ -74,6 +74,9 @@ type source interface {
 }
 
 func newLineError(lineNumber int64, err error) error {
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("line %d: the input is truncated: %w", lineNumber, err)
+	}
 	return fmt.Errorf("line %d: %w", lineNumber, err)
 }
 
