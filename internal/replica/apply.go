@@ -85,6 +85,12 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	return result, nil
 }
 
+// waitForApply returns once the record that is being applied, if any, is in the catalog.
+func (r *replica) waitForApply() {
+	r.applyMutex.RLock()
+	defer r.applyMutex.RUnlock()
+}
+
 func (r *replica) checkRecord(current *state, record *pb.Record) error {
 	if current == nil {
 		return apierror.New(apierror.ReplicaNotReady, "partition %d is not initialized", r.id)

@@ -94,11 +94,11 @@ func Open(config Config) (*Service, error) {
 		auditSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
 		replicas:   map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
-	s.storeUsers.Go(s.sweepTexts)
+	s.storeUsers.Go(s.runSweeper)
 	return s, nil
 }
 
-func (s *Service) sweepTexts() {
+func (s *Service) runSweeper() {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	for {
@@ -106,11 +106,24 @@ func (s *Service) sweepTexts() {
 		case <-s.stop:
 			return
 		case now := <-ticker.C:
-			if err := s.store.SweepTexts(now.Add(-supersededTextRetention)); err != nil {
+			if err := s.sweepTexts(now.Add(-supersededTextRetention)); err != nil {
 				s.config.OnFatalError(err)
 			}
 		}
 	}
+}
+
+// sweepTexts deletes the texts that were superseded before cutoff. Apply supersedes a text in the store
+// before it does so in the catalog, and to an indexer, a missing text that the catalog lists is
+// corruption. So the sweep waits for the records that are being applied.
+func (s *Service) sweepTexts(cutoff time.Time) error {
+	for _, r := range s.getReplicas() {
+		// A replica without a state has no catalog, and its restore can take minutes.
+		if r.state.Load() != nil {
+			r.waitForApply()
+		}
+	}
+	return s.store.SweepTexts(cutoff)
 }
 
 // OpenStateMachine loads the replica of a partition.
