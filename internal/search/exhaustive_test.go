@@ -86,6 +86,9 @@ func TestHTMLSnippetIsVisibleText(t *testing.T) {
 	}
 }
 
+// markup converts generated text to HTML with the same visible words.
+var markup = strings.NewReplacer("\n\n", `</p><p id="vpn">`, "\n", "<br>", "é", "&eacute;", "ok", "<b>ok</b>", ", ", ",<script>reset</script> ", "東", "&#x6771;")
+
 // Markup must change no score, and the snippet must be that of the visible text.
 func TestRandomHTMLMatchesReference(t *testing.T) {
 	hitCount := 0
@@ -93,7 +96,6 @@ func TestRandomHTMLMatchesReference(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		scheme := generateScheme(t, random)
 		scheme.Analyzer.StripHTML = true
-		markup := strings.NewReplacer("\n\n", `</p><p id="vpn">`, "\n", "<br>", "é", "&eacute;", "ok", "<b>ok</b>", ", ", ",<script>reset</script> ", "東", "&#x6771;")
 		var pages, visibleDocuments []reference.Document
 		for i := range 40 {
 			document := generateDocument(random, fmt.Sprint(i))

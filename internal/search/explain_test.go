@@ -11,12 +11,16 @@ import (
 
 func TestExplanationSumsToScoreOfSearch(t *testing.T) {
 	matchCount := 0
-	for seed := range uint64(40) {
+	for seed := range uint64(80) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		scheme := generateScheme(t, random)
+		scheme.Analyzer.StripHTML = seed%2 == 1
 		documents := make([]reference.Document, 12)
 		for i := range documents {
 			documents[i] = generateDocument(random, fmt.Sprint(i))
+			if scheme.Analyzer.StripHTML {
+				documents[i].Title, documents[i].Body = markup.Replace(documents[i].Title), markup.Replace(documents[i].Body)
+			}
 		}
 		view := buildIndex(scheme, documents...).GetView()
 		for range 5 {
