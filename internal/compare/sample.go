@@ -47,6 +47,17 @@ func (s *Sample) OfferQuery(query Query, now time.Time) {
 	s.entries[s.next], s.next = sampleEntry{query, now}, (s.next+1)%sampleCapacity
 }
 
+// RemoveOrg discards the queries of org.
+func (s *Sample) RemoveOrg(org string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := range s.entries {
+		if s.entries[i].query.Org == org {
+			s.entries[i] = sampleEntry{}
+		}
+	}
+}
+
 // ListQueries returns the queries of the last hour, newest first.
 func (s *Sample) ListQueries(now time.Time) (queries []Query) {
 	s.mutex.Lock()

@@ -63,6 +63,26 @@ func TestErasureSurvivesSplitsRestartsAndReplay(t *testing.T) {
 	kept.requireActiveAnswers(oldGeneration)
 }
 
+// Only one of the routers receives the erasure.
+func TestNoRouterListsQueriesOfErasedOrg(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, SplitOrgs: map[string]int{"erased": 2}})
+	for _, router := range f.routerClients {
+		for _, org := range []string{"erased", "kept"} {
+			_, err := callUntilAnswered(f.ctx, func() (*client.SearchResponse, error) {
+				return router.Search(f.ctx, org, client.SearchRequest{Query: commonTerm, User: readerUser})
+			})
+			requireNoError(t, err)
+		}
+	}
+	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.EraseOrg(f.ctx, "erased") })
+	requireNoError(t, err)
+	queries, err := f.api.ListRecentQueries(f.ctx)
+	requireNoError(t, err)
+	if len(queries) != 2 || slices.ContainsFunc(queries, func(query client.ComparedQuery) bool { return query.Org != "kept" }) {
+		t.Fatalf("the recent queries are %+v, expected one of kept from each router", queries)
+	}
+}
+
 // Writes race with the erasure, and a build that began before it must still pass the gate.
 func TestErasureDuringWritesAndBuildLeavesNothing(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"erased": 3}})

@@ -2435,6 +2435,102 @@ func (x *GetStatusResponse) GetDiskBuildBytes() uint64 {
 	return 0
 }
 
+type GetErasureRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Org           string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasureRequest) Reset() {
+	*x = GetErasureRequest{}
+	mi := &file_data_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasureRequest) ProtoMessage() {}
+
+func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
+func (*GetErasureRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *GetErasureRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *GetErasureRequest) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+type GetErasureResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IsErased      bool                   `protobuf:"varint,1,opt,name=is_erased,json=isErased,proto3" json:"is_erased,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasureResponse) Reset() {
+	*x = GetErasureResponse{}
+	mi := &file_data_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasureResponse) ProtoMessage() {}
+
+func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
+func (*GetErasureResponse) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *GetErasureResponse) GetIsErased() bool {
+	if x != nil {
+		return x.IsErased
+	}
+	return false
+}
+
 var File_data_proto protoreflect.FileDescriptor
 
 const file_data_proto_rawDesc = "" +
@@ -2649,7 +2745,12 @@ const file_data_proto_rawDesc = "" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x120\n" +
 	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
-	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes*T\n" +
+	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes\"H\n" +
+	"\x11GetErasureRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
+	"\x03org\x18\x02 \x01(\tR\x03org\"1\n" +
+	"\x12GetErasureResponse\x12\x1b\n" +
+	"\tis_erased\x18\x01 \x01(\bR\bisErased*T\n" +
 	"\n" +
 	"WriteClass\x12\x14\n" +
 	"\x10WRITE_CLASS_EDIT\x10\x00\x12\x14\n" +
@@ -2661,7 +2762,7 @@ const file_data_proto_rawDesc = "" +
 	"\x11OUTCOME_DUPLICATE\x10\x02\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
-	"\x12OUTCOME_ORG_ERASED\x10\x052\x9e\a\n" +
+	"\x12OUTCOME_ORG_ERASED\x10\x052\xef\a\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
@@ -2674,7 +2775,9 @@ const file_data_proto_rawDesc = "" +
 	"\x0eSplitPartition\x12#.genswitch.v1.SplitPartitionRequest\x1a\x17.genswitch.v1.SplitList\x12F\n" +
 	"\n" +
 	"ListSplits\x12\x1f.genswitch.v1.ListSplitsRequest\x1a\x17.genswitch.v1.SplitList\x12R\n" +
-	"\vGetRevision\x12 .genswitch.v1.GetRevisionRequest\x1a!.genswitch.v1.GetRevisionResponse\x12C\n" +
+	"\vGetRevision\x12 .genswitch.v1.GetRevisionRequest\x1a!.genswitch.v1.GetRevisionResponse\x12O\n" +
+	"\n" +
+	"GetErasure\x12\x1f.genswitch.v1.GetErasureRequest\x1a .genswitch.v1.GetErasureResponse\x12C\n" +
 	"\x06Verify\x12\x1b.genswitch.v1.VerifyRequest\x1a\x1c.genswitch.v1.VerifyResponse\x12L\n" +
 	"\tGetStatus\x12\x1e.genswitch.v1.GetStatusRequest\x1a\x1f.genswitch.v1.GetStatusResponseB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
@@ -2691,7 +2794,7 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_data_proto_goTypes = []any{
 	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
 	(Outcome)(0),                  // 1: genswitch.v1.Outcome
@@ -2726,45 +2829,47 @@ var file_data_proto_goTypes = []any{
 	(*GenerationStatus)(nil),      // 30: genswitch.v1.GenerationStatus
 	(*ReplicaStatus)(nil),         // 31: genswitch.v1.ReplicaStatus
 	(*GetStatusResponse)(nil),     // 32: genswitch.v1.GetStatusResponse
-	(*Operation)(nil),             // 33: genswitch.v1.Operation
-	(*Configuration)(nil),         // 34: genswitch.v1.Configuration
-	(*KeyRange)(nil),              // 35: genswitch.v1.KeyRange
-	(*Key)(nil),                   // 36: genswitch.v1.Key
-	(*Split)(nil),                 // 37: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),    // 38: genswitch.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),   // 39: genswitch.v1.GetRevisionResponse
+	(*GetErasureRequest)(nil),     // 33: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),    // 34: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),             // 35: genswitch.v1.Operation
+	(*Configuration)(nil),         // 36: genswitch.v1.Configuration
+	(*KeyRange)(nil),              // 37: genswitch.v1.KeyRange
+	(*Key)(nil),                   // 38: genswitch.v1.Key
+	(*Split)(nil),                 // 39: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),    // 40: genswitch.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),   // 41: genswitch.v1.GetRevisionResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	33, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	35, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	34, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	35, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	35, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	36, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	37, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	37, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	7,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	33, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	35, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
 	7,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
 	7,  // 11: genswitch.v1.SearchRequest.principals:type_name -> genswitch.v1.Principals
 	12, // 12: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	13, // 13: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
 	14, // 14: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
 	16, // 15: genswitch.v1.Hit.text:type_name -> genswitch.v1.TextReference
-	35, // 16: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	37, // 16: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
 	17, // 17: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
 	12, // 18: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
 	7,  // 19: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
 	16, // 20: genswitch.v1.FetchTextsRequest.texts:type_name -> genswitch.v1.TextReference
 	17, // 21: genswitch.v1.FetchTextsResponse.hits:type_name -> genswitch.v1.Hit
-	33, // 22: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	35, // 23: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	35, // 22: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	37, // 23: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
 	22, // 24: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	35, // 25: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	36, // 26: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	37, // 27: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	35, // 28: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	35, // 29: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	37, // 25: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	38, // 26: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	39, // 27: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	37, // 28: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	37, // 29: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
 	30, // 30: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
 	31, // 31: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
 	2,  // 32: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
@@ -2776,23 +2881,25 @@ var file_data_proto_depIdxs = []int32{
 	21, // 38: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
 	24, // 39: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
 	25, // 40: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	38, // 41: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	27, // 42: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	29, // 43: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 44: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 45: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 46: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	18, // 47: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	20, // 48: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	11, // 49: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	23, // 50: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	26, // 51: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	26, // 52: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	39, // 53: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	28, // 54: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	32, // 55: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	44, // [44:56] is the sub-list for method output_type
-	32, // [32:44] is the sub-list for method input_type
+	40, // 41: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	33, // 42: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	27, // 43: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	29, // 44: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 45: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 46: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 47: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	18, // 48: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
+	20, // 49: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	11, // 50: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	23, // 51: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	26, // 52: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	26, // 53: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	41, // 54: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	34, // 55: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	28, // 56: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	32, // 57: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	45, // [45:58] is the sub-list for method output_type
+	32, // [32:45] is the sub-list for method input_type
 	32, // [32:32] is the sub-list for extension type_name
 	32, // [32:32] is the sub-list for extension extendee
 	0,  // [0:32] is the sub-list for field type_name
@@ -2811,7 +2918,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   31,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

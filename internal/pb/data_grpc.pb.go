@@ -29,6 +29,7 @@ const (
 	Data_SplitPartition_FullMethodName = "/genswitch.v1.Data/SplitPartition"
 	Data_ListSplits_FullMethodName     = "/genswitch.v1.Data/ListSplits"
 	Data_GetRevision_FullMethodName    = "/genswitch.v1.Data/GetRevision"
+	Data_GetErasure_FullMethodName     = "/genswitch.v1.Data/GetErasure"
 	Data_Verify_FullMethodName         = "/genswitch.v1.Data/Verify"
 	Data_GetStatus_FullMethodName      = "/genswitch.v1.Data/GetStatus"
 )
@@ -60,6 +61,8 @@ type DataClient interface {
 	ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*SplitList, error)
 	// Any replica, behind the read barrier.
 	GetRevision(ctx context.Context, in *GetRevisionRequest, opts ...grpc.CallOption) (*GetRevisionResponse, error)
+	// Any replica of the home partition, behind the read barrier.
+	GetErasure(ctx context.Context, in *GetErasureRequest, opts ...grpc.CallOption) (*GetErasureResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -174,6 +177,16 @@ func (c *dataClient) GetRevision(ctx context.Context, in *GetRevisionRequest, op
 	return out, nil
 }
 
+func (c *dataClient) GetErasure(ctx context.Context, in *GetErasureRequest, opts ...grpc.CallOption) (*GetErasureResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetErasureResponse)
+	err := c.cc.Invoke(ctx, Data_GetErasure_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VerifyResponse)
@@ -221,6 +234,8 @@ type DataServer interface {
 	ListSplits(context.Context, *ListSplitsRequest) (*SplitList, error)
 	// Any replica, behind the read barrier.
 	GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error)
+	// Any replica of the home partition, behind the read barrier.
+	GetErasure(context.Context, *GetErasureRequest) (*GetErasureResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -264,6 +279,9 @@ func (UnimplementedDataServer) ListSplits(context.Context, *ListSplitsRequest) (
 }
 func (UnimplementedDataServer) GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetRevision not implemented")
+}
+func (UnimplementedDataServer) GetErasure(context.Context, *GetErasureRequest) (*GetErasureResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetErasure not implemented")
 }
 func (UnimplementedDataServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -472,6 +490,24 @@ func _Data_GetRevision_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_GetErasure_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetErasureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).GetErasure(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_GetErasure_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).GetErasure(ctx, req.(*GetErasureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VerifyRequest)
 	if err := dec(in); err != nil {
@@ -554,6 +590,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetRevision",
 			Handler:    _Data_GetRevision_Handler,
+		},
+		{
+			MethodName: "GetErasure",
+			Handler:    _Data_GetErasure_Handler,
 		},
 		{
 			MethodName: "Verify",

@@ -72,6 +72,15 @@ func (s *Service) ResolveUser(ctx context.Context, request *pb.ResolveUserReques
 	})
 }
 
+// GetErasure implements pb.DataServer.
+func (s *Service) GetErasure(ctx context.Context, request *pb.GetErasureRequest) (*pb.GetErasureResponse, error) {
+	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.GetErasureResponse, error) {
+		r.applyMutex.RLock()
+		defer r.applyMutex.RUnlock()
+		return &pb.GetErasureResponse{IsErased: store.IsErased(r.stored.Erasures, request.Org)}, current.checkKey(keyspace.GetHomeKey(request.Org))
+	})
+}
+
 // ReadChanges implements pb.DataServer.
 func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadChangesResponse, error) {

@@ -3,6 +3,8 @@ package router
 import (
 	"cmp"
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,14 +21,41 @@ const (
 	compareParallelism = 4
 	// compareTimeout keeps the response within the timeouts of clients and proxies. Later queries are skipped.
 	compareTimeout = 40 * time.Second
+	// erasureCheckTimeout covers an election, and keeps an unavailable partition from failing a listing.
+	erasureCheckTimeout = 4 * time.Second
 )
 
 type recentQueriesJSON struct {
 	Queries []compare.Query `json:"queries"`
 }
 
-func (s *server) handleListRecentQueries(context.Context, *exchange) (response, error) {
-	return response{body: &recentQueriesJSON{s.sample.ListQueries(time.Now())}}, nil
+func (s *server) handleListRecentQueries(ctx context.Context, _ *exchange) (response, error) {
+	return response{body: &recentQueriesJSON{s.listRecentQueries(ctx)}}, nil
+}
+
+// listRecentQueries returns the sampled queries of the organizations that are confirmed not to be
+// erased. Any router may have received an erasure, so their home partitions are asked.
+func (s *server) listRecentQueries(ctx context.Context) []compare.Query {
+	ctx, cancel := context.WithTimeout(ctx, erasureCheckTimeout)
+	defer cancel()
+	queries := s.sample.ListQueries(time.Now())
+	isListed := map[string]*bool{}
+	var calls sync.WaitGroup
+	for _, query := range queries {
+		if isListed[query.Org] != nil {
+			continue
+		}
+		result := new(bool)
+		isListed[query.Org] = result
+		calls.Go(func() {
+			isErased, err := s.fetchErasure(ctx, query.Org)
+			if *result = err == nil && !isErased; isErased {
+				s.sample.RemoveOrg(query.Org)
+			}
+		})
+	}
+	calls.Wait()
+	return slices.DeleteFunc(queries, func(query compare.Query) bool { return !*isListed[query.Org] })
 }
 
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
@@ -58,7 +87,7 @@ func (s *server) handleCompare(ctx context.Context, x *exchange) (response, erro
 		return response{}, err
 	}
 	if body.Queries == nil {
-		body.Queries = s.sample.ListQueries(time.Now())
+		body.Queries = s.listRecentQueries(ctx)
 	}
 	requests, err := s.parseComparedQueries(body.Queries)
 	if err != nil {

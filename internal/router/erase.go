@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
 )
@@ -38,6 +39,7 @@ func (s *server) eraseOrg(ctx context.Context, org string) (writeResultJSON, err
 		}
 		return s.erasePartition(ctx, partitions[0], org)
 	})
+	s.sample.RemoveOrg(org)
 	s.logger.Warn("erasure of an organization", "org", org, "result", result.Result, "error", err)
 	if err != nil {
 		// Some partitions may have erased their part, so no error means "not applied".
@@ -56,6 +58,17 @@ func (s *server) erasePartition(ctx context.Context, partition *clustermap.Parti
 		return writeResultJSON{}, err
 	}
 	return formatWriteResult(partition.ID, operation, results[0])
+}
+
+// fetchErasure reports whether the home partition has erased org.
+func (s *server) fetchErasure(ctx context.Context, org string) (isErased bool, err error) {
+	return followSplits(ctx, s, keyspace.GetOrgRange(org), func(current *clustermap.Map) (bool, error) {
+		home := current.FindPartition(keyspace.GetHomeKey(org)).ID
+		reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, home, func(ctx context.Context, client pb.DataClient) (*pb.GetErasureResponse, error) {
+			return client.GetErasure(ctx, &pb.GetErasureRequest{PartitionId: uint32(home), Org: org})
+		})
+		return reply.GetIsErased(), err
+	})
 }
 
 // takeErasures returns the erase_org lines, which belong to no single partition, and the other valid lines.

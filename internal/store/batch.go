@@ -55,7 +55,7 @@ func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Times
 	if operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG {
 		return b.eraseOrg(operation, timestamp)
 	}
-	if _, isErased := findErasure(b.Erasures, operation.Org); isErased {
+	if IsErased(b.Erasures, operation.Org) {
 		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, nil
 	}
 	if operation.StuckVersion != 0 {

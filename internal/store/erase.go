@@ -17,6 +17,12 @@ func findErasure(erasures []*pb.Erasure, org string) (index int, found bool) {
 	return slices.BinarySearchFunc(erasures, org, func(erasure *pb.Erasure, org string) int { return strings.Compare(erasure.Org, org) })
 }
 
+// IsErased reports whether a partition's erasures include org.
+func IsErased(erasures []*pb.Erasure, org string) bool {
+	_, found := findErasure(erasures, org)
+	return found
+}
+
 // selectErasures returns the erasures of the organizations that overlap keys.
 func selectErasures(erasures []*pb.Erasure, keys keyspace.Range) []*pb.Erasure {
 	return slices.DeleteFunc(slices.Clone(erasures), func(erasure *pb.Erasure) bool { return !keys.Overlaps(keyspace.GetOrgRange(erasure.Org)) })
