@@ -45,3 +45,32 @@ or makes a proof wait for a voter that is gone for good, for which the design re
 faults, splits and moves, and it now ends only when the cluster is healthy. `drain_node` excludes no class. So the schedule is as strict as the
 design's promises. The exclusion lasts until the node has joined again, somewhat longer than the risk. The earlier class was never committed, so this
 judges the present schedule and the account in [placement.md](placement.md), not a diff.
+
+## A second review
+
+Another model, which had written none of this code, read what the first review left out. It is again one reading.
+
+| Code | Why it holds |
+| --- | --- |
+| `catalog` | A page shares only append-only payloads with its snapshots. The grant index names a superset for every view from its build on, is refused for older views, and `Matcher.Accept` still decides each hit. |
+| Replica search | The cache key holds the whole encoded request, so sort, total and prefixes are in it, and a split changes the catalog number. A text key names one immutable text, so `FetchTexts` needs no barrier. |
+| Router search | Each round's principals are resolved between two rounds, which is what the shortcut by hit versions and ACL revision needs. A total never takes that shortcut. |
+| Feed, erasure, repair | An erasure is routed by the last key of its range, so a parent cannot erase its child's registers. Both halves of a split inherit it. |
+| `answerReadIndex`, slowness | The follower's term is read after its round began, and an unproven follower sends none. The leader's commit index is updated under the lock that the answer holds. Slowness only chooses the target of a transfer. |
+| Rollout, tokens, the planner | No defect was found. |
+| Explain | Its test already had prefixes. It now has `strip_html` too, and passed without a change. |
+
+| Interleaving | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| The first suspicion above: apply stalls for over 10 s between its commit and the update of the catalog. | The sweep deleted a text that the catalog listed, which a round reports as corruption. The test stops apply there by running its steps itself; no run has shown it. | The sweep waits for running applies. | `TestSweepKeepsTextThatCatalogLists` |
+| An organization is erased after routers have sampled its queries. | Every router served them for an hour. Clearing the sample is not enough, since one router receives the erasure. | A listing first asks each organization's home partition. | `TestNoRouterListsQueriesOfErasedOrg` |
+
+Of the other suspicions, the second is still only argued. The third is real, and `docs/guarantees.md` lists it as not survived. For the
+fourth, the store never ingests or excises files, which would bypass the order of the memtables; Pebble's source was not read again.
+
+Found by reading, and neither reproduced nor fixed. Both need an administrator's action and several other writes within one multi-partition read:
+
+- The router takes a version that it sees twice to have held in between. A register that goes from version 8 to a stuck version, and is
+  repaired to version 8 with another value, breaks that while the user's memberships also change.
+- An erasure returns every membership timestamp to 0. If a user without memberships joins a denied group, a document that denies the group is
+  written and scored, and the organization is erased, all before the re-check, then the re-check sees no change.
