@@ -28,6 +28,7 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 
 | Seeds | Symptom | Cause | Fix | Focused test |
 | --- | --- | --- | --- | --- |
+| 4017, 4041 | Lost writes, older versions, a deleted document and a leak | **A wrong answer, and a loss of data.** Pebble takes damage to the last record of its manifest for a torn write, and opened at the flush before a split. The child's log was replayed on an empty partition, because applied index 0 passed for a bootstrapped group. In 4017 the difference outlasted that disk, evidently through a snapshot, and the gate refused the cutover for the remaining 4 minutes. | Each sync leaves a marker file that the database must have reached. Independently, a fork without its initial state is corrupt. | `TestDamagedFileIsHarmlessOrReportedAsCorruption`, `TestForkWithoutItsInitialStateIsCorrupt` |
 | 283 | 89 violations of `no_earlier_route` | **A wrong answer from the Go client.** A rollback was canceled with another request's 409 as the context's cause. net/http wraps the cause, `errors.As` found the 409, and `IsOutcomeUnknown` said "not applied" of a rollback that took effect. Any caller that writes from an errgroup could hit this. | A transport error no longer wraps an `Error`. | `TestWriteCanceledByAnotherRefusalHasUnknownOutcome` |
 | 3048, 3195 | A new partition never gets a leader | A split named the parent's four voters as founders while the parent was removing one. That one never applied the split, or was a retired identity, so the child lost its majority, or its disk proof waited for ever, after a single further fault. | A split is refused until the parent's voters are its placement. | `TestVoterThatIsBeingReplacedFoundsNoFork` |
 | 3037 | A partition loses its majority after one node dies | A node returned with a disk from before it became a voter. The status compared nodes, not members, so the new learner passed for the forgotten voter and the cluster was reported healthy. `cluster --check` would have told an operator to go on. | The status lists one node for each voting member, and a learner never lists its own node. | `TestStatusDistinguishesForgottenVoterFromItsReplacement` |
@@ -42,7 +43,14 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 
 | Seeds | Problem | Change |
 | --- | --- | --- |
-| 107, 156 and 11 more | The job ended when a build was refused with `insufficient_disk` during `full_disk`. That refusal is the documented behaviour. | The creation is retried, and must still succeed within the run's time limit. |
+| 107, 156 and 11 more | The job ended when a build was refused with `insufficient_disk` during `full_disk`. That refusal is the documented behaviour. | The creation is retried, and must still succeed within the run's time limit. At first every run did so; now only a schedule with `full_disk` does. |
+| 1 | It had left the default seeds after it failed. | Restored. |
+| `apply-older-versions` | It had stopped requiring `no_older_version`, because 400 writes hold only about 4 late puts. | Both rules, with 1,200 writes: 56 to 81 violations of `no_older_version` in 4 runs. |
+
+The store's damage test had seen the rewound manifest all along, and accepted it: "the change log replays the rest, or reports that it
+cannot". That was true until splits made one entry change two partitions. It now requires every synced entry, and failed before the fix.
+Comparing the manifest's length would miss a flipped bit, and Pebble's sequence number can be recorded ahead of the flushed data, so
+the marker holds a count that is flushed with the data. It costs one empty file and one directory sync for each sync of the store.
 
 A wrong first guess about seed 283: the run had already been aborted, so the violations looked like an artifact of the abort. The history
 showed the rollback as `refused`, with another request's error text.

@@ -24,7 +24,7 @@ var regressionSeeds = []struct {
 	{"full_disk_during_open", 27, []uint64{1271}},
 	{"split_during_voter_change", 33, []uint64{3048, 3195}},
 	{"forgotten_voter_reported_healthy", 33, []uint64{3037}},
-	{"store_rewound_before_split", 33, []uint64{4041}},
+	{"store_rewound_before_split", 33, []uint64{4017, 4041}},
 	{"cancellation_reported_as_refusal", 27, []uint64{283}},
 	{"creation_refused_for_full_disk", 27, []uint64{107, 152, 156, 172, 188, 198, 223, 225, 249, 253, 310, 336, 345}},
 	{"port_in_ephemeral_range", 27, []uint64{184, 191, 263}},
