@@ -39,6 +39,10 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 | 1271, with the race detector | A node that starts on a full disk panics | Pebble's `Open` failed at its `OPTIONS` file and then panicked in its cleanup, with a table still in use. The focused test also showed a panic when the manifest cannot be created. | Only the write of a table may fail for a full disk. Pebble's other files wait for space. | `TestOpenWaitsForSpaceForEachMetadataFile` |
 | 184, 191, 263 | `bind: address already in use` | `localcluster` assumed that ephemeral ports start above 32000, and took no account of the machine's setting. | It reads the kernel's range. | `TestReservableRangeEndsBelowEphemeralRange` |
 
+Reading the code after seeds 4017 and 4041 showed the converse, a damaged log that is behind the store. No run has hit it. A log that
+has lost the creation of a fork would create it again on a later state, and one that has lost a parent's removal would replay the parent
+over its child. Both are now corruption: `TestGroupIsNotCreatedOnLaterState` and `TestRemovedParentIsNotReplayedOverItsChild`.
+
 ## Changes to the test itself
 
 | Seeds | Problem | Change |

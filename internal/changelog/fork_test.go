@@ -242,3 +242,15 @@ func TestForkWithoutItsInitialStateIsCorrupt(t *testing.T) {
 		t.Fatalf("Open returned %v, expected ErrCorrupt", err)
 	}
 }
+
+func TestGroupIsNotCreatedOnLaterState(t *testing.T) {
+	c, inherited := startParent(t, 1, 3)
+	machine, err := openTestMachine(c.nodes[nodeA].disk, forkID)
+	c.requireNoError(err)
+	c.requireNoError(machine.replaceState(bootstrapIndex+1, inherited))
+	parent, _ := c.findReplica(nodeA, parentID)
+	fork := Fork{ID: forkID, Index: 2, Voters: parent.GetForkVoters(), HasState: true}
+	if err := c.getHost(nodeA).createFork(fork, forkParent{memberID: fork.Voters[0]}); !errors.Is(err, ErrCorrupt) {
+		t.Fatalf("createFork returned %v, expected ErrCorrupt", err)
+	}
+}

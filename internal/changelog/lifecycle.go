@@ -78,6 +78,10 @@ func (h *Host) createGroup(groupID GroupID, state *pb.RaftReplicaState) error {
 	if err != nil {
 		return err
 	}
+	// A log that has lost its end can create a group again whose later entries were applied.
+	if appliedIndex := stateMachine.GetAppliedIndex(); state.LastIndex > 0 && appliedIndex > state.LastIndex {
+		return fmt.Errorf("%w: applied index %d is after the new log's last index %d", ErrCorrupt, appliedIndex, state.LastIndex)
+	}
 	group, err := newGroup(h, groupID, state, nil, stateMachine, state.TruncatedIndex)
 	if err != nil {
 		return err

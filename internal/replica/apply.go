@@ -49,6 +49,9 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {
+		if err := r.checkInitialRange(keyspace.DecodeRange(record.InitialRange)); err != nil {
+			return nil, err
+		}
 		r.stored.Range, r.stored.Clock = record.InitialRange, record.Timestamp
 		if err := errors.Join(batch.SetConfiguration(record.Configuration), batch.Commit(r.stored)); err != nil {
 			return nil, err

@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -259,6 +260,19 @@ func (r *replica) ReserveSnapshot(input io.Reader) error {
 		}
 	}
 	r.reservedRange = incoming.Range
+	return nil
+}
+
+// checkInitialRange returns ErrCorrupt if another replica owns a part of keys. The log has then lost
+// the record of this replica's removal, and replaying it would overwrite the data of its descendant.
+func (r *replica) checkInitialRange(keys keyspace.Range) error {
+	r.service.rangeMutex.Lock()
+	defer r.service.rangeMutex.Unlock()
+	for _, other := range r.service.getReplicas() {
+		if other != r && other.ownedRange != nil && keyspace.DecodeRange(other.ownedRange).Overlaps(keys) {
+			return fmt.Errorf("%w: partition %d owns a part of the initial range of partition %d", store.ErrCorrupt, other.id, r.id)
+		}
+	}
 	return nil
 }
 

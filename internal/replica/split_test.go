@@ -125,6 +125,18 @@ func TestSplitAnalyzesNoText(t *testing.T) {
 	}
 }
 
+func TestRemovedParentIsNotReplayedOverItsChild(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(100)
+	data, err := (&pb.Record{InitialRange: keyspace.FullRange.Encode(), Configuration: parent.state.Load().configuration}).MarshalVT()
+	storetest.Check(t, err)
+	n.splitParent(parent)
+	storetest.Check(t, parent.Destroy())
+	if _, err := n.openReplica(splitParentID).Apply([]changelog.Entry{{Index: 2, Data: data}}); !IsCorruption(err) {
+		t.Fatalf("Apply returned %v, expected corruption", err)
+	}
+}
+
 func TestChildSurvivesCrashBeforeItsGroupExists(t *testing.T) {
 	directory := t.TempDir()
 	n := openSplitNode(t, directory)
