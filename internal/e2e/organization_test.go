@@ -125,6 +125,12 @@ func (o *organization) sendOperations(operations ...client.Operation) error {
 			return err
 		}
 	}
+	o.recordOperations(operations...)
+	return nil
+}
+
+// recordOperations applies acknowledged operations to the expected state.
+func (o *organization) recordOperations(operations ...client.Operation) {
 	for _, operation := range operations {
 		switch operation.Op {
 		case client.OpPut:
@@ -137,7 +143,6 @@ func (o *organization) sendOperations(operations ...client.Operation) error {
 			o.revoked[operation.ID] = true
 		}
 	}
-	return nil
 }
 
 func (o *organization) writeOperations(operations ...client.Operation) {

@@ -30,6 +30,9 @@ const (
 	exitAlreadyInitialized = 3
 )
 
+// ErrPortsInUse means that another process has one of the cluster's ports.
+var ErrPortsInUse = errors.New("the cluster's ports are not free")
+
 // Start creates the cluster in config.DataDirectory, or restarts the one that is there, and returns
 // once it answers and cluster.json is written. ctx bounds only the start: the caller must call Stop
 // or Destroy. On Linux the processes are killed if the calling process dies.
@@ -137,7 +140,7 @@ func (c *Cluster) writeLayout() error {
 
 // acquirePorts chooses Layout.BasePort if it is zero, and ensures that the cluster's ports are free.
 func (c *Cluster) acquirePorts(ctx context.Context) error {
-	ctx, cancel := context.WithTimeoutCause(ctx, portReleaseTimeout, errors.New("the cluster's ports are not free"))
+	ctx, cancel := context.WithTimeoutCause(ctx, portReleaseTimeout, ErrPortsInUse)
 	defer cancel()
 	portCount := c.Layout.NodeCount + c.Layout.RouterCount
 	return retryUntilSuccess(ctx, func() (err error) {
