@@ -35,8 +35,13 @@ the node at normal priority. Without a build p99 was 20.2 ms here.
 | One file received at a time | 5.7, 6.7, 4.4 | 33, 65, 26 | 43, 16, 17 |
 | **Chunks of 128 KiB, 2 ms apart** | 5.9, 5.6, 5.6 | 32, 29, 32 | 13, 17, 16 |
 
-The first guess was the disk, and it was wrong for queries. Raising the chunk to 1 MB, to fit a buffer
-pool, had made it worse, probably; the earlier 256 KiB was not measured beside it.
+The first guess was the disk, and it was wrong for queries. The last row was adopted on this one
+machine's evidence, which was premature: on two busier machines it was *worse* in five of six rounds
+(150 to 258 ms against 48 to 105). The probable cause was gRPC's default buffer pool, which clears a
+whole 1 MiB buffer for any message over 32 KiB; the codec now has a class for each power of two. After
+that, three machines on heavily loaded hosts could not tell the two apart (76 to 240 ms against 43 to 192),
+and two on calmer hosts gave 17 to 62 ms against 18 to 65. Spacing stays because it bounds a copy's
+share of a core, but its gain is not established.
 
 ## The floor
 
