@@ -1,0 +1,63 @@
+# Journal
+
+One entry for each key decision: the problem, the options with their measurements, and what failed. Figures are those of the
+commit and machine that an entry names.
+
+## Rebuild and cutover
+
+| Entry | Question |
+| --- | --- |
+| [Baseline](baseline.md) | How fast was the first version that kept every promise? |
+| [Who builds a generation](who-builds.md) | Does each replica index for itself, or copy? How large is a unit? |
+| [Build priority](build-priority.md) | How does a build use idle cores without slowing queries? |
+| [Cutover](cutover.md) | How do the gate, the route and the rollback work? |
+| [Staged rollout](staged-rollout.md) | Who decides an organization's generation, and what does a rollback undo? |
+| [Catalog and read barrier](catalog-and-read-barrier.md) | Why can a generation that is behind never leak or resurrect a document? |
+
+## Search
+
+| Entry | Question |
+| --- | --- |
+| [Analysis](analysis.md) | How is text analyzed quickly, with one definition of each scheme? |
+| [Index](index.md) | What does a segment hold, and how do statistics stay exact? |
+| [Query engine](query-engine.md) | What made queries faster on large organizations, and where is Lucene faster? |
+| [Request path](request-path.md) | What does a query cost outside the engine? |
+| [Helpdesk search](helpdesk-search.md) | How do prefixes, totals, sorting, HTML, erasure and repair fit in? |
+| [Router](router.md) | How are JSON, cursors, the feed and changing memberships handled? |
+
+## Storage and replication
+
+| Entry | Question |
+| --- | --- |
+| [Change log](change-log.md) | How do many Raft groups share one write-ahead log? |
+| [Log width](log-width.md) | One log or many? |
+| [Old disks](old-disks.md) | How does a node prove that its disk is current? |
+| [Document bodies](document-bodies.md) | Where are texts stored? |
+| [Write path](write-path.md) | Where does the time of an edit or a bulk load go? |
+| [Catalog memory](catalog-memory.md) | How much heap does a document take? |
+
+## Cluster and operations
+
+| Entry | Question |
+| --- | --- |
+| [Splits](splits.md) | How does a partition split while it serves? |
+| [Placement](placement.md) | Which replica moves, and when is it ready? |
+| [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |
+| [Overload](overload.md) | What is refused, so that revocations are not? |
+| [Access](access.md) | How is a token revoked on stateless routers? |
+| [Import and export](import-export.md) | How does an export end under load, and an import resume? |
+
+## Testing and measuring
+
+| Entry | Question |
+| --- | --- |
+| [History checker](history-checker.md) | How is a record of requests checked against the promises? |
+| [Chaos](chaos.md) | Which bugs did seeded faults find? |
+| [Faults on separate machines](real-machine-faults.md) | What happens under load when whole machines fail? |
+| [Independent promise check](promise-check.md) | What does a black-box check, written from the docs, find? |
+| [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
+| [Protocol model](protocol-model.md) | Do the barrier, the gate and the route hold in every interleaving? |
+| [End-to-end tests](end-to-end-tests.md) | Can the tests on real processes fail, and what do they cost? |
+| [Corpus](corpus.md) | Is the synthetic text as hard as real text? |
+| [Wide profile](wide-profile.md) | What limits a run with tens of millions of documents? |
+| [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |
