@@ -22,6 +22,10 @@ const (
 	unchangedProbeShare = 0.25
 )
 
+// routerProbeTimeout is the promised time of a rollback. A count of attempts would end a run on a
+// saturated cluster, which refuses a share of all queries at once.
+const routerProbeTimeout = 30 * time.Second
+
 // newProbe returns a query for a marker, whose matches the checker knows without any text.
 func newProbe(org *orgLayout, document history.DocumentIndex, revision int32, user, generation string, router int) *history.Search {
 	return &history.Search{
@@ -49,8 +53,8 @@ func (w *Workload) ProbeAllRouters(ctx context.Context) (time.Duration, error) {
 				if probe.Outcome == history.OutcomeOK && probe.Router == router {
 					return nil
 				}
-				if attemptCount == maxAttempts || ctxtime.Sleep(ctx, getBackoff(attemptCount)) != nil {
-					return fmt.Errorf("router %d answered none of %d queries", router, attemptCount)
+				if time.Since(start) > routerProbeTimeout || ctxtime.Sleep(ctx, getBackoff(attemptCount)) != nil {
+					return fmt.Errorf("router %d answered none of %d queries in %s", router, attemptCount, time.Since(start).Round(time.Millisecond))
 				}
 			}
 		})
