@@ -71,3 +71,32 @@ Each on separate 4-core virtual machines, three runs at a time on each.
 
 The second campaign was cut off after 170 s, and its unfinished runs are not counted, so it could have hidden a slow recovery. Two of its
 runs, among them the failed one, used the race detector, with which a run takes about three minutes.
+
+The following ran on 8-core virtual machines, five runs at a time on each, except where the shared 32-core machine is named. No run
+was cut off. "Moves" stands for `split`, `split_and_kill`, `old_disk`, `old_disk_majority`, `reboot_all`, `add_node`, `drain_node` and `dead_node`.
+
+| Commit | Seeds | Kinds | Faults | Failed runs | Violations | Median run |
+| --- | --- | --- | --- | --- | --- | --- |
+| 696fd4d | 5201 to 5212, shared machine | Moves | 171 | 0 | 0 | |
+| bbc6480 | 4001 to 4090 | All 33 | 1,213 | 4017 and 4041 | 3,103 | About 60 s |
+| bbc6480 | 4091 to 4180 | Moves | 1,309 | 0 | 0 | 108 s |
+| 3d2641d, before its last rebase | 4201 to 4250 | All 33 | 719 | 0 | 0 | 52 s |
+| The same | 4251 to 4290 | 10: splits, corruption, full and slow disks | 583 | 0 | 0 | 73 s |
+| 8e45b43 | 5301 to 5324, shared machine | 7: splits, corruption, drains, old disks | 354 | 0 | 0 | |
+
+### Acceptance, on f921118
+
+| Seeds | Kinds | Faults | Failed runs | Violations | Median run |
+| --- | --- | --- | --- | --- | --- |
+| 1 to 210 | All 33 | 3,013 | 0 | 0 | 69 s |
+| 6001 to 6120 | Moves, `kill`, `partition` and `corrupt_store` | 1,707 | 6111 | 0 | 90 s |
+| The 34 regression seeds, shared machine | As listed | | 0 | 0 | |
+
+The first two rows made 67.8 million checks. Every rule was exercised, `rollback_time` least, with 501. In the second row, 116 passing
+runs had both a split and a step that adds, drains or replaces a node.
+
+**Seed 6111 failed, and nothing was changed for it.** It reached the limit of 4 minutes in the final audit, after the job and the
+recovery had completed. Its history has no violation. Its steps kept ending, but each of its three `dead_node` steps took 34 to 54 s.
+The machine was saturated: the median query took 787 ms, the hypervisor stole a sixth of the busy CPU time, and the four runs beside it
+took 159 to 241 s. One diagnostic run of the same seed and commit on the shared machine took 74 s. So the probable cause is five runs on
+8 cores, where the documentation asks for two cores a run. The limit stays, and the seed is among the regressions.

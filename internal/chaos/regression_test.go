@@ -46,3 +46,16 @@ func TestRegressionSeedsBreakNoPromise(t *testing.T) {
 		}
 	}
 }
+
+// Seed 6111 exceeded runTimeout on a machine whose CPUs were saturated. It drew from fewer kinds.
+func TestRegressionSeedWithManyMovesEndsInTime(t *testing.T) {
+	if !*runsRegressionSeeds {
+		t.Skip("needs the flag -regressions")
+	}
+	kinds, err := FindKinds("split", "split_and_kill", "old_disk", "old_disk_majority", "reboot_all",
+		"add_node", "drain_node", "dead_node", "kill", "partition", "corrupt_store")
+	if err != nil {
+		t.Fatal(err)
+	}
+	requirePassingRun(t, DrawSchedule(6111, kinds))
+}
