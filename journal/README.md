@@ -60,4 +60,5 @@ commit and machine that an entry names.
 | [End-to-end tests](end-to-end-tests.md) | Can the tests on real processes fail, and what do they cost? |
 | [Corpus](corpus.md) | Is the synthetic text as hard as real text? |
 | [Wide profile](wide-profile.md) | What limits a run with tens of millions of documents? |
+| [50 million documents on 96 machines](large-runs.md) | What breaks at scale? |
 | [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |
