@@ -45,7 +45,8 @@ them, it detected the defect in 3 of 3 runs. I did not measure the two changes s
 with a load average above 60.
 
 With all features, `go test ./...` passed in 13.5 minutes on 2 cores of that machine, which other work also used. The slowest packages were
-`bench` (390 s), `e2e` (354 s) and `chaos` (316 s, with two of its three seeds), against a limit of 600 s each.
+`bench` (390 s), `e2e` (354 s) and `chaos` (316 s, with two of its three seeds), against a limit of 600 s each. With the third seed and
+the test of `bench script`, those three alone took 503, 329 and 458 s, two packages at a time. `bench` has little room for another test.
 
 ## Tests that depended on the machine
 
