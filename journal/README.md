@@ -10,6 +10,7 @@ commit and machine that an entry names.
 | [Baseline](baseline.md) | How fast was the first version that kept every promise? |
 | [Who builds a generation](who-builds.md) | Does each replica index for itself, or copy? How large is a unit? |
 | [Build priority](build-priority.md) | How does a build use idle cores without slowing queries? |
+| [Rebuild roofline](rebuild-roofline.md) | Where does a rebuild's time go, and why are its targets missed? |
 | [Cutover](cutover.md) | How do the gate, the route and the rollback work? |
 | [Staged rollout](staged-rollout.md) | Who decides an organization's generation, and what does a rollback undo? |
 | [Catalog and read barrier](catalog-and-read-barrier.md) | Why can a generation that is behind never leak or resurrect a document? |
