@@ -59,7 +59,10 @@ export function renderGenerations(generations, route) {
     cards.get(key)?.element.remove();
     cards.delete(key);
   }
-  findElement("#create").onclick = () => openCreateDialog(generations.map((generation) => generation.name));
+  Object.assign(findElement("#create"), {
+    disabled: false,
+    onclick: () => openCreateDialog(generations.map((generation) => generation.name)),
+  });
 }
 
 /**
