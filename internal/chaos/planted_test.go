@@ -102,7 +102,8 @@ var plantedDefects = []plantedDefect{
 		expectedRules: []history.Rule{history.RuleHitMatchesVersion},
 	},
 	{
-		bugs: []fault.Bug{fault.MixGenerations}, phase: workload.PhaseServe, trigger: waitForWrites(300),
+		// Only a query that overlaps no write of its organization is compared, so the traffic must outlast a stall.
+		bugs: []fault.Bug{fault.MixGenerations}, phase: workload.PhaseServe, trigger: waitForWrites(1500),
 		expectedRules: []history.Rule{history.RuleOneGeneration},
 	},
 	{
