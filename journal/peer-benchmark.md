@@ -22,6 +22,8 @@ clusters, and identical means to three decimals in the engine comparison.
 
 ## Wrong guesses
 
+- Three JVMs on 4 cores were expected to be a fair small version of `queries`. OpenSearch held 74, 0 and 73 queries a second there, against 448 to 895
+  on 12 cores, so those runs were discarded. genswitch held 1,953 to 3,692.
 - Postings with offsets were expected to make the default highlighter fast. Finding the matches was never its cost.
 - With segment replication, a refresh does not wait for the replicas, and `_reindex` read them: the new index had 44,699 of 49,166
   documents. The final document count caught it. The gateway now waits for the replicas. Its first version waited for ever on an empty
