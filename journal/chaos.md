@@ -47,8 +47,14 @@ over its child. Both are now corruption: `TestGroupIsNotCreatedOnLaterState` and
 
 Two runs of the whole suite on 32 saturated cores each missed one planted defect. Under `acknowledge-before-sync`, `no_older_version` fired
 but `no_lost_write` did not, probably because later edits overwrote the losses. Under `mix-generations`, only 16 queries were compared with the
-reference, where 58 are usual; why none of them differed is not known. That defect now gets five times the traffic, and each defect gets up to three runs to break
-its rules. This is weaker: it shows that a rule can fire, and not that it fires in every run.
+reference, where 58 are usual; why none of them differed is not known. Each defect must break its rules in a single run, so the fixes give it more occasions:
+
+| Attempt | Result |
+| --- | --- |
+| Up to three runs for each defect | Reverted: it reruns a fault test until it passes. |
+| Five times the traffic for `mix-generations` | Kept: 146 to 171 violations in each of 8 runs. |
+| Five power cuts in place of two | Rejected: 4 of 8 runs had not ended after 110 s. The cause was not traced. |
+| The traffic ends before the second cut | Kept: 6 to 159 lost writes in each of 12 runs. |
 
 | Seeds | Problem | Change |
 | --- | --- | --- |

@@ -45,12 +45,13 @@ func readFromLaggingReplica(j *injection) error {
 }
 
 // cutPowerTwice loses unsynced writes even if one of the power losses directly follows a sync.
+// The traffic ends before the second, so that no later edit overwrites what it loses.
 func cutPowerTwice(j *injection) error {
 	return runInOrder(
 		func() error { return killAllNodes(j) },
 		func() error { return j.waitUntilHealthy(j.ctx) },
 		func() error { return waitForWrites(30)(j) },
-		func() error { return killAllNodes(j) })
+		func() error { j.stopTraffic(); return killAllNodes(j) })
 }
 
 // auditAfter reads everything back after a fault, before later edits overwrite what it lost.
@@ -147,10 +148,6 @@ func runWithDefect(t *testing.T, defect plantedDefect) *Result {
 	})
 }
 
-// maxDefectRunCount allows for a run in which a defect has no visible effect: for example, later
-// edits can overwrite every lost write before the audit reads it.
-const maxDefectRunCount = 3
-
 func TestCheckerDetectsPlantedDefect(t *testing.T) {
 	t.Parallel()
 	for _, defect := range plantedDefects {
@@ -160,20 +157,16 @@ func TestCheckerDetectsPlantedDefect(t *testing.T) {
 			} else {
 				testcluster.RunInParallel(t)
 			}
-			var result *Result
-			unbrokenRules := slices.Clone(defect.expectedRules)
-			for runCount := 0; len(unbrokenRules) > 0; runCount++ {
-				if runCount == maxDefectRunCount {
-					t.Fatalf("expected a violation of %s in one of %d runs; the last was:\n%s", unbrokenRules, runCount, result.FormatText())
+			result := runWithDefect(t, defect)
+			if result.Report == nil {
+				t.Fatal(result.FormatText())
+			}
+			for _, rule := range defect.expectedRules {
+				report := result.Report.GetRule(rule)
+				t.Logf("%s: %d violations in %d checks", rule, report.ViolationCount, report.CheckCount)
+				if report.ViolationCount == 0 {
+					t.Errorf("expected a violation of %s:\n%s", rule, result.FormatText())
 				}
-				if result = runWithDefect(t, defect); result.Report == nil {
-					t.Fatal(result.FormatText())
-				}
-				unbrokenRules = slices.DeleteFunc(unbrokenRules, func(rule history.Rule) bool {
-					report := result.Report.GetRule(rule)
-					t.Logf("%s: %d violations in %d checks", rule, report.ViolationCount, report.CheckCount)
-					return report.ViolationCount > 0
-				})
 			}
 			// Every rule needs a defect, including one that is added to the checker later.
 			for _, rule := range result.Report.Rules {
