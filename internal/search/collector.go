@@ -32,14 +32,14 @@ type collector struct {
 	limit int
 	after *After      // the last hit of the previous page, or nil
 	heap  []candidate // once it has limit elements, a binary heap with the worst at the root
-	// threshold is a bound below which no document can enter the page. It is 0 until the page is full.
+	// threshold is a bound below which no document can enter the page. It never falls.
 	threshold  float64
 	addedCount int
 }
 
-func (c *collector) reset(limit int, after *After) {
+func (c *collector) reset(limit int, after *After, minScore float64) {
 	clear(c.heap)
-	*c = collector{limit: limit, after: after, heap: c.heap[:0]}
+	*c = collector{limit: limit, after: after, heap: c.heap[:0], threshold: minScore * (1 - boundTolerance)}
 }
 
 func (c *collector) isFull() bool { return len(c.heap) == c.limit }
@@ -48,7 +48,7 @@ func (c *collector) isFull() bool { return len(c.heap) == c.limit }
 func (c *collector) isCompetitive(next *candidate) bool {
 	isOnEarlierPage := c.after != nil &&
 		(next.score > c.after.Score || next.score == c.after.Score && string(next.getID()) <= c.after.ID)
-	return !isOnEarlierPage && (!c.isFull() || compareCandidates(next, &c.heap[0]) < 0)
+	return !isOnEarlierPage && next.score >= c.threshold && (!c.isFull() || compareCandidates(next, &c.heap[0]) < 0)
 }
 
 // addCandidate inserts a competitive candidate.
@@ -66,7 +66,7 @@ func (c *collector) addCandidate(next *candidate) {
 			c.siftDown(i, &parent)
 		}
 	}
-	c.threshold = c.heap[0].score * (1 - boundTolerance)
+	c.threshold = max(c.threshold, c.heap[0].score*(1-boundTolerance))
 }
 
 // siftDown replaces the element at index by next, and restores the heap order below it.

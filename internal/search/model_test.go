@@ -228,6 +228,13 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 			if len(hits) == 0 {
 				break
 			}
+			bounded := options
+			bounded.MinScore = hits[len(hits)/2].Score
+			isBelow := func(hit Hit) bool { return hit.Score < bounded.MinScore }
+			boundedHits, _ := s.searchViews(t, query, bounded, page == 1)
+			if actual, expected := convertHits(slices.DeleteFunc(boundedHits, isBelow)), convertHits(slices.DeleteFunc(slices.Clone(hits), isBelow)); !slices.Equal(actual, expected) {
+				t.Fatalf("%s, page=%d, MinScore=%g: hits=%v, expected %v", description, page, bounded.MinScore, actual, expected)
+			}
 			last := hits[len(hits)-1]
 			checkSnippet(t, query, last, s.documents[last.Ordinal].Body)
 			exhaustive, options.After, hitCount = exhaustive[len(hits):], &After{Score: last.Score, ID: last.ID}, hitCount+len(hits)

@@ -23,6 +23,9 @@ type Options struct {
 	Statistics Statistics
 	Limit      int
 	After      *After
+	// MinScore lets the search skip documents that score below it. Some of them may still be returned,
+	// so the hits are the best ones only down to the last that reaches MinScore.
+	MinScore float64
 	// GetSortKey, if set, orders hits by its bytewise result and then by ID. It may be called for a
 	// document that Accept rejects, and its result need only be valid until the next call.
 	GetSortKey func(Ordinal) []byte
@@ -152,7 +155,7 @@ func (s *searcher) searchView(l *Lookup, listAccepted func(int) ([]Ordinal, bool
 func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options) {
 	s.ctx, s.query = ctx, q
 	s.filter.reset(*options)
-	s.collector.reset(options.Limit, options.After)
+	s.collector.reset(options.Limit, options.After, options.MinScore)
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
 	for i := range s.terms {
@@ -178,7 +181,7 @@ func (s *searcher) release() {
 		s.terms[i].cursor.Release()
 	}
 	s.layout.Release()
-	s.collector.reset(0, nil)
+	s.collector.reset(0, nil, 0)
 	s.filter.reset(Options{})
 	s.ctx, s.query, s.source = nil, nil, nil
 	searcherPool.Put(s)
