@@ -68,9 +68,27 @@ Another model, which had written none of this code, read what the first review l
 Of the other suspicions, the second is still only argued. The third is real, and `docs/guarantees.md` lists it as not survived. For the
 fourth, the store never ingests or excises files, which would bypass the order of the memtables; Pebble's source was not read again.
 
-Found by reading, and neither reproduced nor fixed. Both need an administrator's action and several other writes within one multi-partition read:
+## Values that were assumed never to repeat
 
-- The router takes a version that it sees twice to have held in between. A register that goes from version 8 to a stuck version, and is
-  repaired to version 8 with another value, breaks that while the user's memberships also change.
-- An erasure returns every membership timestamp to 0. If a user without memberships joins a denied group, a document that denies the group is
-  written and scored, and the organization is erased, all before the re-check, then the re-check sees no change.
+The second review found the first and third rows by reading. A read over several partitions is safe if the user's memberships or the documents
+did not change during it, and it decided both by comparing two values. Each row needs an administrator's action and several other writes within one
+read, so the tests script the order. All four failed before their fixes.
+
+| Interleaving | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| A register goes from version 8 to a stuck version and is repaired to version 8 with another value, while the user's memberships change. | Search took the version that it saw twice to have held in between, and showed content written after a revocation. | A hit carries the log timestamp of its document's last write. | `TestOldMembershipsNeverMeetRepairedContent` |
+| The same, during `GET ?user=` or `explain`. | The same. | The same timestamp, in the reply that holds the document. That also saves two of four calls in each retry. | The same test |
+| A user without memberships joins a denied group, a document that denies it is written and scored, and the organization is erased. | The membership timestamp returned to 0, so the re-check saw no change. | An erasure counts as a membership write of `everyone`, also in a loaded catalog. | `TestMembershipTimestampNeverFalls` |
+| The same with `reset_member` in place of the erasure, and a re-check on a replica that has loaded its catalog since. | The reset deletes the register, so that replica had the earlier timestamp. | Loading also reads the reset counts. | The same test |
+
+The catalog keeps the write timestamp in place of the ACL version, as an offset from the text timestamp. That is one byte as before, and up to
+about seven for a document whose ACL or attributes changed after its text. Reading the erasures in the replica was rejected: they are guarded by the
+apply lock, which every query of a user without memberships would then wait for.
+
+| Also read | Why it holds |
+| --- | --- |
+| Result cache | Its key has the organization's revision, a log timestamp that resets and erasures raise, and the number of the loaded catalog. |
+| Cursors | They hold no version and no permission. |
+| Feed | It is ordered by log timestamps, and a reset count precedes each lowered version. |
+| Completeness by ACL revision | It compares log timestamps. A loaded catalog can have a lower revision, which only forces another round. |
+| An ACL reset returns a document's write timestamp to that of its content | Nobody can read it in that state, and its next ACL has a new timestamp. |

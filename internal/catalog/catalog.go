@@ -3,12 +3,14 @@
 package catalog
 
 import (
+	"errors"
 	"maps"
 	"slices"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/attribute"
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/store"
 )
 
@@ -26,13 +28,17 @@ type Catalog struct {
 // New returns an empty catalog.
 func New() *Catalog { return &Catalog{dictionary: new(attribute.Dictionary), orgs: map[string]*Org{}} }
 
-// Load builds the catalog of the registers in keys.
-func Load(reader store.Reader, keys keyspace.Range) (*Catalog, error) {
-	c := New()
-	// Members come first: they get the shortest principal IDs, and the membership table stays dense.
-	err := reader.ScanMemberships(keys, func(membership store.Membership) {
+// Load builds the catalog of a partition.
+func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) {
+	c, keys := New(), keyspace.DecodeRange(partition.Range)
+	for _, erasure := range partition.Erasures {
+		c.ApplyUpdate(store.Update{ErasedOrg: erasure.Org, Timestamp: keyspace.Timestamp(erasure.Timestamp)})
+	}
+	applyMembership := func(membership store.Membership) {
 		c.ApplyUpdate(store.Update{Membership: membership, Timestamp: keyspace.Timestamp(membership.Timestamp)})
-	})
+	}
+	// Members come first: they get the shortest principal IDs, and the membership table stays dense.
+	err := errors.Join(reader.ScanMembershipResets(keys, applyMembership), reader.ScanMemberships(keys, applyMembership))
 	if err != nil {
 		return nil, err
 	}
@@ -42,7 +48,7 @@ func Load(reader store.Reader, keys keyspace.Range) (*Catalog, error) {
 	})
 }
 
-// GetOrg returns nil if the partition holds no register of the organization.
+// GetOrg returns nil if the partition holds no register and no erasure of the organization.
 func (c *Catalog) GetOrg(name string) *Org {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
@@ -92,10 +98,8 @@ func (c *Catalog) getOrCreateOrg(name string) *Org {
 func (c *Catalog) ApplyUpdate(update store.Update) (changedText *Org) {
 	if update.ErasedOrg != "" {
 		// The organization stays, empty, so that its subscribers remove its documents from their indexes.
-		org := c.GetOrg(update.ErasedOrg)
-		if org != nil {
-			c.addSize(org.removeDocuments(0, update.Timestamp))
-		}
+		org := c.getOrCreateOrg(update.ErasedOrg)
+		c.addSize(org.eraseRegisters(update.Timestamp))
 		return org
 	}
 	if update.Membership.StoredMembership != nil {

@@ -77,7 +77,7 @@ func TestViewsMatchTheStoreAndNeverChange(t *testing.T) {
 			documents.GetView(org)
 		}
 	}
-	loaded, err := catalog.Load(writer.Reader, keyspace.FullRange)
+	loaded, err := catalog.Load(writer.Reader, writer.State)
 	storetest.Check(t, err)
 	expected[loaded.GetView(org)] = computeReadable(t, writer.Reader)
 	for view, readable := range expected {
@@ -103,6 +103,51 @@ func TestMembershipTimestampMovesOnlyWithReachedMemberships(t *testing.T) {
 	applyOperation(writer, documents, storetest.NewMembership(org, "outer", "group:inner", 2, false))
 	if getTimestamp() == before {
 		t.Error("a reached membership was written and reverted without moving the timestamp")
+	}
+}
+
+// A replica that has loaded its catalog may answer the second of two resolutions.
+func TestMembershipTimestampNeverFalls(t *testing.T) {
+	writer, documents := storetest.OpenWriter(t, vfs.NewMem()), catalog.New()
+	reset := storetest.NewMembership(org, "denied", "user:a", 1, false)
+	reset.Kind = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
+	var previous uint64
+	for _, operation := range []*pb.Operation{
+		storetest.NewMembership(org, "denied", "user:a", 1, true),
+		reset,
+		storetest.NewMembership(org, "denied", "user:a", 1, true),
+		{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: org, Version: 1, Range: keyspace.GetOrgRange(org).Encode()},
+	} {
+		applyOperation(writer, documents, operation)
+		loaded, err := catalog.Load(writer.Reader, writer.State)
+		storetest.Check(t, err)
+		principals := documents.GetView(org).GetPrincipals("a")
+		if principals.MembershipTimestamp <= previous {
+			t.Errorf("%v moved the timestamp from %d to %d", operation.Kind, previous, principals.MembershipTimestamp)
+		}
+		for _, other := range []*catalog.Catalog{loaded, documents.CopySuffix(keyspace.FullRange.First)} {
+			if actual := other.GetView(org).GetPrincipals("a"); !actual.EqualVT(principals) {
+				t.Errorf("after %v, another catalog resolves %v, expected %v", operation.Kind, actual, principals)
+			}
+		}
+		previous = principals.MembershipTimestamp
+	}
+}
+
+func TestWriteTimestampDistinguishesRepairedVersions(t *testing.T) {
+	writer, documents := storetest.OpenWriter(t, vfs.NewMem()), catalog.New()
+	newACLWrite := func(version, stuckVersion int64, principal string) *pb.Operation {
+		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: org, Id: "d", Version: version, StuckVersion: stuckVersion,
+			Acl: &pb.ACL{Version: version, Allow: []string{principal}}}
+	}
+	for step, operation := range []*pb.Operation{
+		storetest.NewPut(org, "d", 8, "text", nil), newACLWrite(8, 0, "user:a"), newACLWrite(1<<60, 0, "user:b"), newACLWrite(8, 1<<60, "user:c"),
+		storetest.NewPut(org, "d", 9, "text", nil),
+	} {
+		applyOperation(writer, documents, operation)
+		if actual := documents.GetView(org).GetDocument(0).WriteTimestamp; uint64(actual) != writer.State.Clock {
+			t.Errorf("step %d: WriteTimestamp=%d, expected %d", step, actual, writer.State.Clock)
+		}
 	}
 }
 

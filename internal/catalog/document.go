@@ -17,9 +17,10 @@ type Entry struct {
 	DocumentHash uint64
 	// TextTimestamp is unique within the partition.
 	TextTimestamp keyspace.Timestamp
-	Version       int64
-	ACLVersion    int64
-	TextBytes     uint32
+	// WriteTimestamp is that of the last write to the content or the ACL. Unlike a version, no repair repeats it.
+	WriteTimestamp keyspace.Timestamp
+	Version        int64
+	TextBytes      uint32
 }
 
 // Document is a catalog entry with its ACL and attributes.
@@ -56,8 +57,8 @@ func (i identity) getTextTimestamp() keyspace.Timestamp {
 }
 
 // payload is the rest of a document: the allow list and the deny list, each after its length; the
-// text bytes, the version and the ACL version as uvarints; and the packed attributes. It is empty
-// for an unused ordinal.
+// text bytes, the version and the write timestamp less the text timestamp as uvarints; and the packed
+// attributes. It is empty for an unused ordinal.
 type payload []byte
 
 // encodeDocument appends the payload of a live document to output.
@@ -66,7 +67,7 @@ func (o *Org) encodeDocument(output payload, document store.Document) (identity,
 	for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
 		output = appendSized(output, o.principals.appendIDs(buffer[:0], names))
 	}
-	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.Version), uint64(document.Acl.GetVersion())} {
+	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.Version), uint64(document.GetLastTimestamp()) - document.TextTimestamp} {
 		output = binary.AppendUvarint(output, number)
 	}
 	return identity{newHalves(document.Key.DocumentHash), newHalves(document.TextTimestamp)}, o.dictionary.AppendPacked(output, document.Attributes)
@@ -79,8 +80,8 @@ func decodeEntry(id identity, encoded payload) Entry {
 	_, _, rest := encoded.cutACL()
 	textBytes, rest := cutNumber(rest)
 	version, rest := cutNumber(rest)
-	aclVersion, _ := cutNumber(rest)
-	return Entry{id.documentHash.getValue(), id.getTextTimestamp(), int64(version), int64(aclVersion), uint32(textBytes)}
+	writeOffset, _ := cutNumber(rest)
+	return Entry{id.documentHash.getValue(), id.getTextTimestamp(), id.getTextTimestamp() + keyspace.Timestamp(writeOffset), int64(version), uint32(textBytes)}
 }
 
 func (p payload) cutACL() (allow, deny principalList, rest []byte) {

@@ -137,7 +137,7 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 	default:
 		ordinal = Ordinal(o.documents.length)
 	}
-	if update.Document.IsLive() && (!wasLive || decodeEntry(o.documents.getSlot(uint32(ordinal))).ACLVersion != update.Document.Acl.GetVersion()) {
+	if update.Document.IsLive() && (!wasLive || decodeEntry(o.documents.getSlot(uint32(ordinal))).WriteTimestamp < keyspace.Timestamp(update.Document.AclTimestamp)) {
 		allow, _, _ := encoded.cutACL()
 		o.recordGrantsLocked(ordinal, allow)
 		o.aclRevision = max(o.aclRevision, keyspace.Timestamp(update.Document.AclTimestamp))
@@ -157,9 +157,7 @@ func (o *Org) setMembership(membership store.Membership) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	o.view, o.revision = nil, max(o.revision, timestamp)
-	for o.memberships.length <= uint32(member) {
-		o.memberships.setSlot(o.memberships.length, halves{}, nil)
-	}
+	o.extendMembershipsLocked(member)
 	lastWrite, previousGroups := o.memberships.getSlot(uint32(member))
 	var groups principalList
 	for id := range principalList(previousGroups).listIDs {
@@ -171,4 +169,22 @@ func (o *Org) setMembership(membership store.Membership) {
 		groups = groups.appendID(group)
 	}
 	o.memberships.setSlot(uint32(member), newHalves(max(lastWrite.getValue(), membership.Timestamp)), groups)
+}
+
+func (o *Org) extendMembershipsLocked(member principalID) {
+	for o.memberships.length <= uint32(member) {
+		o.memberships.setSlot(o.memberships.length, halves{}, nil)
+	}
+}
+
+// eraseRegisters returns the change in size. It counts as a membership write of the principal that
+// every user holds, so that no user's membership timestamp returns to an earlier value.
+func (o *Org) eraseRegisters(timestamp keyspace.Timestamp) Size {
+	everyone := o.principals.internName(everyonePrincipal)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	added := o.removeDocumentsLocked(0, timestamp)
+	o.extendMembershipsLocked(everyone)
+	o.memberships.setSlot(uint32(everyone), newHalves(uint64(timestamp)), nil)
+	return added
 }

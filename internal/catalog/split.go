@@ -72,9 +72,13 @@ func (o *Org) copyDocuments(firstHash uint64, dictionary *attribute.Dictionary) 
 }
 
 // removeDocuments returns the change in size.
-func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) (added Size) {
+func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) Size {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	return o.removeDocumentsLocked(firstHash, timestamp)
+}
+
+func (o *Org) removeDocumentsLocked(firstHash uint64, timestamp keyspace.Timestamp) (added Size) {
 	for ordinal, entry := range o.getViewLocked().GetEntries() {
 		if entry.DocumentHash >= firstHash {
 			added.Add(o.replaceDocumentLocked(ordinal, identity{}, nil))

@@ -70,7 +70,7 @@ func (f *fixture) reopenGeneration(isPaused bool) {
 		f.generation.Close()
 	}
 	var err error
-	f.catalog, err = catalog.Load(f.writer.Reader, keyspace.FullRange)
+	f.catalog, err = catalog.Load(f.writer.Reader, f.writer.State)
 	storetest.Check(f, err)
 	f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
 	storetest.Check(f, err)

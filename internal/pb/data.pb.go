@@ -460,8 +460,8 @@ type Principals struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted.
 	Names []string `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
-	// The timestamp of the last write to a membership of any of names. It is equal in two
-	// resolutions only if no membership that the user reaches was written between them.
+	// The timestamp of the last write to a membership of any of names, or of the organization's erasure.
+	// It is equal in two resolutions only if no membership that the user reaches changed between them.
 	MembershipTimestamp uint64 `protobuf:"fixed64,2,opt,name=membership_timestamp,json=membershipTimestamp,proto3" json:"membership_timestamp,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -592,9 +592,11 @@ func (x *GetDocumentRequest) GetPrincipals() *Principals {
 type GetDocumentResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The document as a PUT with its current ACL, or unset if it is absent, deleted or unreadable.
-	Document      *Operation `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Document *Operation `protobuf:"bytes,1,opt,name=document,proto3" json:"document,omitempty"`
+	// The timestamp of the last write to its content or ACL, also if it is unreadable. 0 if it is absent or deleted.
+	WriteTimestamp uint64 `protobuf:"fixed64,2,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDocumentResponse) Reset() {
@@ -632,6 +634,13 @@ func (x *GetDocumentResponse) GetDocument() *Operation {
 		return x.Document
 	}
 	return nil
+}
+
+func (x *GetDocumentResponse) GetWriteTimestamp() uint64 {
+	if x != nil {
+		return x.WriteTimestamp
+	}
+	return 0
 }
 
 type ResolveUserRequest struct {
@@ -1206,9 +1215,10 @@ type Hit struct {
 	Snippet string                 `protobuf:"bytes,5,opt,name=snippet,proto3" json:"snippet,omitempty"`
 	// Alternating start and end byte offsets in snippet.
 	Highlights []uint32 `protobuf:"varint,6,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
-	AclVersion int64    `protobuf:"varint,7,opt,name=acl_version,json=aclVersion,proto3" json:"acl_version,omitempty"`
 	// Set until title and snippet are.
 	Text *TextReference `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
+	// The timestamp of the last write to the document's content or ACL.
+	WriteTimestamp uint64 `protobuf:"fixed64,9,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
 	// Non-empty if the request has a sort. Hits are ordered by it bytewise.
 	SortKey       []byte `protobuf:"bytes,50,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1287,18 +1297,18 @@ func (x *Hit) GetHighlights() []uint32 {
 	return nil
 }
 
-func (x *Hit) GetAclVersion() int64 {
-	if x != nil {
-		return x.AclVersion
-	}
-	return 0
-}
-
 func (x *Hit) GetText() *TextReference {
 	if x != nil {
 		return x.Text
 	}
 	return nil
+}
+
+func (x *Hit) GetWriteTimestamp() uint64 {
+	if x != nil {
+		return x.WriteTimestamp
+	}
+	return 0
 }
 
 func (x *Hit) GetSortKey() []byte {
@@ -2575,9 +2585,10 @@ const file_data_proto_rawDesc = "" +
 	"\x04user\x18\x04 \x01(\tR\x04user\x128\n" +
 	"\n" +
 	"principals\x18\x05 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"J\n" +
+	"principals\"s\n" +
 	"\x13GetDocumentResponse\x123\n" +
-	"\bdocument\x18\x01 \x01(\v2\x17.genswitch.v1.OperationR\bdocument\"]\n" +
+	"\bdocument\x18\x01 \x01(\v2\x17.genswitch.v1.OperationR\bdocument\x12'\n" +
+	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\"]\n" +
 	"\x12ResolveUserRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x12\n" +
@@ -2635,7 +2646,7 @@ const file_data_proto_rawDesc = "" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vmatch_start\x18\x03 \x01(\rR\n" +
 	"matchStart\x12\x1b\n" +
-	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\x82\x02\n" +
+	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\x90\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -2644,11 +2655,10 @@ const file_data_proto_rawDesc = "" +
 	"\asnippet\x18\x05 \x01(\tR\asnippet\x12\x1e\n" +
 	"\n" +
 	"highlights\x18\x06 \x03(\rR\n" +
-	"highlights\x12\x1f\n" +
-	"\vacl_version\x18\a \x01(\x03R\n" +
-	"aclVersion\x12/\n" +
-	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\x12\x19\n" +
-	"\bsort_key\x182 \x01(\fR\asortKey\"\xad\x03\n" +
+	"highlights\x12/\n" +
+	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\x12'\n" +
+	"\x0fwrite_timestamp\x18\t \x01(\x06R\x0ewriteTimestamp\x12\x19\n" +
+	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xad\x03\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +

@@ -179,6 +179,7 @@ func (m *GetDocumentResponse) CloneVT() *GetDocumentResponse {
 	}
 	r := new(GetDocumentResponse)
 	r.Document = m.Document.CloneVT()
+	r.WriteTimestamp = m.WriteTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -365,8 +366,8 @@ func (m *Hit) CloneVT() *Hit {
 	r.Score = m.Score
 	r.Title = m.Title
 	r.Snippet = m.Snippet
-	r.AclVersion = m.AclVersion
 	r.Text = m.Text.CloneVT()
+	r.WriteTimestamp = m.WriteTimestamp
 	if rhs := m.Highlights; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1002,6 +1003,9 @@ func (this *GetDocumentResponse) EqualVT(that *GetDocumentResponse) bool {
 	if !this.Document.EqualVT(that.Document) {
 		return false
 	}
+	if this.WriteTimestamp != that.WriteTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1277,10 +1281,10 @@ func (this *Hit) EqualVT(that *Hit) bool {
 			return false
 		}
 	}
-	if this.AclVersion != that.AclVersion {
+	if !this.Text.EqualVT(that.Text) {
 		return false
 	}
-	if !this.Text.EqualVT(that.Text) {
+	if this.WriteTimestamp != that.WriteTimestamp {
 		return false
 	}
 	if string(this.SortKey) != string(that.SortKey) {
@@ -2315,6 +2319,12 @@ func (m *GetDocumentResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriteTimestamp))
+		i--
+		dAtA[i] = 0x11
+	}
 	if m.Document != nil {
 		size, err := m.Document.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2902,6 +2912,12 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.WriteTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.WriteTimestamp))
+		i--
+		dAtA[i] = 0x49
+	}
 	if m.Text != nil {
 		size, err := m.Text.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2911,11 +2927,6 @@ func (m *Hit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x42
-	}
-	if m.AclVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AclVersion))
-		i--
-		dAtA[i] = 0x38
 	}
 	if len(m.Highlights) > 0 {
 		var pksize2 int
@@ -4224,6 +4235,9 @@ func (m *GetDocumentResponse) SizeVT() (n int) {
 		l = m.Document.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WriteTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4463,12 +4477,12 @@ func (m *Hit) SizeVT() (n int) {
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
-	if m.AclVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AclVersion))
-	}
 	if m.Text != nil {
 		l = m.Text.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WriteTimestamp != 0 {
+		n += 9
 	}
 	l = len(m.SortKey)
 	if l > 0 {
@@ -5889,6 +5903,16 @@ func (m *GetDocumentResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTimestamp", wireType)
+			}
+			m.WriteTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7516,25 +7540,6 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Highlights", wireType)
 			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AclVersion", wireType)
-			}
-			m.AclVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AclVersion |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Text", wireType)
@@ -7571,6 +7576,16 @@ func (m *Hit) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteTimestamp", wireType)
+			}
+			m.WriteTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WriteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SortKey", wireType)

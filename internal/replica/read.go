@@ -15,11 +15,14 @@ import (
 func (s *Service) GetDocument(ctx context.Context, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, _ *state) (*pb.GetDocumentResponse, error) {
 		document, isVisible, err := r.readDocument(request)
-		if err != nil || !isVisible {
+		if err != nil || !document.IsLive() {
 			return &pb.GetDocumentResponse{}, err
 		}
-		put, err := s.store.BuildPut(document)
-		return &pb.GetDocumentResponse{Document: put}, err
+		response := &pb.GetDocumentResponse{WriteTimestamp: uint64(document.GetLastTimestamp())}
+		if isVisible {
+			response.Document, err = s.store.BuildPut(document)
+		}
+		return response, err
 	})
 }
 

@@ -77,7 +77,7 @@ func (r *replica) loadState() error {
 		return nil
 	}
 	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
-	if loaded.catalog, err = catalog.Load(r.service.store.Reader, loaded.keys); err != nil {
+	if loaded.catalog, err = catalog.Load(r.service.store.Reader, stored); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
 	if err := r.configureGenerations(loaded, configuration); err != nil {

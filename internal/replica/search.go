@@ -230,7 +230,7 @@ func (e *searchExecution) convertHits(hits []search.Hit) []*pb.Hit {
 	for i, hit := range hits {
 		entry := e.view.Catalog.GetDocument(catalog.Ordinal(hit.Ordinal))
 		texts[i] = pb.TextReference{DocumentHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), MatchStart: hit.ChunkStart, MatchEnd: hit.ChunkEnd}
-		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, AclVersion: entry.ACLVersion, Score: hit.Score, SortKey: hit.SortKey, Text: &texts[i]}
+		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, WriteTimestamp: uint64(entry.WriteTimestamp), Score: hit.Score, SortKey: hit.SortKey, Text: &texts[i]}
 		converted[i] = &values[i]
 	}
 	return converted

@@ -61,43 +61,38 @@ func (s *server) readDocument(ctx context.Context, org, id, user string) (*pb.Op
 func (s *server) readDocumentByMap(ctx context.Context, current *clustermap.Map, org, id, user string) (*pb.Operation, error) {
 	home := current.FindPartition(keyspace.GetHomeKey(org)).ID
 	partition := current.FindPartition(keyspace.GetDocumentKey(org, id)).ID
-	read := func(user string, principals *pb.Principals) (*pb.Operation, error) {
+	read := func(user string, principals *pb.Principals) (*pb.GetDocumentResponse, error) {
 		request := &pb.GetDocumentRequest{PartitionId: uint32(partition), Org: org, Id: id, User: user, Principals: principals}
-		reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, partition, func(ctx context.Context, client pb.DataClient) (*pb.GetDocumentResponse, error) {
+		return dispatch.CallAnyReplica(ctx, s.dispatcher, partition, func(ctx context.Context, client pb.DataClient) (*pb.GetDocumentResponse, error) {
 			return client.GetDocument(ctx, request)
 		})
-		return reply.GetDocument(), err
 	}
 	if user == "" || partition == home {
-		return read(user, nil)
+		reply, err := read(user, nil)
+		return reply.GetDocument(), err
 	}
 	// The memberships and the document are in different logs. The answer is that of one instant if
 	// either did not change while the other was read.
-	var before *pb.Operation
-	for {
-		principals, err := s.resolveUser(ctx, home, org, user)
-		if err != nil {
+	principals, err := s.resolveUser(ctx, home, org, user)
+	if err != nil {
+		return nil, err
+	}
+	for previousTimestamp := uint64(0); ; {
+		reply, err := read("", principals)
+		if err != nil || reply.WriteTimestamp == 0 {
 			return nil, err
 		}
-		readable, err := read("", principals)
-		if err != nil {
-			return nil, err
+		if reply.WriteTimestamp == previousTimestamp {
+			return reply.Document, nil
 		}
 		confirmed, err := s.resolveUser(ctx, home, org, user)
 		if err != nil {
 			return nil, err
 		}
 		if confirmed.MembershipTimestamp == principals.MembershipTimestamp {
-			return readable, nil
+			return reply.Document, nil
 		}
-		after, err := read("", nil)
-		if err != nil || after == nil {
-			return nil, err
-		}
-		if before != nil && before.Version == after.Version && before.Acl.GetVersion() == after.Acl.GetVersion() {
-			return readable, nil
-		}
-		before = after
+		principals, previousTimestamp = confirmed, reply.WriteTimestamp
 	}
 }
 

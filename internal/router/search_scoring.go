@@ -22,11 +22,11 @@ const (
 	exactScoringTimeout = 500 * time.Millisecond
 )
 
-// hitState identifies the values of a document's two registers. Versions only rise, so a state
-// that is seen twice held at every instant in between.
+// hitState identifies the values of a document's two registers. Timestamps never repeat, so a state
+// that is seen twice held at every instant in between. Versions do not prove that: a repair lowers one.
 type hitState struct {
-	id                  string
-	version, aclVersion int64
+	id             string
+	writeTimestamp uint64
 }
 
 // roundHistory is what the earlier scoring rounds of a query saw.
@@ -45,12 +45,12 @@ func (h *roundHistory) addRound(replies []*pb.SearchResponse, hits []*pb.Hit) (i
 	}
 	isSafe, isComplete = true, h.replies != nil
 	for _, hit := range hits {
-		isSafe = isSafe && h.hits[hitState{hit.Id, hit.Version, hit.AclVersion}]
+		isSafe = isSafe && h.hits[hitState{hit.Id, hit.WriteTimestamp}]
 	}
 	for i, reply := range replies {
 		isComplete = isComplete && reply.AclRevision <= h.replies[i].Revision
 		for _, hit := range reply.Hits {
-			h.hits[hitState{hit.Id, hit.Version, hit.AclVersion}] = true
+			h.hits[hitState{hit.Id, hit.WriteTimestamp}] = true
 		}
 	}
 	h.replies = replies

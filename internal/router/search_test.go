@@ -19,6 +19,8 @@ type searchModel struct {
 	isMember            bool
 	membershipTimestamp uint64
 	aclVersion          int64
+	// repairCount counts the repairs that replaced the content of the hits and kept their versions.
+	repairCount uint64
 	// otherACLWriteCount counts the ACL changes of documents that are not hits.
 	otherACLWriteCount uint64
 	// documentCount is what each partition reports. A score is the summed count times 1 or 2.
@@ -44,6 +46,8 @@ func (m *searchModel) getPrincipals() *pb.Principals {
 	return principals
 }
 
+func (m *searchModel) getWriteTimestamp() uint64 { return uint64(m.aclVersion) + m.repairCount }
+
 func (m *searchModel) answerSearch(request *pb.SearchRequest) (*pb.SearchResponse, error) {
 	if request.GenerationId != 2 && (request.GenerationId != 0 || request.PartitionId != 1) {
 		return nil, apierror.New(apierror.GenerationGone, "generation %d is dropped", request.GenerationId)
@@ -55,13 +59,21 @@ func (m *searchModel) answerSearch(request *pb.SearchRequest) (*pb.SearchRespons
 		return reply, nil
 	}
 	for factor := 2; factor > 0 && len(request.Principals.Names) > 0; factor-- {
-		hit := &pb.Hit{Id: fmt.Sprintf("%d-%d", factor, request.PartitionId), Version: 1, AclVersion: m.aclVersion,
+		hit := &pb.Hit{Id: fmt.Sprintf("%d-%d", factor, request.PartitionId), Version: 1, WriteTimestamp: m.getWriteTimestamp(),
 			Score: float64(factor) * float64(request.Statistics.DocumentCount), Text: &pb.TextReference{Timestamp: uint64(factor)}}
 		if after := request.After; after == nil || hit.Score < after.Score || hit.Score == after.Score && hit.Id > after.Id {
 			reply.Hits = append(reply.Hits, hit)
 		}
 	}
 	return reply, m.afterScoring(request.PartitionId, reply)
+}
+
+func (m *searchModel) answerGetDocument(request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+	reply := &pb.GetDocumentResponse{WriteTimestamp: m.getWriteTimestamp()}
+	if request.Principals == nil || len(request.Principals.Names) > 0 {
+		reply.Document = &pb.Operation{Version: 1, Content: &pb.Content{Text: []byte{0}}}
+	}
+	return reply, nil
 }
 
 var splitQuery = client.SearchRequest{Query: "q", User: "u", Limit: 4}
@@ -185,22 +197,49 @@ func TestSearchEndsUnderConstantMembershipChanges(t *testing.T) {
 	}
 }
 
-func TestGetDocumentRechecksMemberships(t *testing.T) {
+// Each resolution is followed by a repair. The user loses access before the second repair, and so may not read its content.
+func TestOldMembershipsNeverMeetRepairedContent(t *testing.T) {
+	startModel := func(lastResolutionAsMember uint64) *client.Client {
+		m := newSearchModel()
+		m.onResolveUser = func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
+			principals := m.getPrincipals()
+			if m.repairCount++; m.isMember {
+				m.membershipTimestamp++
+				principals.MembershipTimestamp, m.isMember = m.membershipTimestamp, m.repairCount < lastResolutionAsMember
+				if !m.isMember {
+					m.membershipTimestamp++
+				}
+			}
+			return &pb.ResolveUserResponse{Principals: principals}, nil
+		}
+		m.onGetDocument = m.answerGetDocument
+		return startFixture(t, &m.fakeNode).client
+	}
+	if page, err := startModel(1).Search(t.Context(), splitOrg, splitQuery); err != nil || len(page.Hits) != 0 {
+		t.Errorf("page = %+v, %v, expected no hits", page, err)
+	}
+	if document, err := startModel(3).GetDocumentAsUser(t.Context(), splitOrg, findIDOutsideHome(), "u"); !client.HasCode(err, client.CodeNotFound) {
+		t.Errorf("document = %+v, %v, expected not_found", document, err)
+	}
+}
+
+func findIDOutsideHome() string {
 	id := "d"
 	for keyspace.DecodeRange(getPartitionRange(1)).Contains(keyspace.GetDocumentKey(splitOrg, id)) {
 		id += "d"
 	}
+	return id
+}
+
+func TestGetDocumentRechecksMemberships(t *testing.T) {
 	for _, staysMember := range []bool{false, true} {
 		m := newSearchModel()
 		m.onGetDocument = func(request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 			m.isMember = staysMember
 			m.membershipTimestamp++
-			if request.Principals != nil && len(request.Principals.Names) == 0 {
-				return &pb.GetDocumentResponse{}, nil
-			}
-			return &pb.GetDocumentResponse{Document: &pb.Operation{Version: 1, Content: &pb.Content{Text: []byte{0}}}}, nil
+			return m.answerGetDocument(request)
 		}
-		_, err := startFixture(t, &m.fakeNode).client.GetDocumentAsUser(t.Context(), splitOrg, id, "u")
+		_, err := startFixture(t, &m.fakeNode).client.GetDocumentAsUser(t.Context(), splitOrg, findIDOutsideHome(), "u")
 		if staysMember && err != nil || !staysMember && !client.HasCode(err, client.CodeNotFound) {
 			t.Errorf("staysMember=%t: error = %v", staysMember, err)
 		}

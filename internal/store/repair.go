@@ -100,6 +100,23 @@ func (b *Batch) clearMembership(operation *pb.Operation, timestamp keyspace.Time
 	return errors.Join(b.deletePosition(previous), b.batch.Delete(membership.encodeKey(), nil))
 }
 
+// ScanMembershipResets visits the last reset of each membership in keys as a removal. A reset deletes
+// the register, so only its count records when the membership last changed.
+func (r Reader) ScanMembershipResets(keys keyspace.Range, visit func(Membership)) error {
+	return r.scanSpan(getRangeSpan(tableResets, keys), func(key, value []byte) error {
+		if pb.OperationKind(key[len(key)-1]) != pb.OperationKind_OPERATION_KIND_RESET_MEMBER {
+			return nil
+		}
+		var org, group, principal []byte
+		stored := &pb.StoredReset{}
+		if err := errors.Join(decodeRegisterKey(key, &org, &group, &principal), decodeMessage(value, stored)); err != nil {
+			return err
+		}
+		visit(Membership{string(org), string(group), string(principal), &pb.StoredMembership{Timestamp: stored.Timestamp, Removed: true}})
+		return nil
+	})
+}
+
 // clearDocumentRegister writes the zero value, and leaves the position at timestamp to the reset count.
 func (b *Batch) clearDocumentRegister(operation *pb.Operation, timestamp keyspace.Timestamp) error {
 	document, err := b.takeDocument(operation.Org, operation.Id)
