@@ -22,8 +22,8 @@ type Replica struct {
 	// Healthy means that the replica is reachable and can answer.
 	Healthy bool   `json:"healthy"`
 	NodeID  string `json:"node_id"`
-	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "unproven",
-	// "missing" or "unreachable".
+	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "indexing",
+	// "unproven", "missing" or "unreachable".
 	State        string `json:"state"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// AwaitedNodes are the voters that an unproven replica waits for.

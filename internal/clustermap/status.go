@@ -18,18 +18,20 @@ type ReplicaState string
 
 // The states of a replica. A reconfiguring one is a voter of a group whose voters are not yet its
 // placement: until a replaced voter is removed, the group tolerates fewer failures than it seems to.
+// An indexing one is a healthy voter that has yet to copy or build a generation that is ready or active.
 const (
 	ReplicaLeader        ReplicaState = "leader"
 	ReplicaFollower      ReplicaState = "follower"
 	ReplicaLeaderless    ReplicaState = "leaderless"
 	ReplicaReconfiguring ReplicaState = "reconfiguring"
+	ReplicaIndexing      ReplicaState = "indexing"
 	ReplicaLearner       ReplicaState = "learner"
 	ReplicaUnproven      ReplicaState = "unproven"
 	ReplicaMissing       ReplicaState = "missing"
 	ReplicaUnreachable   ReplicaState = "unreachable"
 )
 
-// IsHealthy reports whether the replica is a proven voter of a settled group with a leader.
+// IsHealthy reports whether the replica is a proven voter of a settled group with a leader, and is not indexing.
 func (s ReplicaState) IsHealthy() bool { return s == ReplicaLeader || s == ReplicaFollower }
 
 // Status is the body of GET /v1/cluster.
@@ -97,37 +99,34 @@ type Descriptions map[NodeID]map[keyspace.PartitionID]*pb.GroupInfo
 
 // DescribeNodes asks all members in parallel for all their groups. It takes about a second at most.
 func (m *Map) DescribeNodes(ctx context.Context, pool *transport.Pool) Descriptions {
-	descriptions := Descriptions{}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range m.Nodes {
-		calls.Go(func() {
-			response, err := DescribeNode(ctx, pool, node.Address, &pb.DescribeNodeRequest{AllGroups: true})
-			if err != nil || NodeID(response.Node.GetId()) != node.ID {
-				return
-			}
-			groups := map[keyspace.PartitionID]*pb.GroupInfo{}
-			for _, group := range response.Groups {
-				groups[keyspace.PartitionID(group.Id)] = group
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			descriptions[node.ID] = groups
-		})
-	}
-	calls.Wait()
-	return descriptions
+	return askAllNodes(m, func(node Node) (map[keyspace.PartitionID]*pb.GroupInfo, bool) {
+		response, err := DescribeNode(ctx, pool, node.Address, &pb.DescribeNodeRequest{AllGroups: true})
+		groups := make(map[keyspace.PartitionID]*pb.GroupInfo, len(response.GetGroups()))
+		for _, group := range response.GetGroups() {
+			groups[keyspace.PartitionID(group.Id)] = group
+		}
+		return groups, err == nil && NodeID(response.Node.GetId()) == node.ID
+	})
+}
+
+// InspectNodes runs DescribeNodes and SurveyNodes concurrently.
+func (m *Map) InspectNodes(ctx context.Context, pool *transport.Pool) (descriptions Descriptions, survey *Survey) {
+	var describing sync.WaitGroup
+	describing.Go(func() { descriptions = m.DescribeNodes(ctx, pool) })
+	survey = m.SurveyNodes(ctx, pool)
+	describing.Wait()
+	return descriptions, survey
 }
 
 // CollectStatus asks the nodes directly, so it works when it is needed most: without a control
 // majority. It takes about a second at most.
 func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *Status {
-	descriptions := m.DescribeNodes(ctx, pool)
-	status := &Status{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions)}
+	descriptions, survey := m.InspectNodes(ctx, pool)
+	status := &Status{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions, survey)}
 	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy
 	replicaCounts, leaderCounts := map[NodeID]int{}, map[string]int{}
 	for _, partition := range m.Partitions {
-		group := m.summarizeGroup(partition, descriptions)
+		group := m.summarizeGroup(partition, descriptions, survey)
 		group.Range = partition.Range.String()
 		status.Partitions = append(status.Partitions, group)
 		status.Healthy = status.Healthy && group.Healthy
@@ -152,7 +151,7 @@ func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *Status {
 	return status
 }
 
-func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions) GroupStatus {
+func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey *Survey) GroupStatus {
 	status := GroupStatus{ID: group.ID, Healthy: true}
 	var leaderTerm uint64
 	for _, node := range group.Replicas {
@@ -160,6 +159,13 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions) GroupS
 		replica := ReplicaStatus{NodeID: node.ID.String(), Address: node.Address, State: ReplicaUnreachable, AppliedIndex: info.GetAppliedIndex()}
 		if descriptions[node.ID] != nil {
 			replica.State = group.ClassifyReplica(node.ID, info)
+		}
+		if replica.State.IsHealthy() && group != m.Control {
+			if survey.Nodes[node.ID] == nil {
+				replica.State = ReplicaUnreachable
+			} else if lacksReadyGeneration(survey.GetReplica(node.ID, group.ID), m.Configuration) {
+				replica.State = ReplicaIndexing
+			}
 		}
 		replica.Healthy = replica.State.IsHealthy()
 		for _, id := range info.GetAwaitedNodeIds() {

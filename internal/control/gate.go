@@ -69,6 +69,12 @@ type gate struct {
 	replicaCount, documentCount uint64
 }
 
+// replicaKey names a node's replica of a partition.
+type replicaKey struct {
+	nodeID      clustermap.NodeID
+	partitionID uint32
+}
+
 // nodeMonitor watches one node during a gate.
 type nodeMonitor struct {
 	// context ends if the node becomes unreachable.

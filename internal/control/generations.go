@@ -155,7 +155,7 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 	// Any timestamp is correct, since every partition closes it. One past all clocks also assigns
 	// every acknowledged write to the scan, which is faster than replay.
 	generation.SnapshotTimestamp = uint64(fault.GetWallTime().UnixNano())
-	for id, node := range statuses.nodes {
+	for id, node := range statuses.Nodes {
 		var textBytes uint64
 		for _, replica := range node.Replicas {
 			textBytes += replica.TextBytes

@@ -3,7 +3,6 @@ package control
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
@@ -67,13 +66,9 @@ type observer struct {
 
 // observeCluster makes two calls to each node, and takes about a second at most.
 func (c *controller) observeCluster(ctx context.Context, o *observer) *observation {
-	var descriptions clustermap.Descriptions
-	var describing sync.WaitGroup
 	m := c.Watcher.GetMap()
-	describing.Go(func() { descriptions = m.DescribeNodes(ctx, c.Pool) })
-	s := c.surveyNodes(ctx)
-	describing.Wait()
-	return o.buildObservation(m, s, descriptions, time.Now())
+	descriptions, surveyed := m.InspectNodes(ctx, c.Pool)
+	return o.buildObservation(m, &survey{surveyed, m}, descriptions, time.Now())
 }
 
 func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions clustermap.Descriptions, now time.Time) *observation {
@@ -87,7 +82,7 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			result.nodes[uint64(node.ID)] = nodeObservation{downDuration: now.Sub(downSince[node.ID])}
 			continue
 		}
-		status := s.nodes[node.ID]
+		status := s.Nodes[node.ID]
 		result.nodes[uint64(node.ID)] = nodeObservation{isUp: true, freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0}
 		for id, info := range descriptions[node.ID] {
 			if clustermap.NodeID(info.LeaderNodeId) == node.ID && info.Term >= leaders[id].GetTerm() {
@@ -154,12 +149,12 @@ func (s *survey) canTargetAnswer(partition *clustermap.Partition, configuration 
 	}
 	getRemainingBytes := func(status *pb.GenerationStatus) uint64 { return status.GetBytesTotal() - status.GetBytesDone() }
 	for _, generation := range configuration.Generations {
-		status := findGenerationStatus(targets[0], generation.Id)
+		status := clustermap.FindGenerationStatus(targets[0], generation.Id)
 		if generation.Paused || status.GetBuilt() && status.LagSeconds <= maxReadyLag.Seconds() {
 			continue
 		}
 		isNoFurther := func(voter *pb.ReplicaStatus) bool {
-			other := findGenerationStatus(voter, generation.Id)
+			other := clustermap.FindGenerationStatus(voter, generation.Id)
 			return !other.GetBuilt() && getRemainingBytes(status) <= getRemainingBytes(other)+status.BytesTotal/buildSlackDivisor
 		}
 		if generation.Ready || status == nil || !slices.ContainsFunc(s.getReplicas(partition), isNoFurther) {

@@ -27,13 +27,15 @@ func TestTargetOfMoveMustHaveEveryGenerationThatAnswers(t *testing.T) {
 		"paused":                     {&pb.Generation{Paused: true}, built, buildStatus(0), true},
 	} {
 		partition := &clustermap.Partition{ID: 1, Replicas: []clustermap.Node{{ID: 1}}, MoveTarget: &clustermap.Node{ID: 2}}
-		s := &survey{replicas: map[replicaKey]*pb.ReplicaStatus{}}
+		nodes := map[clustermap.NodeID]*pb.GetStatusResponse{}
 		for nodeID, status := range map[clustermap.NodeID]*pb.GenerationStatus{1: test.voter, 2: test.target} {
-			replica := &pb.ReplicaStatus{Range: partition.Range.Encode()}
-			if s.replicas[replicaKey{nodeID, 1}] = replica; status != nil {
+			replica := &pb.ReplicaStatus{PartitionId: 1, Range: partition.Range.Encode()}
+			nodes[nodeID] = &pb.GetStatusResponse{Replicas: []*pb.ReplicaStatus{replica}}
+			if status != nil {
 				replica.Generations = []*pb.GenerationStatus{status}
 			}
 		}
+		s := &survey{Survey: clustermap.NewSurvey(nodes)}
 		if actual := s.canTargetAnswer(partition, &pb.Configuration{Generations: []*pb.Generation{test.generation}}); actual != test.canAnswer {
 			t.Errorf("%s: canTargetAnswer is %t, expected %t", name, actual, test.canAnswer)
 		}

@@ -3,63 +3,29 @@ package control
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/transport"
 )
 
 const (
-	statusTimeout     = time.Second
 	readinessInterval = 100 * time.Millisecond
 	// maxReadyLag is well under maxGateLag, so that a cutover right after `ready` passes the gate.
 	maxReadyLag = 2 * time.Second
 )
 
-// survey is one round of Data.GetStatus over all members.
+// survey is what the nodes of clusterMap reported.
 type survey struct {
+	*clustermap.Survey
 	clusterMap *clustermap.Map
-	// nodes holds the answers of the reachable nodes.
-	nodes map[clustermap.NodeID]*pb.GetStatusResponse
-	// replicas indexes the replicas in nodes.
-	replicas map[replicaKey]*pb.ReplicaStatus
 }
 
-// replicaKey names a node's replica of a partition.
-type replicaKey struct {
-	nodeID      clustermap.NodeID
-	partitionID uint32
-}
-
-// surveyNodes takes statusTimeout at most.
+// surveyNodes takes about a second at most.
 func (c *controller) surveyNodes(ctx context.Context) *survey {
-	s := &survey{clusterMap: c.Watcher.GetMap(), nodes: map[clustermap.NodeID]*pb.GetStatusResponse{}}
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	for _, node := range s.clusterMap.Nodes {
-		calls.Go(func() {
-			status, err := transport.Call(ctx, c.Pool, node.Address, statusTimeout, pb.NewDataClient,
-				func(ctx context.Context, client pb.DataClient) (*pb.GetStatusResponse, error) {
-					return client.GetStatus(ctx, &pb.GetStatusRequest{})
-				})
-			if err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				s.nodes[node.ID] = status
-			}
-		})
-	}
-	calls.Wait()
-	s.replicas = make(map[replicaKey]*pb.ReplicaStatus, len(s.clusterMap.Partitions)*int(s.clusterMap.Encoded.ReplicaCount))
-	for nodeID, node := range s.nodes {
-		for _, replica := range node.Replicas {
-			s.replicas[replicaKey{nodeID, replica.PartitionId}] = replica
-		}
-	}
-	return s
+	m := c.Watcher.GetMap()
+	return &survey{m.SurveyNodes(ctx, c.Pool), m}
 }
 
 // getReplicas returns the reachable, initialized voters of partition.
@@ -69,21 +35,11 @@ func (s *survey) getReplicas(partition *clustermap.Partition) []*pb.ReplicaStatu
 
 func (s *survey) findReplicas(partition *clustermap.Partition, nodes []clustermap.Node) (replicas []*pb.ReplicaStatus) {
 	for _, node := range nodes {
-		if replica := s.replicas[replicaKey{node.ID, uint32(partition.ID)}]; replica != nil && checkRange(replica.Range, partition.Range) == nil {
+		if replica := s.GetReplica(node.ID, partition.ID); replica != nil && checkRange(replica.Range, partition.Range) == nil {
 			replicas = append(replicas, replica)
 		}
 	}
 	return replicas
-}
-
-// findGenerationStatus returns nil if the replica does not know the generation yet.
-func findGenerationStatus(replica *pb.ReplicaStatus, generationID uint64) *pb.GenerationStatus {
-	for _, status := range replica.Generations {
-		if status.GenerationId == generationID {
-			return status
-		}
-	}
-	return nil
 }
 
 func isMajority(count int, partition *clustermap.Partition) bool {
@@ -99,7 +55,7 @@ func (s *survey) isCaughtUp(generationID, revision uint64) bool {
 			return false
 		}
 		for _, replica := range append(replicas, s.findReplicas(partition, partition.Readers)...) {
-			status := findGenerationStatus(replica, generationID)
+			status := clustermap.FindGenerationStatus(replica, generationID)
 			if replica.ConfigurationRevision < revision || !status.GetBuilt() || status.LagSeconds > maxReadyLag.Seconds() {
 				return false
 			}
@@ -121,7 +77,7 @@ func (s *survey) summarizeGeneration(generationID uint64) generationSummary {
 	for _, partition := range s.clusterMap.Partitions {
 		var slowest *pb.GenerationStatus
 		for _, replica := range s.getReplicas(partition) {
-			status := findGenerationStatus(replica, generationID)
+			status := clustermap.FindGenerationStatus(replica, generationID)
 			if status == nil {
 				status = &pb.GenerationStatus{DocumentsTotal: replica.DocumentCount, BytesTotal: replica.TextBytes}
 			}

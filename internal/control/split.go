@@ -149,7 +149,7 @@ func (c *controller) recordSplits(ctx context.Context, parent keyspace.Partition
 // reports whether there was one.
 func (c *controller) recordMissingSplits(ctx context.Context, s *survey) (isFound bool) {
 	narrowed := map[keyspace.PartitionID]bool{}
-	for _, node := range s.nodes {
+	for _, node := range s.Nodes {
 		for _, replica := range node.Replicas {
 			partition := s.clusterMap.GetGroup(keyspace.PartitionID(replica.PartitionId))
 			if partition != nil && replica.Range != nil && keyspace.DecodeKey(replica.Range.Last).Compare(partition.Range.Last) < 0 {

@@ -81,13 +81,13 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 // isBuilding reports whether a split would make the replica plan a running build again.
 func isBuilding(replica *pb.ReplicaStatus, configuration *pb.Configuration) bool {
 	return slices.ContainsFunc(configuration.Generations, func(generation *pb.Generation) bool {
-		return isIndexingUnready(generation) && !findGenerationStatus(replica, generation.Id).GetBuilt()
+		return isIndexingUnready(generation) && !clustermap.FindGenerationStatus(replica, generation.Id).GetBuilt()
 	})
 }
 
 func (p splitPolicy) recordLoads(s *survey, now time.Time, maxRequestRate float64) {
 	counts := map[keyspace.PartitionID]map[clustermap.NodeID]uint64{}
-	for nodeID, node := range s.nodes {
+	for nodeID, node := range s.Nodes {
 		for _, replica := range node.Replicas {
 			id := keyspace.PartitionID(replica.PartitionId)
 			if counts[id] == nil {

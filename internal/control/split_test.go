@@ -71,8 +71,7 @@ func TestSplitPolicy(t *testing.T) {
 			current.Configuration.Generations = append(current.Configuration.Generations, &pb.Generation{Id: 2})
 		}
 		replica := &pb.ReplicaStatus{PartitionId: 1, Range: keyspace.FullRange.Encode(), DocumentCount: test.documentCount, TextBytes: test.textBytes}
-		s := &survey{clusterMap: current, nodes: map[clustermap.NodeID]*pb.GetStatusResponse{1: {Replicas: []*pb.ReplicaStatus{replica}}}}
-		s.replicas = map[replicaKey]*pb.ReplicaStatus{{1, 1}: replica}
+		s := &survey{clustermap.NewSurvey(map[clustermap.NodeID]*pb.GetStatusResponse{1: {Replicas: []*pb.ReplicaStatus{replica}}}), current}
 		policy, start, splitSecond := splitPolicy{}, time.Now(), never
 		for second := 0; second < 100 && splitSecond == never; second++ {
 			if test.getRate != nil {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -144,6 +145,37 @@ func TestEmptyDiskRejoinsWithBothGenerations(t *testing.T) {
 	org.requireStoredDocuments()
 	f.rollBack()
 	org.requireActiveAnswers(oldGeneration)
+}
+
+func TestClusterCheckWaitsForIndexesOfReplacedDisk(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	f.newOrganization("acme").loadDocuments(100)
+	f.buildNewGeneration()
+	node := f.Nodes[2]
+	f.plantBugs(f.Nodes[2:], fault.StallScan)
+	f.killProcesses(node)
+	requireNoError(t, os.RemoveAll(node.DataDirectory))
+	f.restartProcesses(node)
+	waitUntil(t, "only the new replica's indexes are missing", func() error {
+		cluster, err := f.api.GetCluster(t.Context())
+		if err != nil {
+			return err
+		}
+		replicas := cluster.Partitions[0].Replicas
+		unhealthy := slices.DeleteFunc(slices.Clone(replicas), func(replica client.Replica) bool { return replica.Healthy })
+		if !cluster.Control.Healthy || len(unhealthy) != 1 || unhealthy[0].Address != node.Address || unhealthy[0].State != "indexing" {
+			return fmt.Errorf("replicas are %+v", replicas)
+		}
+		return nil
+	})
+	runCommand(t, 1, "cluster", "--check", "--data-dir", f.Directory)
+
+	f.plantBugs(f.Nodes[2:])
+	f.waitUntilHealthy()
+	verification, err := f.api.VerifyGeneration(t.Context(), newGeneration)
+	if err != nil || !verification.Passed {
+		t.Fatalf("the first gate on a healthy cluster returned %+v (error %v)", verification, err)
+	}
 }
 
 // writeUntilLogsAreTruncated writes until none of nodes can send earlier records from its log.
