@@ -38,6 +38,29 @@ Wrong guesses:
 - The first chaos step killed a node and drained it while another step emptied a second disk. That is two voters of three, and the cluster
   rightly stopped. The step now counts as a lost identity, which excludes the other.
 
+## The largest organizations
+
+On 96 machines, the partitions of the largest organization decided the query capacity, so I checked their spread in the planner's model.
+Organization `i` had `n / i` partitions and sent queries in proportion, and every query searched all of them. Each organization's replicas
+were already even to within one. Their sum over organizations was not, and neither were the leaders, which answer every read barrier.
+Cells are the busiest node's load over the mean, before and after. These are estimates of a model, not measured rates.
+
+| Nodes; `n` | Searches | Barriers | Leaders of the largest organization on a node |
+| --- | --- | --- | --- |
+| 12; 24 | 1.02, 1.02 | 1.62, 1.02 | 1 to 4, then 2 |
+| 24; 12 | 1.27, 1.11 | 1.98, 1.66 | 0 to 1 |
+| 96; 49 | 1.40, 1.08 | 2.55, 1.78 | 0 to 2, then 0 to 1 |
+| 48 grown to 96; 49 | 1.34, 1.08 | 2.99, 1.60 | 0 to 2, then 0 to 1 |
+| 100; 630 | 1.06, 1.02 | 1.18, 1.01 | 5 to 8, then 6 to 7 |
+
+Growing from 48 to 96 nodes takes 899 moves instead of 831. With 49 leaders on 96 nodes, the barriers cannot be even. The weight comes from the
+map, not from measured reads: it exists at `init`, when moves are free, and does not fluctuate.
+
+Wrong guess: one weight for a leader, half for writes and half for barriers. It gave barriers of 1.80 on 96 nodes, but 2 to 10 leaders a node
+instead of 5 to 6. Ordering the goals lets the partitions of small organizations restore the counts.
+
+Replicas still do not leave a node that is slow but reachable. Routers avoid it for reads, and it passes its leadership on.
+
 ## Dead nodes and zones
 
 Replacing everything that is unreachable would answer the loss of one zone in three by copying a third of the data into the other two,

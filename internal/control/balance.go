@@ -7,10 +7,13 @@ import (
 )
 
 // Balancing improves, in this order of precedence: the zones of each group, the number of partitions
-// on each node, the spread of each organization, and the bytes on each node. No step worsens an earlier
-// criterion, so a cluster whose data does not change reaches a state in which nothing moves.
+// on each node, the spread of each organization, the estimated search load, and the bytes. No step worsens
+// an earlier criterion, so a cluster whose data does not change reaches a state in which nothing moves.
 
 const (
+	// A node gives up search load if it exceeds the mean of its zone by maxLoadExcess and by minExcessLoad.
+	maxLoadExcess = 0.1
+	minExcessLoad = 4
 	// A node gives up bytes if it exceeds the mean of its zone by maxByteExcess and by minExcessBytes.
 	maxByteExcess  = 0.2
 	minExcessBytes = 1 << 30
@@ -18,14 +21,14 @@ const (
 	minByteGain = minExcessBytes * minExcessBytes / 16
 )
 
-// gain is the decrease of the sums of squares of two loads.
+// gain is the decrease of the sums of squares of the nodes' loads.
 type gain struct {
-	org   int
-	bytes float64
+	org, search int
+	bytes       float64
 }
 
 func (g gain) compareTo(other gain) int {
-	return cmp.Or(cmp.Compare(g.org, other.org), cmp.Compare(g.bytes, other.bytes))
+	return cmp.Or(cmp.Compare(g.org, other.org), cmp.Compare(g.search, other.search), cmp.Compare(g.bytes, other.bytes))
 }
 
 func computeOrgGain(group *plannedGroup, source, target *plannedNode) int {
@@ -33,6 +36,10 @@ func computeOrgGain(group *plannedGroup, source, target *plannedNode) int {
 		return 0
 	}
 	return source.orgCounts[group.org] - target.orgCounts[group.org] - 1
+}
+
+func computeSearchGain(movedWeight int, source, target *plannedNode) int {
+	return movedWeight * (source.searchLoad - target.searchLoad - movedWeight)
 }
 
 func computeByteGain(movedBytes float64, source, target *plannedNode) float64 {
@@ -103,7 +110,7 @@ func (p *planner) shedPartition(source *plannedNode) bool {
 		// The bytes to move are the mean of those that evening the counts has yet to move.
 		idealBytes := (source.textBytes - target.textBytes) / float64(len(source.partitions)-len(target.partitions))
 		deviation := float64(group.textBytes) - idealBytes
-		candidate := gain{computeOrgGain(group, source, target), -deviation * deviation}
+		candidate := gain{computeOrgGain(group, source, target), computeSearchGain(group.searchWeight, source, target), -deviation * deviation}
 		if bestGroup == nil || cmp.Or(comparePartitionCounts(bestTarget, target), candidate.compareTo(bestGain)) > 0 {
 			bestGroup, bestTarget, bestGain = group, target, candidate
 		}
@@ -130,6 +137,9 @@ func (p *planner) balanceBySwaps() {
 			p.swapBetweenExtremes(zone, func(node *plannedNode) float64 { return float64(node.orgCounts[org]) },
 				func(heavy, light float64) bool { return heavy-light >= 2 })
 		}
+		getSearchLoad := func(node *plannedNode) float64 { return float64(node.searchLoad) }
+		meanLoad := computeMean(zone, getSearchLoad)
+		p.swapBetweenExtremes(zone, getSearchLoad, func(heavy, _ float64) bool { return heavy-meanLoad > max(maxLoadExcess*meanLoad, minExcessLoad) })
 		getBytes := func(node *plannedNode) float64 { return node.textBytes }
 		meanBytes := computeMean(zone, getBytes)
 		p.swapBetweenExtremes(zone, getBytes, func(heavy, _ float64) bool { return heavy-meanBytes > max(maxByteExcess*meanBytes, minExcessBytes) })
@@ -165,7 +175,10 @@ func (p *planner) swapPartitions(heavy, light *plannedNode) bool {
 	for _, outgoing := range listMovable(heavy, light) {
 		outgoingGain := computeOrgGain(outgoing, heavy, light)
 		for _, incoming := range incomingGroups {
-			candidate := gain{bytes: computeByteGain(float64(outgoing.textBytes)-float64(incoming.textBytes), heavy, light)}
+			candidate := gain{
+				search: computeSearchGain(outgoing.searchWeight-incoming.searchWeight, heavy, light),
+				bytes:  computeByteGain(float64(outgoing.textBytes)-float64(incoming.textBytes), heavy, light),
+			}
 			if outgoing.hasOrg != incoming.hasOrg || outgoing.org != incoming.org {
 				candidate.org = outgoingGain + computeOrgGain(incoming, light, heavy)
 			}
@@ -180,33 +193,10 @@ func (p *planner) swapPartitions(heavy, light *plannedNode) bool {
 	reason := "to balance bytes"
 	if bestGain.org > 0 {
 		reason = "to spread an organization"
+	} else if bestGain.search > 0 {
+		reason = "to balance searches"
 	}
 	p.startMove(bestOutgoing, heavy, light, reason)
 	p.startMove(bestIncoming, light, heavy, reason)
 	return true
-}
-
-// balanceLeaders changes the preferred leader, which costs no copy, where it is leaving or leads at least
-// two partitions more than another voter.
-func (p *planner) balanceLeaders() {
-	for _, group := range p.groups {
-		if !group.isSettled {
-			continue
-		}
-		current, bestIndex := p.nodesByID[group.NodeIds[0]], 0
-		best := current
-		for i, id := range group.NodeIds {
-			if node := p.nodesByID[id]; node.isAvailable() && id != group.Move.GetSourceNodeId() && (bestIndex == 0 || node.leaderCount < best.leaderCount) {
-				best, bestIndex = node, i
-			}
-		}
-		if bestIndex == 0 || !current.isLeaving && (group.isControl() || group.Move != nil || best.leaderCount+2 > current.leaderCount) {
-			continue
-		}
-		group.NodeIds[0], group.NodeIds[bestIndex] = best.Id, current.Id
-		if !group.isControl() {
-			best.leaderCount, current.leaderCount = best.leaderCount+1, current.leaderCount-1
-		}
-		p.recordChange(group, "changed the preferred leader", best.Id, current.Id)
-	}
 }

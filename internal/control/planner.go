@@ -36,9 +36,12 @@ type plannedNode struct {
 	// partitions are those in which the node is to vote.
 	partitions []*plannedGroup
 	// orgCounts counts the partitions by the hash of the organization that they share with a neighbor.
-	orgCounts                                 map[uint64]int
-	textBytes, readRate                       float64
-	leaderCount, incomingCount, outgoingCount int
+	orgCounts map[uint64]int
+	// searchLoad sums the search weights of partitions.
+	searchLoad                   int
+	leaders                      leaderLoad
+	textBytes, readRate          float64
+	incomingCount, outgoingCount int
 }
 
 func (n *plannedNode) isAvailable() bool { return n.isUp && !n.isLeaving }
@@ -52,6 +55,9 @@ type plannedGroup struct {
 	id     uint32
 	org    uint64
 	hasOrg bool
+	// searchWeight is the number of other partitions of org. Every query searches all partitions of its
+	// organization, and a larger organization sends more queries, so this estimates the partition's load.
+	searchWeight int
 }
 
 func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.ControlGroupID) }
@@ -140,7 +146,22 @@ func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *p
 			group.org, group.hasOrg = keys.Last.OrgHash, true
 		}
 	}
+	p.assignSearchWeights()
 	return p
+}
+
+func (p *planner) assignSearchWeights() {
+	partitionCounts := map[uint64]int{}
+	for _, group := range p.groups {
+		if group.hasOrg {
+			partitionCounts[group.org]++
+		}
+	}
+	for _, group := range p.groups {
+		if group.hasOrg {
+			group.searchWeight = partitionCounts[group.org] - 1
+		}
+	}
 }
 
 func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
@@ -213,7 +234,7 @@ func (p *planner) advanceMoves() {
 
 func (p *planner) measureLoads() {
 	for _, group := range p.groups[1:] {
-		p.nodesByID[group.NodeIds[0]].leaderCount++
+		p.nodesByID[group.NodeIds[0]].leaders.addGroup(group, 1)
 		for _, id := range group.NodeIds {
 			p.nodesByID[id].addPartition(group)
 		}
@@ -247,6 +268,7 @@ func (n *plannedNode) addPartition(group *plannedGroup) {
 	n.partitions, n.textBytes = append(n.partitions, group), n.textBytes+float64(group.textBytes)
 	if group.hasOrg {
 		n.orgCounts[group.org]++
+		n.searchLoad += group.searchWeight
 	}
 }
 
@@ -254,6 +276,7 @@ func (n *plannedNode) removePartition(group *plannedGroup) {
 	n.partitions = slices.DeleteFunc(n.partitions, func(other *plannedGroup) bool { return other == group })
 	if n.textBytes -= float64(group.textBytes); group.hasOrg {
 		n.orgCounts[group.org]--
+		n.searchLoad -= group.searchWeight
 	}
 }
 
@@ -322,7 +345,7 @@ func (n *plannedNode) canReceive(group *plannedGroup) bool {
 // returns nil if there is none, or if the best has to finish other moves first. With isUrgent, a node
 // with more partitions is better than waiting.
 func (p *planner) findTarget(group *plannedGroup, source *plannedNode, isUrgent bool) (target *plannedNode, conflictCount int) {
-	var best [5]int
+	var best [6]int
 	for _, zone := range p.zones {
 		zoneConflictCount, candidateCount := p.countZoneConflicts(group, zone[0], source), 0
 		for _, node := range zone {
@@ -334,12 +357,12 @@ func (p *planner) findTarget(group *plannedGroup, source *plannedNode, isUrgent 
 			}
 			candidateCount++
 			busyRank := min(node.incomingCount/p.movesPerNode, 1)
-			rank := [5]int{zoneConflictCount, len(node.partitions), busyRank, 0, int(node.textBytes)}
+			rank := [6]int{zoneConflictCount, len(node.partitions), busyRank, 0, 0, int(node.textBytes)}
 			if isUrgent {
 				rank[1], rank[2] = rank[2], rank[1]
 			}
 			if group.hasOrg {
-				rank[3] = node.orgCounts[group.org]
+				rank[3], rank[4] = node.orgCounts[group.org], node.searchLoad
 			}
 			if target == nil || slices.Compare(rank[:], best[:]) < 0 {
 				target, best = node, rank

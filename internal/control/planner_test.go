@@ -305,6 +305,35 @@ func TestPartitionsOfOneOrganizationSpreadOut(t *testing.T) {
 	}
 }
 
+func TestSearchesAndLeadersOfLargeOrganizationsSpreadOut(t *testing.T) {
+	orgs := map[string]int{}
+	for rank := 1; rank <= 24; rank++ {
+		orgs[fmt.Sprint("org", rank)] = 49 / rank
+	}
+	model := newPlannerModel(t, 48, 3, Layout{PartitionCount: 565, SplitOrgs: orgs})
+	model.addNodes(48)
+	model.runUntilStable()
+	model.expectBalance(96, 5)
+	// Each organization sends queries in proportion to its size, and each query searches all its partitions.
+	searchRates, totalRate := map[uint32]int{}, 0
+	for org, partitionCount := range orgs {
+		for _, partition := range model.m.Partitions {
+			if keyspace.DecodeRange(partition.Range).Overlaps(keyspace.GetOrgRange(org)) {
+				searchRates[partition.Id], totalRate = searchRates[partition.Id]+partitionCount, totalRate+partitionCount
+			}
+		}
+	}
+	_, greatestRate := model.getSpread(func(partition *pb.PartitionInfo, _ int) int { return searchRates[partition.Id] })
+	if mean := float64(3*totalRate) / 96; float64(greatestRate) > 1.2*mean {
+		t.Errorf("a node has a search rate of %d, and the mean is %.0f", greatestRate, mean)
+	}
+	if _, greatest := model.getSpread(func(partition *pb.PartitionInfo, i int) int {
+		return map[bool]int{true: 1}[i == 0 && keyspace.DecodeRange(partition.Range).Overlaps(keyspace.GetOrgRange("org1"))]
+	}); greatest > 1 {
+		t.Errorf("a node leads %d of the 49 partitions of the largest organization", greatest)
+	}
+}
+
 func TestBytesAreBalancedAtEqualCounts(t *testing.T) {
 	model := newPlannerModel(t, 10, 0, Layout{PartitionCount: 100})
 	totalBytes := 0
