@@ -1,4 +1,4 @@
-// Package builder turns stored texts into segments, in the node's process or in a worker process.
+// Package builder turns stored texts into segments, and merges them, in the node's process or in a worker process.
 //
 // A worker process exists so that the kernel can run it under SCHED_IDLE: it then uses only the
 // cycles that serving leaves, and shares neither the Go scheduler nor the garbage collector with

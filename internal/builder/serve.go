@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/frame"
@@ -23,6 +24,7 @@ type server struct {
 	org          string
 	entries      []segment.Entry
 	returnedFile bytes.Buffer
+	mergeInput   []byte
 }
 
 // Serve is the main loop of a worker process. It returns nil at the end of input.
@@ -44,12 +46,15 @@ func Serve(input io.Reader, output io.Writer) error {
 		}
 		var reply pb.BuilderReply
 		var err error
-		if command.ReturnsFile {
+		switch {
+		case len(command.Deleted) > 0:
+			reply.Merged, err = s.mergeSegments(&command)
+		case command.ReturnsFile:
 			s.returnedFile.Reset()
 			err = segment.WriteFile(&s.returnedFile, s.takeEntries())
 			reply.File = s.returnedFile.Bytes()
-		} else {
-			err = s.writeFile(command.OutputPath)
+		default:
+			err = writeFile(command.OutputPath, s.takeEntries())
 		}
 		if err != nil {
 			reply.Error = err.Error()
@@ -67,6 +72,9 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 			return err
 		}
 		s.scheme, s.builder = string(command.Scheme), New(scheme)
+	}
+	if len(command.MergeInput) > 0 {
+		s.mergeInput = append(slices.Grow(s.mergeInput, max(0, int(command.MergeInputBytes)-len(s.mergeInput))), command.MergeInput...)
 	}
 	if command.TextTimestamp == 0 {
 		return nil
@@ -91,8 +99,7 @@ func (s *server) takeEntries() (entries []segment.Entry) {
 }
 
 // writeFile does not sync: the node does, while the worker starts its next file.
-func (s *server) writeFile(path string) error {
-	entries := s.takeEntries()
+func writeFile(path string, entries []segment.Entry) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err

@@ -116,6 +116,12 @@ func (w *Worker) runBuild(ctx context.Context, scheme []byte, end *pb.BuilderCom
 	if err != nil {
 		return nil, err
 	}
+	reply, err := w.sendLastCommand(ctx, end)
+	return reply.GetFile(), err
+}
+
+// sendLastCommand returns the worker's reply.
+func (w *Worker) sendLastCommand(ctx context.Context, end *pb.BuilderCommand) (*pb.BuilderReply, error) {
 	if err := errors.Join(frame.WriteMessage(w.commands, end), w.commands.Flush()); err != nil {
 		return nil, err
 	}
@@ -128,7 +134,7 @@ func (w *Worker) runBuild(ctx context.Context, scheme []byte, end *pb.BuilderCom
 	if reply.Error != "" {
 		return nil, errors.New(reply.Error)
 	}
-	return reply.File, ctx.Err()
+	return &reply, ctx.Err()
 }
 
 func (w *Worker) killProcess() { _ = w.process.Process.Kill() } // It fails only if the process has ended.

@@ -1,9 +1,12 @@
 package generation
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/builder"
 )
 
 // builderIdleTimeout is how long an unused builder or worker keeps its analysis cache and buffers.
@@ -51,4 +54,22 @@ func (c *idleCache[Item]) takeIdleItems(timeout time.Duration) (taken []Item) {
 	}
 	c.items = slices.Delete(c.items, 0, len(taken))
 	return taken
+}
+
+// runWorker calls use with a low-priority worker process, which is kept for later if isReused and use succeeds.
+func (g *Generation) runWorker(timeout time.Duration, isReused bool, use func(context.Context, *builder.Worker) error) (err error) {
+	worker, found := g.indexer.workers.takeItem(g.schemeKey)
+	if !found {
+		if worker, err = builder.StartWorker(builder.LowPriority); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(g.context, timeout)
+	defer cancel()
+	if err = use(ctx, worker); err != nil || !isReused {
+		worker.Stop()
+		return err
+	}
+	g.indexer.workers.putItem(g.schemeKey, worker)
+	return nil
 }

@@ -38,6 +38,17 @@ func (x *Indexer) DeleteFiles(partition keyspace.PartitionID, isDropped func(ID)
 	return err
 }
 
+// ReleaseFiles unmaps the files of a closed generation. A request that still reads them fails, as it
+// does with a damaged segment.
+func (g *Generation) ReleaseFiles() (err error) {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	for file := range g.files {
+		err = errors.Join(err, file.Release())
+	}
+	return err
+}
+
 // loadFiles attaches the segments on disk, newest first. A file that cannot be read is deleted, and
 // the scan indexes its documents again.
 func (g *Generation) loadFiles() {

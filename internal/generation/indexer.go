@@ -42,14 +42,14 @@ type IndexerConfig struct {
 // Indexer holds the workers and builders that all generations of a node share.
 type Indexer struct {
 	IndexerConfig
-	// live runs the small rounds of serving generations, so that they never queue behind a build.
-	// bulk feeds their large ones to worker processes.
-	live, bulk, background *pool
-	offers                 offerQueue
-	builders               idleCache[*builder.Builder]
-	workers                idleCache[*builder.Worker]
-	scheduler              *scanScheduler
-	isDiskFull             atomic.Bool
+	// live runs small rounds, so that they never queue behind a scan, a merge or a gate. bulk feeds the
+	// large ones to worker processes. background runs first rounds and the gate's audits.
+	live, bulk, background, merges *pool
+	offers                         offerQueue
+	builders                       idleCache[*builder.Builder]
+	workers                        idleCache[*builder.Worker]
+	scheduler                      *scanScheduler
+	isDiskFull                     atomic.Bool
 
 	mutex       sync.Mutex
 	generations map[*Generation]struct{}
@@ -68,6 +68,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 		live:          startPool(runtime.GOMAXPROCS(0)),
 		bulk:          startPool(runtime.GOMAXPROCS(0)),
 		background:    startPool(max(1, runtime.GOMAXPROCS(0)/2)),
+		merges:        startPool(max(1, runtime.GOMAXPROCS(0)/2)),
 		generations:   map[*Generation]struct{}{},
 	}
 	x.measureDisk()
@@ -80,8 +81,8 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	return x, nil
 }
 
-// RunInBackground runs work on the goroutines that merges use, so that both together leave half of
-// the cores to requests. It returns when work has, and must not overlap with Close.
+// RunInBackground runs work on the goroutines that first rounds use, so that both together leave half
+// of the cores to requests. It returns when work has, and must not overlap with Close.
 func (x *Indexer) RunInBackground(work func()) {
 	done := make(chan struct{})
 	x.background.submitJob(func() {
@@ -135,5 +136,6 @@ func (x *Indexer) Close() {
 	x.live.close()
 	x.bulk.close()
 	x.background.close()
+	x.merges.close()
 	x.stopIdleWorkers(0)
 }

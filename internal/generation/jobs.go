@@ -24,19 +24,14 @@ type job struct {
 }
 
 func (g *Generation) submitJob(submitted job) {
-	isServing := g.GetSettings().Ready
-	target := g.indexer.background
-	if isServing && submitted.kind == roundJob {
-		target = g.indexer.live
-	} else if isServing && submitted.kind == backlogJob {
-		target = g.indexer.bulk
-	}
+	x := g.indexer
+	target := [jobKindCount]*pool{scanJob: x.background, roundJob: x.live, backlogJob: x.bulk, mergeJob: x.merges}[submitted.kind]
 	target.submitJob(func() {
 		if g.admitJob(submitted) {
 			defer g.running.Done()
 			submitted.run()
 		}
-	}, isServing)
+	}, g.GetSettings().Ready)
 }
 
 // admitJob reports whether a job may run now. Otherwise it parks the job, or discards it after Close.

@@ -174,27 +174,17 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 
 func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOutput, err error) {
 	t, g := r.tracker, r.tracker.generation
-	worker, found := g.indexer.workers.takeItem(g.schemeKey)
-	if !found {
-		if worker, err = builder.StartWorker(builder.LowPriority); err != nil {
-			return output, err
+	err = g.runWorker(workerTaskTimeout, true, func(ctx context.Context, worker *builder.Worker) error {
+		entries, err := worker.BuildSegments(ctx, g.GetSettings().Scheme, func(addText func(string, builder.Text) error) (err error) {
+			output, err = r.readTask(planned, source, func(text builder.Text) error { return addText(t.org.Name, text) })
+			return err
+		})
+		if len(entries) > 0 {
+			output.segment = entries[0].Segment
 		}
-	}
-	ctx, cancel := context.WithTimeout(g.context, workerTaskTimeout)
-	defer cancel()
-	entries, err := worker.BuildSegments(ctx, g.GetSettings().Scheme, func(addText func(string, builder.Text) error) (err error) {
-		output, err = r.readTask(planned, source, func(text builder.Text) error { return addText(t.org.Name, text) })
 		return err
 	})
-	if err != nil {
-		worker.Stop()
-		return output, err
-	}
-	g.indexer.workers.putItem(g.schemeKey, worker)
-	if len(entries) > 0 {
-		output.segment = entries[0].Segment
-	}
-	return output, nil
+	return output, err
 }
 
 // readTask passes the task's texts to addText, and returns its output except for the segment.

@@ -11,9 +11,6 @@ import (
 	"github.com/genswitch/genswitch/internal/segment"
 )
 
-// maxInlineMergeBytes is the largest merge that a round runs itself, without queuing it.
-const maxInlineMergeBytes = 256 << 10
-
 // tracker is one organization in one generation.
 type tracker struct {
 	generation   *Generation
@@ -104,43 +101,12 @@ func (t *tracker) scheduleRoundLocked() {
 	}
 }
 
-// startMerges runs or queues all merges that are due.
-func (t *tracker) startMerges() {
-	for {
-		t.mutex.Lock()
-		merge := t.index.PlanMerge()
-		t.mutex.Unlock()
-		switch {
-		case merge == nil:
-			return
-		case merge.GetInputBytes() > maxInlineMergeBytes:
-			t.generation.submitJob(job{mergeJob, func() {
-				if t.runMerge(merge) {
-					t.startMerges()
-				}
-			}})
-		case !t.runMerge(merge):
-			return
-		}
-	}
-}
-
-func (t *tracker) runMerge(merge *search.Merge) (succeeded bool) {
-	err := merge.Run()
-	t.mutex.Lock()
-	t.index.FinishMerge(merge)
-	t.publishLocked()
-	t.mutex.Unlock()
-	if err != nil {
-		t.handleIndexError(err)
-		return false
-	}
-	t.generation.addUnpersistedBytes(merge.GetInputBytes())
-	return true
-}
-
 // handleIndexError discards the corrupt segment that err names, and indexes its documents again.
 func (t *tracker) handleIndexError(err error) {
+	if t.generation.context.Err() != nil {
+		// The generation is closed, and may have released its files.
+		return
+	}
 	t.generation.indexer.Logger.Error("index failure", "directory", t.generation.directory, "org", t.org.Name, "error", err)
 	if corruption, found := errors.AsType[*segment.CorruptionError](err); found {
 		t.repairIndex(func() []search.Ordinal { return t.index.RemoveSegment(corruption.Segment) })

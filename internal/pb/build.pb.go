@@ -404,7 +404,7 @@ func (x *SegmentChunk) GetEndsFile() bool {
 }
 
 // One message from a node to a builder process. A file is a start, documents grouped by
-// organization, and an end, to which the builder replies.
+// organization, and an end, to which the builder replies. A merge is its input and an end.
 type BuilderCommand struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Starts a file.
@@ -419,7 +419,12 @@ type BuilderCommand struct {
 	// Ends the file.
 	OutputPath string `protobuf:"bytes,7,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
 	// Ends the file, which the reply then carries.
-	ReturnsFile   bool `protobuf:"varint,10,opt,name=returns_file,json=returnsFile,proto3" json:"returns_file,omitempty"`
+	ReturnsFile bool `protobuf:"varint,10,opt,name=returns_file,json=returnsFile,proto3" json:"returns_file,omitempty"`
+	// The next bytes of a segment file whose segments are to be merged, and an upper bound on its size.
+	MergeInput      []byte `protobuf:"bytes,11,opt,name=merge_input,json=mergeInput,proto3" json:"merge_input,omitempty"`
+	MergeInputBytes uint32 `protobuf:"varint,12,opt,name=merge_input_bytes,json=mergeInputBytes,proto3" json:"merge_input_bytes,omitempty"`
+	// Set with output_path to end a merge: the documents to leave out of each input.
+	Deleted       []*DocumentNumbers `protobuf:"bytes,13,rep,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,17 +515,84 @@ func (x *BuilderCommand) GetReturnsFile() bool {
 	return false
 }
 
-type BuilderReply struct {
+func (x *BuilderCommand) GetMergeInput() []byte {
+	if x != nil {
+		return x.MergeInput
+	}
+	return nil
+}
+
+func (x *BuilderCommand) GetMergeInputBytes() uint32 {
+	if x != nil {
+		return x.MergeInputBytes
+	}
+	return 0
+}
+
+func (x *BuilderCommand) GetDeleted() []*DocumentNumbers {
+	if x != nil {
+		return x.Deleted
+	}
+	return nil
+}
+
+type DocumentNumbers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
-	File          []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	Numbers       []uint32               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DocumentNumbers) Reset() {
+	*x = DocumentNumbers{}
+	mi := &file_build_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DocumentNumbers) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DocumentNumbers) ProtoMessage() {}
+
+func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DocumentNumbers.ProtoReflect.Descriptor instead.
+func (*DocumentNumbers) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DocumentNumbers) GetNumbers() []uint32 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
+type BuilderReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	File  []byte                 `protobuf:"bytes,2,opt,name=file,proto3" json:"file,omitempty"`
+	// After a merge, the new number of each document of each input.
+	Merged        []*DocumentNumbers `protobuf:"bytes,3,rep,name=merged,proto3" json:"merged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BuilderReply) Reset() {
 	*x = BuilderReply{}
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +604,7 @@ func (x *BuilderReply) String() string {
 func (*BuilderReply) ProtoMessage() {}
 
 func (x *BuilderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +617,7 @@ func (x *BuilderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderReply.ProtoReflect.Descriptor instead.
 func (*BuilderReply) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{7}
+	return file_build_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BuilderReply) GetError() string {
@@ -558,6 +630,13 @@ func (x *BuilderReply) GetError() string {
 func (x *BuilderReply) GetFile() []byte {
 	if x != nil {
 		return x.File
+	}
+	return nil
+}
+
+func (x *BuilderReply) GetMerged() []*DocumentNumbers {
+	if x != nil {
+		return x.Merged
 	}
 	return nil
 }
@@ -594,7 +673,7 @@ const file_build_proto_rawDesc = "" +
 	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"?\n" +
 	"\fSegmentChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
-	"\tends_file\x18\x02 \x01(\bR\bendsFile\"\xe4\x01\n" +
+	"\tends_file\x18\x02 \x01(\bR\bendsFile\"\xea\x02\n" +
 	"\x0eBuilderCommand\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\fR\x06scheme\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -605,10 +684,17 @@ const file_build_proto_rawDesc = "" +
 	"\voutput_path\x18\a \x01(\tR\n" +
 	"outputPath\x12!\n" +
 	"\freturns_file\x18\n" +
-	" \x01(\bR\vreturnsFile\"8\n" +
+	" \x01(\bR\vreturnsFile\x12\x1f\n" +
+	"\vmerge_input\x18\v \x01(\fR\n" +
+	"mergeInput\x12*\n" +
+	"\x11merge_input_bytes\x18\f \x01(\rR\x0fmergeInputBytes\x127\n" +
+	"\adeleted\x18\r \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\adeleted\"+\n" +
+	"\x0fDocumentNumbers\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\rR\anumbers\"o\n" +
 	"\fBuilderReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
-	"\x04file\x18\x02 \x01(\fR\x04file2\xa9\x01\n" +
+	"\x04file\x18\x02 \x01(\fR\x04file\x125\n" +
+	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2\xa9\x01\n" +
 	"\bSegments\x12L\n" +
 	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponse\x12O\n" +
 	"\fCopySegments\x12!.genswitch.v1.CopySegmentsRequest\x1a\x1a.genswitch.v1.SegmentChunk0\x01B,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
@@ -625,7 +711,7 @@ func file_build_proto_rawDescGZIP() []byte {
 	return file_build_proto_rawDescData
 }
 
-var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_build_proto_goTypes = []any{
 	(*UnitID)(nil),              // 0: genswitch.v1.UnitID
 	(*ClaimUnitRequest)(nil),    // 1: genswitch.v1.ClaimUnitRequest
@@ -634,21 +720,24 @@ var file_build_proto_goTypes = []any{
 	(*RoundInterval)(nil),       // 4: genswitch.v1.RoundInterval
 	(*SegmentChunk)(nil),        // 5: genswitch.v1.SegmentChunk
 	(*BuilderCommand)(nil),      // 6: genswitch.v1.BuilderCommand
-	(*BuilderReply)(nil),        // 7: genswitch.v1.BuilderReply
+	(*DocumentNumbers)(nil),     // 7: genswitch.v1.DocumentNumbers
+	(*BuilderReply)(nil),        // 8: genswitch.v1.BuilderReply
 }
 var file_build_proto_depIdxs = []int32{
 	0, // 0: genswitch.v1.ClaimUnitRequest.unit:type_name -> genswitch.v1.UnitID
 	0, // 1: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
 	4, // 2: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
-	1, // 3: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
-	3, // 4: genswitch.v1.Segments.CopySegments:input_type -> genswitch.v1.CopySegmentsRequest
-	2, // 5: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
-	5, // 6: genswitch.v1.Segments.CopySegments:output_type -> genswitch.v1.SegmentChunk
-	5, // [5:7] is the sub-list for method output_type
-	3, // [3:5] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 3: genswitch.v1.BuilderCommand.deleted:type_name -> genswitch.v1.DocumentNumbers
+	7, // 4: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
+	1, // 5: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
+	3, // 6: genswitch.v1.Segments.CopySegments:input_type -> genswitch.v1.CopySegmentsRequest
+	2, // 7: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
+	5, // 8: genswitch.v1.Segments.CopySegments:output_type -> genswitch.v1.SegmentChunk
+	7, // [7:9] is the sub-list for method output_type
+	5, // [5:7] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_build_proto_init() }
@@ -662,7 +751,7 @@ func file_build_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_build_proto_rawDesc), len(file_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,9 +1,9 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"io"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,13 +142,11 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 		g.Close()
 	}
 	err := r.service.indexer.DeleteFiles(r.id, func(id generation.ID) bool { return isDropped(configuration, id) })
+	for _, g := range dropped {
+		err = errors.Join(err, g.ReleaseFiles())
+	}
 	if err != nil {
 		r.service.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
-	}
-	if len(dropped) > 0 {
-		// A deleted file keeps its disk blocks until the garbage collector unmaps it.
-		clear(dropped)
-		go runtime.GC()
 	}
 }
 

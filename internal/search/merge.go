@@ -118,12 +118,15 @@ func (m *Merge) GetInputBytes() int {
 
 // Run builds the merged segment on the heap. It may run concurrently with any use of the Index. A
 // damaged input causes a *segment.CorruptionError.
-func (m *Merge) Run() error {
+func (m *Merge) Run() error { return m.RunWith(segment.Merge) }
+
+// RunWith is Run with a function that has the results of segment.Merge.
+func (m *Merge) RunWith(mergeSegments func([]segment.MergeInput) (*segment.Segment, [][]uint32, error)) error {
 	inputs := make([]segment.MergeInput, len(m.inputs))
 	for i, input := range m.inputs {
 		inputs[i] = segment.MergeInput{Segment: input.segment, Deleted: input.deleted}
 	}
-	merged, numbers, err := segment.Merge(inputs)
+	merged, numbers, err := mergeSegments(inputs)
 	if err != nil {
 		return err
 	}

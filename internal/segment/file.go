@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
@@ -43,6 +44,14 @@ func (f *File) GetPath() string { return f.path }
 
 // GetSize returns the file's size in bytes.
 func (f *File) GetSize() int { return len(f.data) }
+
+// Release replaces the mapping by inaccessible memory, so that the file's disk blocks are freed as soon
+// as it is deleted, without a garbage collection. From then on, its segments read as corrupt.
+func (f *File) Release() error {
+	_, err := unix.MmapPtr(-1, 0, unsafe.Pointer(&f.data[0]), uintptr(len(f.data)), unix.PROT_NONE, unix.MAP_FIXED|unix.MAP_PRIVATE|unix.MAP_ANON)
+	runtime.KeepAlive(f)
+	return os.NewSyscallError("mmap", err)
+}
 
 // WriteFile writes a segment file with a verbatim copy of each entry. The caller makes it durable.
 func WriteFile(w io.Writer, entries []Entry) error {
