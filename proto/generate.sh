@@ -11,3 +11,7 @@ protoc --proto_path=proto \
   --go-grpc_out=. --go-grpc_opt=module="$module" \
   --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+size+clone+equal \
   proto/*.proto
+# The gate decodes every register of the store without copying it.
+protoc --proto_path=proto --plugin=protoc-gen-go-vtproto="$(go tool -n protoc-gen-go-vtproto)" \
+  --go-vtproto_out=. --go-vtproto_opt=module="$module",features=marshal+unmarshal+unmarshal_unsafe+size+clone+equal \
+  proto/record.proto proto/store.proto

@@ -26,11 +26,11 @@ func digestDocument(entry Entry) Digest {
 }
 
 // digestRule covers one principal of one document's allow list, or of its deny list.
-func digestRule(documentHash uint64, principal string, isDeny bool) Digest {
+func digestRule(documentHash, principalHash uint64, isDeny bool) Digest {
 	if isDeny {
 		documentHash = ^documentHash
 	}
-	return Digest(mixPair(documentHash, keyspace.HashName(principal)))
+	return Digest(mixPair(documentHash, principalHash))
 }
 
 func digestMembership(orgHash uint64, member, group string) Digest {
@@ -40,10 +40,10 @@ func digestMembership(orgHash uint64, member, group string) Digest {
 // AddDocument adds a document of the store, if it is live. It returns the digest of its ACL even if not.
 func (d *Digests) AddDocument(document store.Document) (acl Digest) {
 	for _, name := range document.Acl.GetAllow() {
-		acl += digestRule(document.Key.DocumentHash, name, false)
+		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(name), false)
 	}
 	for _, name := range document.Acl.GetDeny() {
-		acl += digestRule(document.Key.DocumentHash, name, true)
+		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(name), true)
 	}
 	if document.IsLive() {
 		d.ACLs += acl
@@ -63,30 +63,48 @@ func (d *Digests) AddMembership(membership store.Membership) (digest Digest) {
 	return digest
 }
 
-// DigestACL returns the digest of the ACL that queries enforce for a document.
-func (v *View) DigestACL(ordinal Ordinal) Digest {
-	return v.digestACL(ordinal, v.org.principals.getNames())
+// nameHasher hashes the name of each principal once.
+type nameHasher struct {
+	names *nameView
+	// hashes is 0 for a name that has not been hashed.
+	hashes []uint64
 }
 
-func (v *View) digestACL(ordinal Ordinal, names *nameView) (digest Digest) {
-	document := v.GetDocument(ordinal)
-	allow, deny := document.getACL()
-	for id := range allow.listIDs {
-		digest += digestRule(document.DocumentHash, string(names.getName(id)), false)
-	}
-	for id := range deny.listIDs {
-		digest += digestRule(document.DocumentHash, string(names.getName(id)), true)
+func (v *View) newNameHasher() nameHasher {
+	names := v.org.principals.getNames()
+	return nameHasher{names, make([]uint64, names.length)}
+}
+
+func (h nameHasher) digestList(documentHash uint64, list principalList, isDeny bool) (digest Digest) {
+	for id := range list.listIDs {
+		if h.hashes[id] == 0 {
+			h.hashes[id] = keyspace.HashName(string(h.names.getName(id)))
+		}
+		digest += digestRule(documentHash, h.hashes[id], isDeny)
 	}
 	return digest
 }
 
+// DigestACLs yields each live document with the digest of the ACL that queries enforce for it.
+func (v *View) DigestACLs(yield func(Entry, Digest) bool) {
+	hasher := v.newNameHasher()
+	for ordinal := range v.GetOrdinalCount() {
+		if document := v.GetDocument(ordinal); document.TextTimestamp != 0 {
+			allow, deny := document.getACL()
+			if !yield(document.Entry, hasher.digestList(document.DocumentHash, allow, false)+hasher.digestList(document.DocumentHash, deny, true)) {
+				return
+			}
+		}
+	}
+}
+
 // ComputeDigests summarizes what queries enforce, from the entries themselves.
 func (v *View) ComputeDigests() (digests Digests) {
-	names := v.org.principals.getNames()
-	for ordinal, entry := range v.GetEntries() {
+	for entry, acl := range v.DigestACLs {
 		digests.Documents += digestDocument(entry)
-		digests.ACLs += v.digestACL(ordinal, names)
+		digests.ACLs += acl
 	}
+	names := v.org.principals.getNames()
 	for member := range v.memberships.length {
 		_, groups := v.memberships.getSlot(member)
 		for id := range principalList(groups).listIDs {

@@ -30,6 +30,18 @@ func (v *View) GetDocument(ordinal Ordinal) Document {
 	return Document{decodeEntry(id, encoded), encoded, v.org.dictionary}
 }
 
+// GetOrdinalCount returns a number above every ordinal in use.
+func (v *View) GetOrdinalCount() Ordinal { return Ordinal(v.documents.length) }
+
+// GetIdentity returns two fields of an entry, faster than GetDocument. Both are 0 if ordinal is unused.
+func (v *View) GetIdentity(ordinal Ordinal) (documentHash uint64, textTimestamp keyspace.Timestamp) {
+	if ordinal >= v.GetOrdinalCount() {
+		return 0, 0
+	}
+	id := v.documents.getValue(uint32(ordinal))
+	return id.documentHash.getValue(), id.getTextTimestamp()
+}
+
 // GetEntries yields the live documents in ordinal order.
 func (v *View) GetEntries() iter.Seq2[Ordinal, Entry] {
 	return func(yield func(Ordinal, Entry) bool) {

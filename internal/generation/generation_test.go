@@ -112,7 +112,7 @@ func (f *fixture) requireIndexEqualsStore() {
 		return nil
 	}))
 	for document := range f.pinFreshView().Index.GetDocuments() {
-		actual[string(document.ID)] += document.TextTimestamp
+		actual[document.ReadID()] += document.TextTimestamp
 	}
 	if len(expected) == 0 || !maps.Equal(actual, expected) {
 		f.Fatalf("the index has %d documents that differ from the store's %d", len(actual), len(expected))
@@ -143,7 +143,7 @@ func TestFreshViewsHoldExactlyTheirCatalogUnderEditsAndRestarts(t *testing.T) {
 			view, count := f.pinFreshView(), int64(0)
 			for document := range view.Index.GetDocuments() {
 				if count++; uint64(view.Catalog.GetDocument(catalog.Ordinal(document.Ordinal)).TextTimestamp) != document.TextTimestamp {
-					t.Errorf("the index holds %s at a text that its catalog does not", document.ID)
+					t.Errorf("the index holds %s at a text that its catalog does not", document.ReadID())
 				}
 			}
 			if count != view.Catalog.Size.DocumentCount {

@@ -67,6 +67,8 @@ func (f *pendingFile) commitAndOpen() (*segment.File, []segment.Entry, error) {
 	file, entries, err := segment.OpenFile(f.path)
 	for _, entry := range entries {
 		err = errors.Join(err, entry.Segment.Read(func() error { return nil }))
+		// The gate asks again, by when the IDs may have left the page cache.
+		entry.Segment.HasMatchingKeyHashes()
 	}
 	return file, entries, err
 }

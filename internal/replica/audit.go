@@ -50,6 +50,9 @@ func (l *mismatchList) String() string {
 }
 
 func (a *audit) compareAll(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	stored, err := a.digestStore(ctx)
 	if err != nil {
 		return err
@@ -96,8 +99,13 @@ func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, e
 	if err != nil {
 		return nil, err
 	}
-	return stored, a.snapshot.ScanDocuments(a.state.keys, func(document store.Document) error {
-		a.permissionsDigest += getDigests(document.Org).AddDocument(document)
+	var orgName string
+	var digests *catalog.Digests
+	return stored, a.snapshot.ScanDocumentsInPlace(a.state.keys, func(document store.Document) error {
+		if digests == nil || document.Org != orgName {
+			orgName, digests = document.Org, getDigests(document.Org)
+		}
+		a.permissionsDigest += digests.AddDocument(document)
 		if !document.IsLive() {
 			return nil
 		}
@@ -124,8 +132,8 @@ func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, e
 		return nil
 	}
 	enforced := map[uint64]catalog.Digest{}
-	for ordinal, entry := range view.GetEntries() {
-		enforced[entry.DocumentHash] += view.DigestACL(ordinal)
+	for entry, acl := range view.DigestACLs {
+		enforced[entry.DocumentHash] += acl
 	}
 	return a.snapshot.ScanDocuments(keyspace.GetOrgRange(name), func(document store.Document) error {
 		if document.Org == name && a.state.keys.Contains(document.Key) && document.IsLive() &&
@@ -142,16 +150,16 @@ func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, e
 // ordinals to index again.
 func (a *audit) compareGeneration(g *generation.Generation, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
 	name := g.GetSettings().Name
-	var seen bitset.BitSet
+	seen := bitset.New(uint(view.GetOrdinalCount()))
 	for indexed := range g.GetIndex(org).GetDocuments() {
 		timestamp := keyspace.Timestamp(indexed.TextTimestamp)
 		if timestamp > a.state.clock {
 			continue
 		}
-		entry := view.GetDocument(catalog.Ordinal(indexed.Ordinal))
-		if entry.TextTimestamp != timestamp || entry.DocumentHash != keyspace.HashName(string(indexed.ID)) || seen.Test(uint(indexed.Ordinal)) {
+		expectedHash, expectedTimestamp := view.GetIdentity(catalog.Ordinal(indexed.Ordinal))
+		if timestamp != expectedTimestamp || indexed.KeyHash != expectedHash || !indexed.Segment.HasMatchingKeyHashes() || seen.Test(uint(indexed.Ordinal)) {
 			a.documents.addMismatch(func() string {
-				return fmt.Sprintf("%s holds a deleted, superseded or repeated text of %q in organization %q", name, indexed.ID, org.Name)
+				return fmt.Sprintf("%s holds a deleted, superseded or repeated text of %q in organization %q", name, indexed.ReadID(), org.Name)
 			})
 			mismatched = append(mismatched, indexed.Ordinal)
 		}
@@ -159,8 +167,11 @@ func (a *audit) compareGeneration(g *generation.Generation, org *catalog.Org, vi
 	}
 	// The current view is taken after the index, so whatever has left the index is changed in it.
 	current := org.GetView()
-	for ordinal, entry := range view.GetEntries() {
-		if !seen.Test(uint(ordinal)) && current.GetDocument(ordinal).TextTimestamp == entry.TextTimestamp {
+	for ordinal := range view.GetOrdinalCount() {
+		if seen.Test(uint(ordinal)) {
+			continue
+		}
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && current.GetDocument(ordinal).TextTimestamp == entry.TextTimestamp {
 			a.documents.addMismatch(func() string {
 				return fmt.Sprintf("%s lacks %q in organization %q", name, a.readID(view, entry), org.Name)
 			})

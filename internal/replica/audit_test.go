@@ -2,12 +2,37 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/store/storetest"
 )
+
+func TestAuditNamesTheDocumentsInWhichAGenerationDiffers(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1000)
+	configuration := r.state.Load().configuration.CloneVT()
+	configuration.Revision, configuration.Generations[0].Name, configuration.Generations[0].Paused = 2, "g1", true
+	n.applyRecord(r, &pb.Record{Configuration: configuration})
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
+		storetest.NewDelete(splitOrg, "300", 2), storetest.NewPut(splitOrg, "600", 2, "edited", nil),
+	}})
+	current := r.state.Load()
+	captured := r.captureCheckpoint(1, current)
+	defer func() { storetest.Check(t, captured.snapshot.Close()) }()
+
+	audit := &audit{checkpoint: captured, generations: []*generation.Generation{current.generations[1]}}
+	storetest.Check(t, audit.compareAll(t.Context()))
+	expected := []string{
+		`g1 holds a deleted, superseded or repeated text of "300" in organization "acme"`,
+		`g1 holds a deleted, superseded or repeated text of "600" in organization "acme"`,
+	}
+	if actual := slices.Sorted(slices.Values(audit.documents.listed)); !slices.Equal(actual, expected) || audit.isCatalogDamaged {
+		t.Errorf("mismatches=%q, expected %q; isCatalogDamaged=%t", actual, expected, audit.isCatalogDamaged)
+	}
+}
 
 // BenchmarkAudit compares a store and two generations, which are the same one twice.
 func BenchmarkAudit(b *testing.B) {

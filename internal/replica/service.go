@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/apierror"
@@ -57,8 +56,6 @@ type Service struct {
 	indexer *generation.Indexer
 	cache   *resultCache // nil if disabled
 	limiter *requestLimiter
-	// auditSlots limits a gate to a quarter of the cores, of the half that background work shares.
-	auditSlots *semaphore.Weighted
 
 	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
 	rangeMutex sync.Mutex
@@ -91,8 +88,7 @@ func Open(config Config) (*Service, error) {
 	}
 	s := &Service{
 		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newRequestLimiter(int64(max(2, runtime.GOMAXPROCS(0)))),
-		auditSlots: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4))),
-		replicas:   map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
+		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.runSweeper)
 	return s, nil

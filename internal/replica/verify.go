@@ -31,10 +31,7 @@ func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no state of verification %d on this node", r.id, request.VerificationId)
 		}
 		audit := &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}
-		if err = s.auditSlots.Acquire(ctx, 1); err == nil {
-			s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
-			s.auditSlots.Release(1)
-		}
+		s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
 		r.checkpoints.releaseCheckpoint(captured)
 		if err != nil {
 			return nil, err

@@ -178,7 +178,7 @@ func (s modelState) checkDocuments(t *testing.T) {
 		for actual := range view.GetDocuments() {
 			documentCount++
 			expected := s.documents[actual.Ordinal]
-			if string(actual.ID) != expected.ID || actual.TextTimestamp != expected.timestamp || actual.KeyHash != ^expected.timestamp {
+			if actual.ReadID() != expected.ID || actual.TextTimestamp != expected.timestamp || actual.KeyHash != ^expected.timestamp {
 				t.Fatalf("document=%+v, expected ID=%q, timestamp=%d", actual, expected.ID, expected.timestamp)
 			}
 		}

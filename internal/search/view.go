@@ -18,11 +18,21 @@ type View struct {
 	tableError error
 }
 
+// documentBatchSize is the number of documents that GetDocuments reads in one call of ReadTable.
+const documentBatchSize = 256
+
 // Document identifies a live document.
 type Document struct {
 	Ordinal                Ordinal
-	ID                     []byte // valid until the iteration continues
+	number                 uint32
 	KeyHash, TextTimestamp uint64
+	Segment                *segment.Segment
+}
+
+// ReadID returns the document's ID, or "" if its segment is unreadable.
+func (d Document) ReadID() (id string) {
+	_ = d.Segment.ReadTable(func() { id = string(d.Segment.GetID(int(d.number))) }) // An error leaves id empty.
+	return id
 }
 
 // GetSegments returns the view's segments.
@@ -32,21 +42,26 @@ func (v *View) GetSegments() iter.Seq[*segment.Segment] { return slices.Values(v
 // of a segment that turns out to be unreadable.
 func (v *View) GetDocuments() iter.Seq[Document] {
 	return func(yield func(Document) bool) {
-		var next Document
+		for _, s := range v.sources {
+			s.PrefetchIdentities()
+		}
+		batch := make([]Document, 0, min(documentBatchSize, v.counts.Documents))
 		for _, s := range v.segments {
-			s.segment.PrefetchTable()
-			for i, ordinal := range s.ordinals {
-				if !s.isLive(uint32(i)) {
-					continue
-				}
+			for next := 0; next < len(s.ordinals); {
 				err := s.segment.ReadTable(func() {
-					next = Document{ordinal, append(next.ID[:0], s.segment.GetID(i)...), s.segment.GetKeyHash(i), s.segment.GetTextTimestamp(i)}
+					for batch = batch[:0]; next < len(s.ordinals) && len(batch) < documentBatchSize; next++ {
+						if s.isLive(uint32(next)) {
+							batch = append(batch, Document{s.ordinals[next], uint32(next), s.segment.GetKeyHash(next), s.segment.GetTextTimestamp(next), s.segment})
+						}
+					}
 				})
 				if err != nil {
 					break
 				}
-				if !yield(next) {
-					return
+				for _, document := range batch {
+					if !yield(document) {
+						return
+					}
 				}
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"runtime"
 
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/keyspace"
 )
 
 // Bytes per document in each fixed-width column of the document table.
@@ -109,6 +110,22 @@ func (s *Segment) GetKeyHash(document int) uint64 {
 	keyHash := getUint64(s.documents.identities, 2*document)
 	runtime.KeepAlive(s)
 	return keyHash
+}
+
+// HasMatchingKeyHashes reports whether the table is readable and each key hash is that of its
+// document's ID. Only the first call reads the IDs, which are spread over the largest part of the table.
+func (s *Segment) HasMatchingKeyHashes() bool {
+	s.keyHashCheck.Do(func() {
+		s.file.prefetchRange(s.fileOffset, len(s.data)-len(s.postings))
+		matchCount := 0
+		err := s.ReadTable(func() {
+			for matchCount < s.documents.count && s.GetKeyHash(matchCount) == keyspace.HashName(string(s.GetID(matchCount))) {
+				matchCount++
+			}
+		})
+		s.hasMatchingKeyHashes = err == nil && matchCount == s.documents.count
+	})
+	return s.hasMatchingKeyHashes
 }
 
 // GetTextTimestamp returns the document's Document.TextTimestamp.

@@ -52,8 +52,10 @@ type Segment struct {
 	dictionary dictionary
 	postings   []byte // extends to the end of data
 
-	verification      sync.Once
-	verificationError error // written once, under verification
+	verification         sync.Once
+	verificationError    error // written once, under verification
+	keyHashCheck         sync.Once
+	hasMatchingKeyHashes bool // written once, under keyHashCheck
 }
 
 // CorruptionError reports that stored bytes are damaged.
@@ -121,8 +123,11 @@ func (s *Segment) GetTotals() Counts { return s.totals }
 
 func (s *Segment) prefetchAll() { s.file.prefetchRange(s.fileOffset, len(s.data)) }
 
-// PrefetchTable should precede a pass over all documents, since a mapped file has no readahead.
-func (s *Segment) PrefetchTable() { s.file.prefetchRange(s.fileOffset, len(s.data)-len(s.postings)) }
+// PrefetchIdentities should precede a pass over all key hashes and text timestamps, since a mapped file
+// has no readahead.
+func (s *Segment) PrefetchIdentities() {
+	s.file.prefetchRange(s.fileOffset+headerSize, len(s.documents.identities))
+}
 
 // Verify recomputes the checksum of the whole segment, and returns a *CorruptionError if it differs.
 func (s *Segment) Verify() error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -137,19 +138,42 @@ func (r Reader) BuildPut(document Document) (*pb.Operation, error) {
 // ScanDocuments visits every document of keys in key order, tombstones included. visit must not
 // retain StoredDocument, whose buffers are reused.
 func (r Reader) ScanDocuments(keys keyspace.Range, visit func(Document) error) error {
+	return r.scanDocuments(keys, false, visit)
+}
+
+// ScanDocumentsInPlace is ScanDocuments without allocations. Of a document, visit may retain only Org:
+// its other strings point into a block of the store.
+func (r Reader) ScanDocumentsInPlace(keys keyspace.Range, visit func(Document) error) error {
+	return r.scanDocuments(keys, true, visit)
+}
+
+// inPlaceDocument is decoded without copying its strings and bytes.
+type inPlaceDocument struct{ *pb.StoredDocument }
+
+func (d inPlaceDocument) UnmarshalVT(value []byte) error { return d.UnmarshalVTUnsafe(value) }
+
+func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Document) error) error {
 	var orgName string
 	stored, acl := &pb.StoredDocument{}, &pb.ACL{}
+	var output message = stored
+	if isInPlace {
+		output = inPlaceDocument{stored}
+	}
 	return r.scanSpan(getRangeSpan(tableDocuments, keys), func(key, value []byte) error {
 		var org, id []byte
 		*acl = pb.ACL{Allow: acl.Allow[:0], Deny: acl.Deny[:0]}
 		*stored = pb.StoredDocument{TextDigest: stored.TextDigest[:0], Attributes: stored.Attributes[:0], Acl: acl}
-		if err := errors.Join(decodeRegisterKey(key, &org, &id), decodeMessage(value, stored)); err != nil {
+		if err := errors.Join(decodeRegisterKey(key, &org, &id), decodeMessage(value, output)); err != nil {
 			return err
 		}
 		if orgName != string(org) {
 			orgName = string(org)
 		}
-		return visit(Document{decodeKeyPrefix(key), orgName, string(id), stored})
+		document := Document{decodeKeyPrefix(key), orgName, unsafe.String(unsafe.SliceData(id), len(id)), stored}
+		if !isInPlace {
+			document.ID = string(id)
+		}
+		return visit(document)
 	})
 }
 
