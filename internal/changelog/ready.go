@@ -72,6 +72,7 @@ func (g *Group) writeAppend(message *raftpb.Message) {
 	if message.Term != nil {
 		mustWrite = mustWrite || message.GetTerm() != g.state.Term || message.GetVote() != g.state.Vote
 		g.state.Term, g.state.Vote, g.state.CommitIndex = message.GetTerm(), message.GetVote(), message.GetCommit()
+		g.cancelObsoleteSnapshot()
 	}
 	var snapshot *incomingSnapshot
 	if hasSnapshot {

@@ -21,16 +21,28 @@ type raftService struct {
 	host *Host
 }
 
-// Send returns when the host stops, even if the sender is idle, so that the server can stop too.
-func (s raftService) Send(stream pb.Raft_SendServer) error {
+// receiveUnlessCanceled runs receive, which reads from a server stream, until ctx ends. The handler must
+// then return, since nothing else on the server interrupts Recv.
+func receiveUnlessCanceled[Value any](ctx context.Context, receive func() (Value, error)) (none Value, _ error) {
+	var value Value
 	ended := make(chan error, 1)
-	go func() { ended <- s.receiveBatches(stream) }()
+	go func() {
+		var err error
+		value, err = receive()
+		ended <- err
+	}()
 	select {
 	case err := <-ended:
-		return err
-	case <-s.host.context.Done():
-		return errHostStopped
+		return value, err
+	case <-ctx.Done():
+		return none, ctx.Err()
 	}
+}
+
+// Send returns when the host stops, even if the sender is idle, so that the server can stop too.
+func (s raftService) Send(stream pb.Raft_SendServer) error {
+	_, err := receiveUnlessCanceled(s.host.context, func() (any, error) { return nil, s.receiveBatches(stream) })
+	return err
 }
 
 func (s raftService) receiveBatches(stream pb.Raft_SendServer) error {
@@ -65,9 +77,6 @@ func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error
 		return apierror.New(apierror.ReplicaNotReady, "the node has no member %x of group %d", header.ToMemberId, header.GroupId)
 	}
 	err = group.receiveSnapshot(header, func() ([]byte, error) {
-		if err := group.context.Err(); err != nil {
-			return nil, err
-		}
 		chunk, err := stream.Recv()
 		return chunk.GetData(), err
 	})

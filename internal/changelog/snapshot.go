@@ -29,6 +29,8 @@ type incomingSnapshot struct {
 	header *pb.RaftSnapshotHeader
 	// isAccepted means that the replica's state refers to the file.
 	isAccepted bool
+	// cancelTransfer has no effect once the file is complete.
+	cancelTransfer context.CancelFunc
 }
 
 // startSnapshotTransfer answers Raft's request to send a snapshot to recipient.
@@ -138,17 +140,19 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	default:
 		return apierror.New(apierror.Overloaded, "the node is receiving %d snapshots", maxConcurrentSnapshots)
 	}
-	sender, snapshot := memberID(header.FromMemberId), &incomingSnapshot{id: drawNonzeroBits(64), header: header}
+	ctx, cancel := context.WithCancel(g.context)
+	defer cancel()
+	sender, snapshot := memberID(header.FromMemberId), &incomingSnapshot{id: drawNonzeroBits(64), header: header, cancelTransfer: cancel}
 	isStarted := false
 	g.update(func() {
-		if isStarted = g.incomingSnapshot == nil && g.acceptsMessagesFrom(sender); isStarted {
+		if isStarted = g.incomingSnapshot == nil && header.LeaderTerm >= g.state.Term && g.acceptsMessagesFrom(sender); isStarted {
 			g.incomingSnapshot = snapshot
 		}
 	})
 	if !isStarted {
 		return g.newNotReadyError("accepts no snapshot now")
 	}
-	err := g.host.writeSnapshotFile(snapshot.id, readChunk, g.reserveSnapshot)
+	err := g.host.writeSnapshotFile(snapshot.id, func() ([]byte, error) { return receiveUnlessCanceled(ctx, readChunk) }, g.reserveSnapshot)
 	g.update(func() {
 		if err == nil && g.acceptsMessagesFrom(sender) {
 			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
@@ -164,6 +168,14 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 		g.host.discardSnapshotFile(snapshot.id)
 	}
 	return err
+}
+
+// cancelObsoleteSnapshot ends a transfer from an earlier term, which Raft would ignore. If its sender is
+// paused, the stream stays open for minutes, and no snapshot of the new leader is accepted meanwhile.
+func (g *Group) cancelObsoleteSnapshot() {
+	if snapshot := g.incomingSnapshot; snapshot != nil && snapshot.header.LeaderTerm < g.state.Term {
+		snapshot.cancelTransfer()
+	}
 }
 
 // acceptSnapshot records that Raft has replaced its log by the incoming snapshot. The replica may
