@@ -4,6 +4,7 @@ package apierror
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -60,9 +61,9 @@ func New(code Code, format string, arguments ...any) *Error {
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
 
-// GRPCStatus encodes e for the wire.
+// GRPCStatus encodes e for the wire. gRPC would drop the code with a message that is not UTF-8.
 func (e *Error) GRPCStatus() *status.Status {
-	plain := status.New(codes.Aborted, e.Detail)
+	plain := status.New(codes.Aborted, strings.ToValidUTF8(e.Detail, "\uFFFD"))
 	detailed, err := plain.WithDetails(&pb.ErrorDetail{Code: string(e.Code), LeaderNodeId: e.LeaderNodeID})
 	if err != nil {
 		return plain

@@ -10,17 +10,21 @@ import (
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf8"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
-// echoServer returns the query as a generation name, and panics on an empty one.
+// echoServer returns the query as a generation name, refuses an invalid one, and panics on an empty one.
 type echoServer struct{ pb.UnimplementedDataServer }
 
 func (echoServer) Search(_ context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
 	if request.Query == "" {
 		panic("empty query")
+	}
+	if !utf8.ValidString(request.Query) {
+		return nil, apierror.New(apierror.InvalidRequest, "%s is not UTF-8", request.Query)
 	}
 	return &pb.SearchResponse{GenerationName: request.Query}, nil
 }
@@ -118,5 +122,13 @@ func TestHandlerPanicFailsOnlyItsRequest(t *testing.T) {
 	}
 	if _, err := callEcho(t, credentials, address, "x"); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// gRPC drops the details of a status whose message is not UTF-8.
+func TestErrorKeepsItsCodeWithAnyDetail(t *testing.T) {
+	credentials := createTestCredentials(t)
+	if _, err := callEcho(t, credentials, startEchoServer(t, credentials), "\xff"); !apierror.HasCode(err, apierror.InvalidRequest) {
+		t.Fatalf("error is %v, expected invalid_request", err)
 	}
 }
