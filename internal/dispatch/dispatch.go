@@ -78,40 +78,22 @@ type attemptResult[Reply any] struct {
 	err   *apierror.Error
 }
 
-// attemptSet runs the attempts of one call, at most one on each node at a time. Only the calling
-// goroutine uses its methods.
-type attemptSet[Reply any] struct {
-	dispatcher *Dispatcher
-	traffic    transport.Traffic
-	call       func(context.Context, grpc.ClientConnInterface) (Reply, error)
-	results    chan attemptResult[Reply]
-	// running is in the order of starting.
-	running []clustermap.Node
-}
-
-// startAttempt starts an attempt, whose result is dropped once ctx ends.
-func (s *attemptSet[Reply]) startAttempt(ctx context.Context, node clustermap.Node) {
-	s.running = append(s.running, node)
-	peer := s.dispatcher.getPeer(node.ID)
-	peer.runningCount.Add(1)
-	go func() {
-		result := attemptResult[Reply]{node: node}
-		connection, err := s.dispatcher.pool.DialMultiplexed(node.Address, s.traffic)
-		if err == nil {
-			result.reply, err = s.call(ctx, connection)
+// runAttempt calls node, and suspects it if it is unavailable.
+func runAttempt[Reply any](ctx context.Context, d *Dispatcher, node clustermap.Node, traffic transport.Traffic,
+	call func(context.Context, grpc.ClientConnInterface) (Reply, error),
+) attemptResult[Reply] {
+	result := attemptResult[Reply]{node: node}
+	connection, err := d.pool.DialMultiplexed(node.Address, traffic)
+	if err == nil {
+		result.reply, err = call(ctx, connection)
+	}
+	if err != nil {
+		result.err = apierror.Convert(err)
+		if result.err.Code == apierror.Unavailable && ctx.Err() == nil {
+			d.suspectNode(node)
 		}
-		peer.runningCount.Add(-1)
-		if err != nil {
-			result.err = apierror.Convert(err)
-			if result.err.Code == apierror.Unavailable && ctx.Err() == nil {
-				s.dispatcher.suspectNode(node)
-			}
-		}
-		select {
-		case s.results <- result:
-		case <-ctx.Done():
-		}
-	}()
+	}
+	return result
 }
 
 // buildTimeoutError reports a call that ended without a conclusive reply.

@@ -45,10 +45,15 @@ func CallControl[Reply any](ctx context.Context, d *Dispatcher, call func(contex
 		})
 }
 
-// leaderCall is the state of one CallLeader or CallControl.
+// leaderCall is the state of one CallLeader or CallControl. Only the calling goroutine uses its methods.
 type leaderCall[Reply any] struct {
-	attemptSet[Reply]
-	id keyspace.PartitionID
+	dispatcher *Dispatcher
+	id         keyspace.PartitionID
+	traffic    transport.Traffic
+	call       func(context.Context, grpc.ClientConnInterface) (Reply, error)
+	results    chan attemptResult[Reply]
+	// running holds the nodes that have an attempt, at most one each.
+	running []clustermap.Node
 	// failed holds the nodes that refused since the last retry delay.
 	failed []clustermap.Node
 }
@@ -56,8 +61,7 @@ type leaderCall[Reply any] struct {
 func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID, traffic transport.Traffic,
 	call func(context.Context, grpc.ClientConnInterface) (Reply, error),
 ) (Reply, error) {
-	c := leaderCall[Reply]{id: id,
-		attemptSet: attemptSet[Reply]{dispatcher: d, traffic: traffic, call: call, results: make(chan attemptResult[Reply], 1)}}
+	c := leaderCall[Reply]{dispatcher: d, id: id, traffic: traffic, call: call, results: make(chan attemptResult[Reply], 1)}
 	var (
 		none           Reply
 		lastErr        *apierror.Error
@@ -142,6 +146,21 @@ func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clu
 		c.startAttempt(ctx, node)
 	}
 	return found
+}
+
+// startAttempt starts an attempt, whose result is dropped once ctx ends.
+func (c *leaderCall[Reply]) startAttempt(ctx context.Context, node clustermap.Node) {
+	c.running = append(c.running, node)
+	peer := c.dispatcher.getPeer(node.ID)
+	peer.runningCount.Add(1)
+	go func() {
+		result := runAttempt(ctx, c.dispatcher, node, c.traffic, c.call)
+		peer.runningCount.Add(-1)
+		select {
+		case c.results <- result:
+		case <-ctx.Done():
+		}
+	}()
 }
 
 func (d *Dispatcher) recordLeader(id keyspace.PartitionID, leader clustermap.NodeID) {

@@ -15,6 +15,11 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// suspectedLoad ranks a suspected node behind any other.
 	suspectedLoad = 1 << 40
+	// loadReportLifetime is the time over which a reported load fades to 0, so that a node that was
+	// avoided is tried again.
+	loadReportLifetime = 500 * time.Millisecond
+	// loadNoise is the range of a random addend that keeps routers from all choosing the same node.
+	loadNoise = 0.9
 )
 
 // peer is what a Dispatcher knows of one node.
@@ -22,6 +27,32 @@ type peer struct {
 	runningCount atomic.Int64
 	// suspected is true from a failure until the node answers a probe.
 	suspected atomic.Bool
+	// reportedLoad holds the bits of the last Batch.NodeLoad, and reportTime its arrival since processStartTime.
+	reportedLoad atomic.Uint32
+	reportTime   atomic.Int64
+}
+
+var processStartTime = time.Now()
+
+func (p *peer) recordLoad(load float32) {
+	if load > 0 {
+		p.reportedLoad.Store(math.Float32bits(load))
+		p.reportTime.Store(int64(time.Since(processStartTime)))
+	}
+}
+
+// estimateLoad adds this Dispatcher's calls to the node's report. With many routers, each has too
+// few calls running to tell a busy node.
+func (p *peer) estimateLoad() float64 {
+	load := float64(p.runningCount.Load())
+	if reported := math.Float32frombits(p.reportedLoad.Load()); reported > 0 {
+		age := time.Since(processStartTime) - time.Duration(p.reportTime.Load())
+		load += float64(reported) * max(0, 1-float64(age)/float64(loadReportLifetime))
+	}
+	if p.suspected.Load() {
+		load += suspectedLoad
+	}
+	return load
 }
 
 func (d *Dispatcher) getPeer(id clustermap.NodeID) *peer {
@@ -59,21 +90,14 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 	}()
 }
 
-// chooseNode returns the least loaded of replicas that is in neither list. Ties are broken at random.
+// chooseNode returns the least loaded of replicas that is in neither list.
 func (d *Dispatcher) chooseNode(replicas, running, failed []clustermap.Node) (best clustermap.Node, found bool) {
-	bestLoad := int64(math.MaxInt64)
-	offset := rand.IntN(len(replicas))
-	for i := range replicas {
-		node := replicas[(offset+i)%len(replicas)]
+	bestLoad := math.Inf(1)
+	for _, node := range replicas {
 		if slices.Contains(running, node) || slices.Contains(failed, node) {
 			continue
 		}
-		peer := d.getPeer(node.ID)
-		load := peer.runningCount.Load()
-		if peer.suspected.Load() {
-			load += suspectedLoad
-		}
-		if load < bestLoad {
+		if load := d.getPeer(node.ID).estimateLoad() + loadNoise*rand.Float64(); load < bestLoad {
 			best, bestLoad, found = node, load, true
 		}
 	}
