@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"context"
+	"math"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -79,7 +80,9 @@ type fixture struct {
 	leader atomic.Uint64
 }
 
-// startFixture starts the nodes 1 to 3, of which 1 leads.
+const partitionCount = 2 * maxBatchTargetCount
+
+// startFixture starts the nodes 1 to 3, each with a replica of every partition. Node 1 leads.
 func startFixture(t *testing.T) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, nodes: map[uint64]*fakeNode{}}
@@ -87,6 +90,14 @@ func startFixture(t *testing.T) *fixture {
 	credentials := transporttest.CreateCredentials(t)
 	placement := &pb.Placement{NodeIds: []uint64{1, 2, 3}}
 	encoded := &pb.ClusterMap{Control: placement, Partitions: []*pb.PartitionInfo{{Id: 1, Range: keyspace.FullRange.Encode(), Placement: placement}}}
+	encoded.Partitions[0].Range.Last = keyspace.Key{OrgHash: 0, DocumentHash: math.MaxUint64}.Encode()
+	for id := uint64(2); id <= partitionCount; id++ {
+		keys := keyspace.Range{First: keyspace.Key{OrgHash: id - 1}, Last: keyspace.Key{OrgHash: id - 1, DocumentHash: math.MaxUint64}}
+		if id == partitionCount {
+			keys.Last = keyspace.FullRange.Last
+		}
+		encoded.Partitions = append(encoded.Partitions, &pb.PartitionInfo{Id: uint32(id), Range: keys.Encode(), Placement: placement})
+	}
 	for _, id := range placement.NodeIds {
 		node := &fakeNode{id: id, leader: &f.leader}
 		f.nodes[id] = node

@@ -972,6 +972,8 @@ type SearchRequest struct {
 	After      *SearchAfter `protobuf:"bytes,14,opt,name=after,proto3" json:"after,omitempty"`
 	// Return text references in place of titles and snippets.
 	DeferTexts bool `protobuf:"varint,15,opt,name=defer_texts,json=deferTexts,proto3" json:"defer_texts,omitempty"`
+	// Hits that score below this may be left out, also from has_more.
+	MinScore float64 `protobuf:"fixed64,16,opt,name=min_score,json=minScore,proto3" json:"min_score,omitempty"`
 	// Neither read nor fill the result cache.
 	BypassCache bool `protobuf:"varint,40,opt,name=bypass_cache,json=bypassCache,proto3" json:"bypass_cache,omitempty"`
 	// If unset, hits are ordered by score.
@@ -1114,6 +1116,13 @@ func (x *SearchRequest) GetDeferTexts() bool {
 		return x.DeferTexts
 	}
 	return false
+}
+
+func (x *SearchRequest) GetMinScore() float64 {
+	if x != nil {
+		return x.MinScore
+	}
+	return 0
 }
 
 func (x *SearchRequest) GetBypassCache() bool {
@@ -1335,6 +1344,8 @@ type SearchResponse struct {
 	Revision uint64 `protobuf:"fixed64,9,opt,name=revision,proto3" json:"revision,omitempty"`
 	// At or after the last ACL write of each of its live documents.
 	AclRevision uint64 `protobuf:"fixed64,10,opt,name=acl_revision,json=aclRevision,proto3" json:"acl_revision,omitempty"`
+	// With statistics_only: the statistics show that no document of the partition matches.
+	HasNoMatch bool `protobuf:"varint,11,opt,name=has_no_match,json=hasNoMatch,proto3" json:"has_no_match,omitempty"`
 	// With count_total, the number of readable matches that pass the filter, on all pages.
 	Total         uint64 `protobuf:"varint,50,opt,name=total,proto3" json:"total,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1441,6 +1452,13 @@ func (x *SearchResponse) GetAclRevision() uint64 {
 	return 0
 }
 
+func (x *SearchResponse) GetHasNoMatch() bool {
+	if x != nil {
+		return x.HasNoMatch
+	}
+	return false
+}
+
 func (x *SearchResponse) GetTotal() uint64 {
 	if x != nil {
 		return x.Total
@@ -1448,21 +1466,285 @@ func (x *SearchResponse) GetTotal() uint64 {
 	return 0
 }
 
-type FetchTextsRequest struct {
+type PartitionRead struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// If not 0, a replica that has applied this log index answers without a read barrier.
+	MinAppliedIndex uint64 `protobuf:"varint,2,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PartitionRead) Reset() {
+	*x = PartitionRead{}
+	mi := &file_data_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionRead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionRead) ProtoMessage() {}
+
+func (x *PartitionRead) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionRead.ProtoReflect.Descriptor instead.
+func (*PartitionRead) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *PartitionRead) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *PartitionRead) GetMinAppliedIndex() uint64 {
+	if x != nil {
+		return x.MinAppliedIndex
+	}
+	return 0
+}
+
+type SearchPartitionsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its partition_id is ignored.
+	Search        *SearchRequest   `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
+	Partitions    []*PartitionRead `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchPartitionsRequest) Reset() {
+	*x = SearchPartitionsRequest{}
+	mi := &file_data_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchPartitionsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchPartitionsRequest) ProtoMessage() {}
+
+func (x *SearchPartitionsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchPartitionsRequest.ProtoReflect.Descriptor instead.
+func (*SearchPartitionsRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *SearchPartitionsRequest) GetSearch() *SearchRequest {
+	if x != nil {
+		return x.Search
+	}
+	return nil
+}
+
+func (x *SearchPartitionsRequest) GetPartitions() []*PartitionRead {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+type PartitionAnswer struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Response *SearchResponse        `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	// The response reflects the log at least up to this index, which includes all that the barrier waited for.
+	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionAnswer) Reset() {
+	*x = PartitionAnswer{}
+	mi := &file_data_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionAnswer) ProtoMessage() {}
+
+func (x *PartitionAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionAnswer.ProtoReflect.Descriptor instead.
+func (*PartitionAnswer) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *PartitionAnswer) GetResponse() *SearchResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *PartitionAnswer) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+type SearchPartitionsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One for each partition.
+	Answers []*PartitionAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
+	// The recent mean number of concurrent searches on the node.
+	NodeLoad      float32 `protobuf:"fixed32,2,opt,name=node_load,json=nodeLoad,proto3" json:"node_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SearchPartitionsResponse) Reset() {
+	*x = SearchPartitionsResponse{}
+	mi := &file_data_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SearchPartitionsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SearchPartitionsResponse) ProtoMessage() {}
+
+func (x *SearchPartitionsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SearchPartitionsResponse.ProtoReflect.Descriptor instead.
+func (*SearchPartitionsResponse) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *SearchPartitionsResponse) GetAnswers() []*PartitionAnswer {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
+func (x *SearchPartitionsResponse) GetNodeLoad() float32 {
+	if x != nil {
+		return x.NodeLoad
+	}
+	return 0
+}
+
+type PartitionTexts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Texts         []*TextReference       `protobuf:"bytes,2,rep,name=texts,proto3" json:"texts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionTexts) Reset() {
+	*x = PartitionTexts{}
+	mi := &file_data_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionTexts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionTexts) ProtoMessage() {}
+
+func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionTexts.ProtoReflect.Descriptor instead.
+func (*PartitionTexts) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *PartitionTexts) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *PartitionTexts) GetTexts() []*TextReference {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
+type FetchTextsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Partitions    []*PartitionTexts      `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	Org           string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
 	GenerationId  uint64                 `protobuf:"varint,3,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	Query         string                 `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
 	Snippets      bool                   `protobuf:"varint,5,opt,name=snippets,proto3" json:"snippets,omitempty"`
-	Texts         []*TextReference       `protobuf:"bytes,6,rep,name=texts,proto3" json:"texts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchTextsRequest) Reset() {
 	*x = FetchTextsRequest{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1756,7 @@ func (x *FetchTextsRequest) String() string {
 func (*FetchTextsRequest) ProtoMessage() {}
 
 func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,14 +1769,14 @@ func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *FetchTextsRequest) GetPartitionId() uint32 {
+func (x *FetchTextsRequest) GetPartitions() []*PartitionTexts {
 	if x != nil {
-		return x.PartitionId
+		return x.Partitions
 	}
-	return 0
+	return nil
 }
 
 func (x *FetchTextsRequest) GetOrg() string {
@@ -1525,16 +1807,9 @@ func (x *FetchTextsRequest) GetSnippets() bool {
 	return false
 }
 
-func (x *FetchTextsRequest) GetTexts() []*TextReference {
-	if x != nil {
-		return x.Texts
-	}
-	return nil
-}
-
 type FetchTextsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The title and the snippet of each text.
+	// The title and the snippet of each text, in the order of the request.
 	Hits          []*Hit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1542,7 +1817,7 @@ type FetchTextsResponse struct {
 
 func (x *FetchTextsResponse) Reset() {
 	*x = FetchTextsResponse{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1554,7 +1829,7 @@ func (x *FetchTextsResponse) String() string {
 func (*FetchTextsResponse) ProtoMessage() {}
 
 func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1567,7 +1842,7 @@ func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
 func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *FetchTextsResponse) GetHits() []*Hit {
@@ -1595,7 +1870,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1607,7 +1882,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1620,7 +1895,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadChangesRequest) GetPartitionId() uint32 {
@@ -1677,7 +1952,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1689,7 +1964,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1702,7 +1977,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Change) GetTimestamp() uint64 {
@@ -1740,7 +2015,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1752,7 +2027,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1765,7 +2040,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReadChangesResponse) GetRange() *KeyRange {
@@ -1810,7 +2085,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +2097,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2110,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -1882,7 +2157,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1894,7 +2169,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1907,7 +2182,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -1927,7 +2202,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2214,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2227,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -1979,7 +2254,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2266,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2279,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -2067,7 +2342,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2079,7 +2354,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2092,7 +2367,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -2152,7 +2427,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2164,7 +2439,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2177,7 +2452,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{32}
 }
 
 type GenerationStatus struct {
@@ -2198,7 +2473,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2210,7 +2485,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2223,7 +2498,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -2300,7 +2575,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2312,7 +2587,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2325,7 +2600,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -2396,7 +2671,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2408,7 +2683,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2421,7 +2696,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -2455,7 +2730,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2467,7 +2742,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2480,7 +2755,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetErasureRequest) GetPartitionId() uint32 {
@@ -2506,7 +2781,7 @@ type GetErasureResponse struct {
 
 func (x *GetErasureResponse) Reset() {
 	*x = GetErasureResponse{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2518,7 +2793,7 @@ func (x *GetErasureResponse) String() string {
 func (*GetErasureResponse) ProtoMessage() {}
 
 func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2531,7 +2806,7 @@ func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
 func (*GetErasureResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetErasureResponse) GetIsErased() bool {
@@ -2614,7 +2889,7 @@ const file_data_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\xfe\x04\n" +
+	"descending\"\x9b\x05\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -2636,7 +2911,8 @@ const file_data_proto_rawDesc = "" +
 	"statistics\x12/\n" +
 	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\x12\x1f\n" +
 	"\vdefer_texts\x18\x0f \x01(\bR\n" +
-	"deferTexts\x12!\n" +
+	"deferTexts\x12\x1b\n" +
+	"\tmin_score\x18\x10 \x01(\x01R\bminScore\x12!\n" +
 	"\fbypass_cache\x18( \x01(\bR\vbypassCache\x12&\n" +
 	"\x04sort\x182 \x01(\v2\x12.genswitch.v1.SortR\x04sort\x12\x1f\n" +
 	"\vcount_total\x183 \x01(\bR\n" +
@@ -2658,7 +2934,7 @@ const file_data_proto_rawDesc = "" +
 	"highlights\x12/\n" +
 	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\x12'\n" +
 	"\x0fwrite_timestamp\x18\t \x01(\x06R\x0ewriteTimestamp\x12\x19\n" +
-	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xad\x03\n" +
+	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xcf\x03\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2674,15 +2950,35 @@ const file_data_proto_rawDesc = "" +
 	"principals\x12\x1a\n" +
 	"\brevision\x18\t \x01(\x06R\brevision\x12!\n" +
 	"\facl_revision\x18\n" +
-	" \x01(\x06R\vaclRevision\x12\x14\n" +
-	"\x05total\x182 \x01(\x04R\x05total\"\xd2\x01\n" +
-	"\x11FetchTextsRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
+	" \x01(\x06R\vaclRevision\x12 \n" +
+	"\fhas_no_match\x18\v \x01(\bR\n" +
+	"hasNoMatch\x12\x14\n" +
+	"\x05total\x182 \x01(\x04R\x05total\"^\n" +
+	"\rPartitionRead\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12*\n" +
+	"\x11min_applied_index\x18\x02 \x01(\x04R\x0fminAppliedIndex\"\x8b\x01\n" +
+	"\x17SearchPartitionsRequest\x123\n" +
+	"\x06search\x18\x01 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x12;\n" +
+	"\n" +
+	"partitions\x18\x02 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
+	"partitions\"p\n" +
+	"\x0fPartitionAnswer\x128\n" +
+	"\bresponse\x18\x01 \x01(\v2\x1c.genswitch.v1.SearchResponseR\bresponse\x12#\n" +
+	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"p\n" +
+	"\x18SearchPartitionsResponse\x127\n" +
+	"\aanswers\x18\x01 \x03(\v2\x1d.genswitch.v1.PartitionAnswerR\aanswers\x12\x1b\n" +
+	"\tnode_load\x18\x02 \x01(\x02R\bnodeLoad\"f\n" +
+	"\x0ePartitionTexts\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x121\n" +
+	"\x05texts\x18\x02 \x03(\v2\x1b.genswitch.v1.TextReferenceR\x05texts\"\xba\x01\n" +
+	"\x11FetchTextsRequest\x12<\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\v2\x1c.genswitch.v1.PartitionTextsR\n" +
+	"partitions\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
 	"\rgeneration_id\x18\x03 \x01(\x04R\fgenerationId\x12\x14\n" +
 	"\x05query\x18\x04 \x01(\tR\x05query\x12\x1a\n" +
-	"\bsnippets\x18\x05 \x01(\bR\bsnippets\x121\n" +
-	"\x05texts\x18\x06 \x03(\v2\x1b.genswitch.v1.TextReferenceR\x05texts\";\n" +
+	"\bsnippets\x18\x05 \x01(\bR\bsnippets\";\n" +
 	"\x12FetchTextsResponse\x12%\n" +
 	"\x04hits\x18\x01 \x03(\v2\x11.genswitch.v1.HitR\x04hits\"\xcc\x01\n" +
 	"\x12ReadChangesRequest\x12!\n" +
@@ -2772,12 +3068,13 @@ const file_data_proto_rawDesc = "" +
 	"\x11OUTCOME_DUPLICATE\x10\x02\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
-	"\x12OUTCOME_ORG_ERASED\x10\x052\xef\a\n" +
+	"\x12OUTCOME_ORG_ERASED\x10\x052\xd2\b\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
 	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12C\n" +
-	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12O\n" +
+	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12a\n" +
+	"\x10SearchPartitions\x12%.genswitch.v1.SearchPartitionsRequest\x1a&.genswitch.v1.SearchPartitionsResponse\x12O\n" +
 	"\n" +
 	"FetchTexts\x12\x1f.genswitch.v1.FetchTextsRequest\x1a .genswitch.v1.FetchTextsResponse\x12R\n" +
 	"\vResolveUser\x12 .genswitch.v1.ResolveUserRequest\x1a!.genswitch.v1.ResolveUserResponse\x12R\n" +
@@ -2804,115 +3101,127 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_data_proto_goTypes = []any{
-	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
-	(Outcome)(0),                  // 1: genswitch.v1.Outcome
-	(*WriteRequest)(nil),          // 2: genswitch.v1.WriteRequest
-	(*WriteResult)(nil),           // 3: genswitch.v1.WriteResult
-	(*WriteResponse)(nil),         // 4: genswitch.v1.WriteResponse
-	(*AppendRequest)(nil),         // 5: genswitch.v1.AppendRequest
-	(*AppendResponse)(nil),        // 6: genswitch.v1.AppendResponse
-	(*Principals)(nil),            // 7: genswitch.v1.Principals
-	(*GetDocumentRequest)(nil),    // 8: genswitch.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),   // 9: genswitch.v1.GetDocumentResponse
-	(*ResolveUserRequest)(nil),    // 10: genswitch.v1.ResolveUserRequest
-	(*ResolveUserResponse)(nil),   // 11: genswitch.v1.ResolveUserResponse
-	(*Statistics)(nil),            // 12: genswitch.v1.Statistics
-	(*SearchAfter)(nil),           // 13: genswitch.v1.SearchAfter
-	(*Sort)(nil),                  // 14: genswitch.v1.Sort
-	(*SearchRequest)(nil),         // 15: genswitch.v1.SearchRequest
-	(*TextReference)(nil),         // 16: genswitch.v1.TextReference
-	(*Hit)(nil),                   // 17: genswitch.v1.Hit
-	(*SearchResponse)(nil),        // 18: genswitch.v1.SearchResponse
-	(*FetchTextsRequest)(nil),     // 19: genswitch.v1.FetchTextsRequest
-	(*FetchTextsResponse)(nil),    // 20: genswitch.v1.FetchTextsResponse
-	(*ReadChangesRequest)(nil),    // 21: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                // 22: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),   // 23: genswitch.v1.ReadChangesResponse
-	(*SplitPartitionRequest)(nil), // 24: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),     // 25: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),             // 26: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),         // 27: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 28: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),      // 29: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),      // 30: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),         // 31: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),     // 32: genswitch.v1.GetStatusResponse
-	(*GetErasureRequest)(nil),     // 33: genswitch.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),    // 34: genswitch.v1.GetErasureResponse
-	(*Operation)(nil),             // 35: genswitch.v1.Operation
-	(*Configuration)(nil),         // 36: genswitch.v1.Configuration
-	(*KeyRange)(nil),              // 37: genswitch.v1.KeyRange
-	(*Key)(nil),                   // 38: genswitch.v1.Key
-	(*Split)(nil),                 // 39: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),    // 40: genswitch.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),   // 41: genswitch.v1.GetRevisionResponse
+	(WriteClass)(0),                  // 0: genswitch.v1.WriteClass
+	(Outcome)(0),                     // 1: genswitch.v1.Outcome
+	(*WriteRequest)(nil),             // 2: genswitch.v1.WriteRequest
+	(*WriteResult)(nil),              // 3: genswitch.v1.WriteResult
+	(*WriteResponse)(nil),            // 4: genswitch.v1.WriteResponse
+	(*AppendRequest)(nil),            // 5: genswitch.v1.AppendRequest
+	(*AppendResponse)(nil),           // 6: genswitch.v1.AppendResponse
+	(*Principals)(nil),               // 7: genswitch.v1.Principals
+	(*GetDocumentRequest)(nil),       // 8: genswitch.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 9: genswitch.v1.GetDocumentResponse
+	(*ResolveUserRequest)(nil),       // 10: genswitch.v1.ResolveUserRequest
+	(*ResolveUserResponse)(nil),      // 11: genswitch.v1.ResolveUserResponse
+	(*Statistics)(nil),               // 12: genswitch.v1.Statistics
+	(*SearchAfter)(nil),              // 13: genswitch.v1.SearchAfter
+	(*Sort)(nil),                     // 14: genswitch.v1.Sort
+	(*SearchRequest)(nil),            // 15: genswitch.v1.SearchRequest
+	(*TextReference)(nil),            // 16: genswitch.v1.TextReference
+	(*Hit)(nil),                      // 17: genswitch.v1.Hit
+	(*SearchResponse)(nil),           // 18: genswitch.v1.SearchResponse
+	(*PartitionRead)(nil),            // 19: genswitch.v1.PartitionRead
+	(*SearchPartitionsRequest)(nil),  // 20: genswitch.v1.SearchPartitionsRequest
+	(*PartitionAnswer)(nil),          // 21: genswitch.v1.PartitionAnswer
+	(*SearchPartitionsResponse)(nil), // 22: genswitch.v1.SearchPartitionsResponse
+	(*PartitionTexts)(nil),           // 23: genswitch.v1.PartitionTexts
+	(*FetchTextsRequest)(nil),        // 24: genswitch.v1.FetchTextsRequest
+	(*FetchTextsResponse)(nil),       // 25: genswitch.v1.FetchTextsResponse
+	(*ReadChangesRequest)(nil),       // 26: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                   // 27: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),      // 28: genswitch.v1.ReadChangesResponse
+	(*SplitPartitionRequest)(nil),    // 29: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),        // 30: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),                // 31: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),            // 32: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 33: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),         // 34: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),         // 35: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),            // 36: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),        // 37: genswitch.v1.GetStatusResponse
+	(*GetErasureRequest)(nil),        // 38: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),       // 39: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),                // 40: genswitch.v1.Operation
+	(*Configuration)(nil),            // 41: genswitch.v1.Configuration
+	(*KeyRange)(nil),                 // 42: genswitch.v1.KeyRange
+	(*Key)(nil),                      // 43: genswitch.v1.Key
+	(*Split)(nil),                    // 44: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),       // 45: genswitch.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil),      // 46: genswitch.v1.GetRevisionResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	35, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	40, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	36, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	37, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	37, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	41, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	42, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	42, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	7,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	35, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	40, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
 	7,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
 	7,  // 11: genswitch.v1.SearchRequest.principals:type_name -> genswitch.v1.Principals
 	12, // 12: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
 	13, // 13: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
 	14, // 14: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
 	16, // 15: genswitch.v1.Hit.text:type_name -> genswitch.v1.TextReference
-	37, // 16: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	42, // 16: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
 	17, // 17: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
 	12, // 18: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
 	7,  // 19: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	16, // 20: genswitch.v1.FetchTextsRequest.texts:type_name -> genswitch.v1.TextReference
-	17, // 21: genswitch.v1.FetchTextsResponse.hits:type_name -> genswitch.v1.Hit
-	35, // 22: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	37, // 23: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	22, // 24: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	37, // 25: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	38, // 26: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	39, // 27: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	37, // 28: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	37, // 29: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	30, // 30: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	31, // 31: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 32: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 33: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 34: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	15, // 35: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
-	19, // 36: genswitch.v1.Data.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	10, // 37: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	21, // 38: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	24, // 39: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	25, // 40: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	40, // 41: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	33, // 42: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	27, // 43: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	29, // 44: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 45: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 46: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 47: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	18, // 48: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	20, // 49: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	11, // 50: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	23, // 51: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	26, // 52: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	26, // 53: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	41, // 54: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	34, // 55: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	28, // 56: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	32, // 57: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	45, // [45:58] is the sub-list for method output_type
-	32, // [32:45] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	15, // 20: genswitch.v1.SearchPartitionsRequest.search:type_name -> genswitch.v1.SearchRequest
+	19, // 21: genswitch.v1.SearchPartitionsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	18, // 22: genswitch.v1.PartitionAnswer.response:type_name -> genswitch.v1.SearchResponse
+	21, // 23: genswitch.v1.SearchPartitionsResponse.answers:type_name -> genswitch.v1.PartitionAnswer
+	16, // 24: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.TextReference
+	23, // 25: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.PartitionTexts
+	17, // 26: genswitch.v1.FetchTextsResponse.hits:type_name -> genswitch.v1.Hit
+	40, // 27: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	42, // 28: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	27, // 29: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	42, // 30: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	43, // 31: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	44, // 32: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	42, // 33: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	42, // 34: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	35, // 35: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	36, // 36: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 37: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 38: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 39: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	15, // 40: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
+	20, // 41: genswitch.v1.Data.SearchPartitions:input_type -> genswitch.v1.SearchPartitionsRequest
+	24, // 42: genswitch.v1.Data.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	10, // 43: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	26, // 44: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	29, // 45: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	30, // 46: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	45, // 47: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	38, // 48: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	32, // 49: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	34, // 50: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 51: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 52: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 53: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	18, // 54: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
+	22, // 55: genswitch.v1.Data.SearchPartitions:output_type -> genswitch.v1.SearchPartitionsResponse
+	25, // 56: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	11, // 57: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	28, // 58: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	31, // 59: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	31, // 60: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	46, // 61: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	39, // 62: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	33, // 63: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	37, // 64: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	51, // [51:65] is the sub-list for method output_type
+	37, // [37:51] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2928,7 +3237,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   33,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -36,6 +36,8 @@ type replica struct {
 
 // state is replaced after each record, once the catalog and the generations have been told of it.
 type state struct {
+	// appliedIndex is a log index up to which the state reflects every record.
+	appliedIndex  uint64
 	keys          keyspace.Range
 	clock         keyspace.Timestamp
 	configuration *pb.Configuration
@@ -57,6 +59,12 @@ func (r *replica) getState() (*state, error) {
 	return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is not loaded on this node", r.id)
 }
 
+// hasApplied is false for the index 0, which stands for none.
+func (r *replica) hasApplied(index uint64) bool {
+	current := r.state.Load()
+	return index != 0 && current != nil && current.appliedIndex >= index
+}
+
 // checkKey returns WrongRange unless the partition holds key.
 func (s *state) checkKey(key keyspace.Key) error {
 	if !s.keys.Contains(key) {
@@ -76,7 +84,7 @@ func (r *replica) loadState() error {
 	if configuration == nil {
 		return nil
 	}
-	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
+	loaded := &state{appliedIndex: stored.AppliedIndex, keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
 	if loaded.catalog, err = catalog.Load(r.service.store.Reader, stored); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}

@@ -23,61 +23,76 @@ const maxFreshnessWait = 60 * time.Millisecond
 
 // Search implements pb.DataServer.
 func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	answer, err := s.searchPartition(ctx, &pb.PartitionRead{PartitionId: request.PartitionId}, request)
+	return answer.GetResponse(), err
+}
+
+func (s *Service) searchPartition(ctx context.Context, read *pb.PartitionRead, request *pb.SearchRequest) (*pb.PartitionAnswer, error) {
 	start := time.Now()
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.SearchResponse, error) {
+	s.searchLoad.startSearch()
+	defer s.searchLoad.finishSearch()
+	return serveReadFrom(ctx, s, read.PartitionId, read.MinAppliedIndex, func(r *replica, current *state) (*pb.PartitionAnswer, error) {
 		g, err := current.selectGeneration(request)
 		if err != nil {
 			return nil, err
 		}
-		settings := g.GetSettings()
 		r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(request.Org) })
 		view, err := g.PinView(ctx, request.Org, max(maxFreshnessWait, splitFreshnessWait-time.Since(current.splitTime)))
 		if errors.Is(err, generation.ErrCatchingUp) {
-			return nil, apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", settings.Name, r.id)
+			return nil, apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", g.GetSettings().Name, r.id)
 		} else if err != nil {
 			return nil, err
 		}
-		s.indexer.Pacer.RecordWait(time.Since(start))
-		var key cacheKey
-		usesCache := s.cache != nil && !request.BypassCache
-		if usesCache {
-			if key, err = buildCacheKey(current, settings.Id, view.Catalog, request); err != nil {
-				return nil, err
+		// A read without a barrier would lower the pacer's estimate of a usual wait.
+		if read.MinAppliedIndex == 0 {
+			s.indexer.Pacer.RecordWait(time.Since(start))
+		}
+		response, err := s.searchView(ctx, current, g, view, request)
+		if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
+			// A split may have moved the organization away.
+			if org := current.catalog.GetOrg(request.Org); org != nil {
+				g.ReportIndexError(org, err)
 			}
-			if cached, found := s.cache.GetIfPresent(key); found {
-				return cached, nil
-			}
+			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is rebuilding a corrupt segment", r.id)
 		}
-
-		release, err := s.limiter.acquireSlot(ctx, request.Org)
-		if err != nil {
-			return nil, err
-		}
-		defer release()
-		query := search.ParseQuery(g.Scheme, request.Query, request.MatchAny)
-		execution := searchExecution{
-			store: s.store.Reader, state: current, view: view, request: request,
-			query: query, lookup: view.Index.NewLookup(query),
-			response: &pb.SearchResponse{
-				Range: current.keys.Encode(), GenerationId: settings.Id, GenerationName: settings.Name, Stale: view.IsStale,
-				Revision: uint64(view.Catalog.Revision), AclRevision: uint64(view.Catalog.ACLRevision),
-			},
-		}
-		if err := execution.fillResponse(ctx); err != nil {
-			if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
-				// A split may have moved the organization away.
-				if org := current.catalog.GetOrg(request.Org); org != nil {
-					g.ReportIndexError(org, err)
-				}
-				return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is rebuilding a corrupt segment", r.id)
-			}
-			return nil, err
-		}
-		if usesCache && !view.IsStale {
-			s.cache.Set(key, execution.response)
-		}
-		return execution.response, nil
+		return &pb.PartitionAnswer{Response: response, AppliedIndex: current.appliedIndex}, err
 	})
+}
+
+// searchView answers from the result cache, or else within an admission slot.
+func (s *Service) searchView(ctx context.Context, current *state, g *generation.Generation, view generation.View, request *pb.SearchRequest) (_ *pb.SearchResponse, err error) {
+	settings := g.GetSettings()
+	var key cacheKey
+	usesCache := s.cache != nil && !request.BypassCache
+	if usesCache {
+		if key, err = buildCacheKey(current, settings.Id, view.Catalog, request); err != nil {
+			return nil, err
+		}
+		if cached, found := s.cache.GetIfPresent(key); found {
+			return cached, nil
+		}
+	}
+	release, err := s.limiter.acquireSlot(ctx, request.Org)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	query := search.ParseQuery(g.Scheme, request.Query, request.MatchAny)
+	execution := searchExecution{
+		store: s.store.Reader, state: current, view: view, request: request,
+		query: query, lookup: view.Index.NewLookup(query),
+		response: &pb.SearchResponse{
+			Range: current.keys.Encode(), GenerationId: settings.Id, GenerationName: settings.Name, Stale: view.IsStale,
+			Revision: uint64(view.Catalog.Revision), AclRevision: uint64(view.Catalog.ACLRevision),
+		},
+	}
+	if err := execution.fillResponse(ctx); err != nil {
+		return nil, err
+	}
+	if usesCache && !view.IsStale {
+		s.cache.Set(key, execution.response)
+	}
+	return execution.response, nil
 }
 
 // selectGeneration returns the generation that answers request.
@@ -129,13 +144,14 @@ func (e *searchExecution) fillResponse(ctx context.Context) error {
 		return err
 	}
 	if e.request.StatisticsOnly {
+		e.response.HasNoMatch = e.request.Statistics == nil && !e.query.CanMatch(statistics)
 		if e.request.User != "" && e.state.keys.Contains(keyspace.GetHomeKey(e.request.Org)) {
 			e.response.Principals = e.view.Catalog.GetPrincipals(e.request.User)
 		}
 		return nil
 	}
 	// One more hit than the limit tells whether another page follows.
-	options := search.Options{Statistics: statistics, Limit: int(e.request.Limit) + 1}
+	options := search.Options{Statistics: statistics, Limit: int(e.request.Limit) + 1, MinScore: e.request.MinScore}
 	if err := e.setFilters(&options); err != nil {
 		return err
 	}

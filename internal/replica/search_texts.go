@@ -19,9 +19,21 @@ const maxPooledExcerptBytes = 128 << 10
 
 var excerptPool = sync.Pool{New: func() any { return new([]byte) }}
 
-// FetchTexts implements pb.DataServer. A stored text never changes, so the read barrier is needed
-// only if this replica does not have one yet.
+// FetchTexts implements pb.DataServer.
 func (s *Service) FetchTexts(ctx context.Context, request *pb.FetchTextsRequest) (*pb.FetchTextsResponse, error) {
+	response := &pb.FetchTextsResponse{}
+	for _, partition := range request.Partitions {
+		fetched, err := s.fetchPartitionTexts(ctx, request, partition)
+		if err != nil {
+			return nil, err
+		}
+		response.Hits = append(response.Hits, fetched.Hits...)
+	}
+	return response, nil
+}
+
+// fetchPartitionTexts needs the read barrier only if this replica lacks a text, since none ever changes.
+func (s *Service) fetchPartitionTexts(ctx context.Context, request *pb.FetchTextsRequest, partition *pb.PartitionTexts) (*pb.FetchTextsResponse, error) {
 	fetch := func(r *replica, current *state) (*pb.FetchTextsResponse, error) {
 		g, err := current.selectGeneration(&pb.SearchRequest{Org: request.Org, GenerationId: request.GenerationId})
 		if err != nil {
@@ -36,8 +48,8 @@ func (s *Service) FetchTexts(ctx context.Context, request *pb.FetchTextsRequest)
 		if request.Snippets {
 			query = search.ParseQuery(g.Scheme, request.Query, false)
 		}
-		hits := make([]*pb.Hit, len(request.Texts))
-		for i, text := range request.Texts {
+		hits := make([]*pb.Hit, len(partition.Texts))
+		for i, text := range partition.Texts {
 			hits[i] = &pb.Hit{Text: text}
 			if err := current.checkKey(getTextKey(request.Org, text).Key); err != nil {
 				return nil, err
@@ -48,11 +60,11 @@ func (s *Service) FetchTexts(ctx context.Context, request *pb.FetchTextsRequest)
 		}
 		return &pb.FetchTextsResponse{Hits: hits}, err
 	}
-	response, err := serveRequest(s, request.PartitionId, func(r *replica, _ *changelog.Group) (*pb.FetchTextsResponse, error) {
+	response, err := serveRequest(s, partition.PartitionId, func(r *replica, _ *changelog.Group) (*pb.FetchTextsResponse, error) {
 		return readWithinRange(r, func(current *state) (*pb.FetchTextsResponse, error) { return fetch(r, current) })
 	})
 	if apierror.HasCode(err, apierror.ReplicaNotReady) || apierror.HasCode(err, apierror.GenerationNotReady) {
-		return serveRead(ctx, s, request.PartitionId, fetch)
+		return serveRead(ctx, s, partition.PartitionId, fetch)
 	}
 	return response, err
 }

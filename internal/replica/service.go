@@ -51,11 +51,12 @@ type Config struct {
 type Service struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedSegmentsServer
-	config  Config
-	store   *store.Store
-	indexer *generation.Indexer
-	cache   *resultCache // nil if disabled
-	limiter *requestLimiter
+	config     Config
+	store      *store.Store
+	indexer    *generation.Indexer
+	cache      *resultCache // nil if disabled
+	limiter    *requestLimiter
+	searchLoad searchLoad
 
 	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
 	rangeMutex sync.Mutex
@@ -185,8 +186,14 @@ func serveRequest[Response any](s *Service, partition uint32, handle func(*repli
 // serveRead runs handle after the read barrier: state reflects every write that was acknowledged
 // before the request arrived.
 func serveRead[Response any](ctx context.Context, s *Service, partition uint32, handle func(*replica, *state) (*Response, error)) (*Response, error) {
+	return serveReadFrom(ctx, s, partition, 0, handle)
+}
+
+// serveReadFrom skips the barrier if minAppliedIndex is not 0 and the replica has applied it. The
+// caller has that index from a read behind the barrier, on any replica of the partition.
+func serveReadFrom[Response any](ctx context.Context, s *Service, partition uint32, minAppliedIndex uint64, handle func(*replica, *state) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
-		if !fault.IsPlanted(fault.SkipReadBarrier) {
+		if !r.hasApplied(minAppliedIndex) && !fault.IsPlanted(fault.SkipReadBarrier) {
 			start := time.Now()
 			if err := group.WaitForReadBarrier(ctx); err != nil {
 				return nil, err

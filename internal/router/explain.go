@@ -105,8 +105,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 func (s *server) fetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.SearchResponse, *analysis.Scheme, error) {
 	orgRange := keyspace.GetOrgRange(query.Org)
 	reply, err := followSplits(ctx, s, orgRange, func(current *clustermap.Map) (*pb.SearchResponse, error) {
-		gatherer := &distributedSearch{server: s, query: query, partitions: current.FindPartitions(orgRange)}
-		return gatherer.gatherStatistics(ctx, guessGenerationID(current.Configuration, query.Org, query.GenerationName))
+		return s.newDistributedSearch(query, current.FindPartitions(orgRange)).gatherStatistics(ctx)
 	})
 	if err != nil {
 		return nil, nil, err

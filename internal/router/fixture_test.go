@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -32,12 +33,16 @@ type fakeNode struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedControlServer
 
+	// partitionCount, if not 0, replaces the constant.
+	partitionCount uint32
+
 	mutex         sync.Mutex
 	fetchedCount  int
 	onWrite       func(*pb.WriteRequest) (*pb.WriteResponse, error)
 	onAppend      func(*pb.AppendRequest) (*pb.AppendResponse, error)
 	onGetDocument func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error)
 	onSearch      func(*pb.SearchRequest) (*pb.SearchResponse, error)
+	onRead        func(*pb.PartitionRead) (appliedIndex uint64)
 	onResolveUser func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error)
 	onReadChanges func(*pb.ReadChangesRequest) (*pb.ReadChangesResponse, error)
 	onGetRevision func(*pb.GetRevisionRequest) (*pb.GetRevisionResponse, error)
@@ -66,13 +71,35 @@ func (n *fakeNode) Search(_ context.Context, r *pb.SearchRequest) (*pb.SearchRes
 	return runScript(n, &n.onSearch, r)
 }
 
+// SearchPartitions calls onRead, if it is set, and onSearch for each partition.
+func (n *fakeNode) SearchPartitions(_ context.Context, r *pb.SearchPartitionsRequest) (*pb.SearchPartitionsResponse, error) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	reply := &pb.SearchPartitionsResponse{}
+	for _, read := range r.Partitions {
+		answer, request := &pb.PartitionAnswer{AppliedIndex: 1}, r.Search.CloneVT()
+		if n.onRead != nil {
+			answer.AppliedIndex = n.onRead(read)
+		}
+		request.PartitionId = read.PartitionId
+		var err error
+		if answer.Response, err = n.onSearch(request); err != nil {
+			return nil, err
+		}
+		reply.Answers = append(reply.Answers, answer)
+	}
+	return reply, nil
+}
+
 // FetchTexts makes a title from each text reference.
 func (n *fakeNode) FetchTexts(_ context.Context, r *pb.FetchTextsRequest) (*pb.FetchTextsResponse, error) {
 	reply := &pb.FetchTextsResponse{}
-	for _, text := range r.Texts {
-		reply.Hits = append(reply.Hits, &pb.Hit{Title: fmt.Sprintf("%d-%d", text.GetTimestamp(), r.PartitionId)})
+	for _, partition := range r.Partitions {
+		for _, text := range partition.Texts {
+			reply.Hits = append(reply.Hits, &pb.Hit{Title: fmt.Sprintf("%d-%d", text.GetTimestamp(), partition.PartitionId)})
+		}
 	}
-	n.runLocked(func() { n.fetchedCount += len(r.Texts) })
+	n.runLocked(func() { n.fetchedCount += len(reply.Hits) })
 	return reply, nil
 }
 
@@ -99,9 +126,11 @@ func (n *fakeNode) runLocked(access func()) {
 	access()
 }
 
-func getPartitionRange(id uint32) *pb.KeyRange {
+func getPartitionRange(id uint32) *pb.KeyRange { return getRangeAmong(id, partitionCount) }
+
+func getRangeAmong(id, partitionCount uint32) *pb.KeyRange {
 	keys, orgHash := keyspace.FullRange, keyspace.HashName(splitOrg)
-	const width = math.MaxUint64 / partitionCount
+	width := math.MaxUint64 / uint64(partitionCount)
 	if id > 1 {
 		keys.First = keyspace.Key{OrgHash: orgHash, DocumentHash: uint64(id-1) * width}
 	}
@@ -144,8 +173,8 @@ func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *
 	configuration := &pb.Configuration{Route: &pb.Route{ActiveGenerationId: 1}, Generations: generations}
 	encoded := &pb.ClusterMap{Version: 1, Nodes: []*pb.NodeInfo{{Id: 1, Address: listener.Addr().String()}},
 		Control: placement, Configuration: configuration, DeliveredConfiguration: configuration}
-	for id := uint32(1); id <= partitionCount; id++ {
-		encoded.Partitions = append(encoded.Partitions, &pb.PartitionInfo{Id: id, Range: getPartitionRange(id), Placement: placement})
+	for id, count := uint32(1), cmp.Or(node.partitionCount, partitionCount); id <= count; id++ {
+		encoded.Partitions = append(encoded.Partitions, &pb.PartitionInfo{Id: id, Range: getRangeAmong(id, count), Placement: placement})
 	}
 	f := &fixture{t: t, token: credentials.AdminToken, server: newServer(Config{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
 	t.Cleanup(f.server.close)

@@ -16,10 +16,11 @@ var durationBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .15, .25,
 // routerMetrics have no label that a client chooses, so their number is bounded and they reveal no data.
 type routerMetrics struct {
 	// durations holds resolved series, so that a successful request hashes no labels.
-	durations                    map[*endpoint]prometheus.Observer
-	revocationDuration           prometheus.Observer
-	freshSearches, staleSearches prometheus.Counter
-	failures, failedLines        *prometheus.CounterVec
+	durations                         map[*endpoint]prometheus.Observer
+	revocationDuration                prometheus.Observer
+	freshSearches, staleSearches      prometheus.Counter
+	exactThresholds, missedThresholds prometheus.Counter
+	failures, failedLines             *prometheus.CounterVec
 }
 
 // newRouterMetrics registers nothing if registerer is nil.
@@ -28,12 +29,16 @@ func newRouterMetrics(registerer prometheus.Registerer) *routerMetrics {
 	durations := factory.NewHistogramVec(prometheus.HistogramOpts{Name: "genswitch_request_duration_seconds", Buckets: durationBuckets,
 		Help: "Time from the headers of a successful request to its result."}, []string{"endpoint"})
 	searches := factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_searches_total", Help: "Answered searches."}, []string{"stale"})
+	thresholds := factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_score_thresholds_total",
+		Help: "Scoring rounds over several partitions with an estimated threshold. A missed one is repeated."}, []string{"missed"})
 	metrics := &routerMetrics{
 		durations: map[*endpoint]prometheus.Observer{},
 		revocationDuration: factory.NewHistogram(prometheus.HistogramOpts{Name: "genswitch_revocation_duration_seconds", Buckets: durationBuckets,
 			Help: "Time until an ACL change, a membership change or a delete is acknowledged, and so in effect for every later query."}),
-		freshSearches: searches.WithLabelValues("false"),
-		staleSearches: searches.WithLabelValues("true"),
+		freshSearches:    searches.WithLabelValues("false"),
+		staleSearches:    searches.WithLabelValues("true"),
+		exactThresholds:  thresholds.WithLabelValues("false"),
+		missedThresholds: thresholds.WithLabelValues("true"),
 		failures: factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_request_failures_total",
 			Help: "Requests with a status of 400 or more, by admission class."}, []string{"class", "status"}),
 		failedLines: factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_bulk_line_failures_total",
@@ -70,6 +75,14 @@ func (m *routerMetrics) recordSearch(isStale bool) {
 		m.staleSearches.Inc()
 	} else {
 		m.freshSearches.Inc()
+	}
+}
+
+func (m *routerMetrics) recordThreshold(isExact bool) {
+	if isExact {
+		m.exactThresholds.Inc()
+	} else {
+		m.missedThresholds.Inc()
 	}
 }
 

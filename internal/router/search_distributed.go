@@ -5,13 +5,11 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/ctxtime"
+	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/rollout"
 )
 
 const generationRetryDelay = 20 * time.Millisecond
@@ -20,13 +18,39 @@ const generationRetryDelay = 20 * time.Millisecond
 type distributedSearch struct {
 	server *server
 	query  *pb.SearchRequest
-	// partitions is in key order, so the home partition is the first.
-	partitions []*clustermap.Partition
+	// parts is in key order, so the home partition is the first.
+	parts []*searchPart
+}
+
+// searchPart is one partition's share of a distributedSearch.
+type searchPart struct {
+	partition *clustermap.Partition
+	// reply is the last one, and nodeID its sender, whose caches hold the query's terms.
+	reply  *pb.SearchResponse
+	nodeID clustermap.NodeID
+	// minAppliedIndex, if not 0, is from a read barrier that began after the current principals were
+	// resolved. Otherwise new memberships could meet an old ACL.
+	minAppliedIndex uint64
+}
+
+func (s *server) newDistributedSearch(query *pb.SearchRequest, partitions []*clustermap.Partition) *distributedSearch {
+	d, parts := &distributedSearch{server: s, query: query, parts: make([]*searchPart, len(partitions))}, make([]searchPart, len(partitions))
+	for i, partition := range partitions {
+		parts[i].partition, d.parts[i] = partition, &parts[i]
+	}
+	return d
+}
+
+// requireBarriers makes the next read of each partition pass a new read barrier.
+func (d *distributedSearch) requireBarriers() {
+	for _, part := range d.parts {
+		part.reply, part.minAppliedIndex = nil, 0
+	}
 }
 
 // run starts over if the generation that the home partition named is not served by another one,
 // which happens while a change of the configuration is being delivered.
-func (d *distributedSearch) run(ctx context.Context, hint *pb.Configuration) (*pb.SearchResponse, error) {
+func (d *distributedSearch) run(ctx context.Context) (*pb.SearchResponse, error) {
 	if d.query.GenerationId != 0 {
 		// A cursor has fixed the generation and the statistics.
 		principals, err := d.resolveUser(ctx)
@@ -36,7 +60,7 @@ func (d *distributedSearch) run(ctx context.Context, hint *pb.Configuration) (*p
 		return d.scoreWithStableMemberships(ctx, &pb.SearchResponse{GenerationId: d.query.GenerationId, Statistics: d.query.Statistics, Principals: principals})
 	}
 	for {
-		reply, err := d.gatherStatistics(ctx, guessGenerationID(hint, d.query.Org, d.query.GenerationName))
+		reply, err := d.gatherStatistics(ctx)
 		if err == nil {
 			reply, err = d.scoreWithStableMemberships(ctx, reply)
 		}
@@ -51,55 +75,26 @@ func (d *distributedSearch) run(ctx context.Context, hint *pb.Configuration) (*p
 	}
 }
 
-// guessGenerationID returns the generation that the home partition will probably name, or 0.
-func guessGenerationID(hint *pb.Configuration, org, name string) uint64 {
-	if name == "" {
-		return rollout.GetGenerationID(hint.GetRoute(), org)
-	}
-	for _, generation := range hint.GetGenerations() {
-		if generation.Name == name {
-			return generation.Id
-		}
-	}
-	return 0
-}
-
 // gatherStatistics returns the generation and the principals that the home partition names, with
-// the statistics of all partitions in that generation. A wrong guess costs a second round trip.
-func (d *distributedSearch) gatherStatistics(ctx context.Context, guessedID uint64) (*pb.SearchResponse, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	buildRequest := func(generationID uint64) *pb.SearchRequest {
-		return &pb.SearchRequest{Org: d.query.Org, Query: d.query.Query, MatchAny: d.query.MatchAny, StatisticsOnly: true, BypassCache: d.query.BypassCache, GenerationId: generationID}
-	}
-	var others []*pb.SearchResponse
-	var speculation errgroup.Group
-	if guessedID != 0 {
-		speculation.Go(func() (err error) {
-			others, err = d.searchPartitions(ctx, d.partitions[1:], buildRequest(guessedID))
-			return err
-		})
-	}
-	homeRequest := buildRequest(0)
+// the statistics of all partitions in that generation. The others are asked after the home
+// partition, so that their barriers also serve the scoring round.
+func (d *distributedSearch) gatherStatistics(ctx context.Context) (*pb.SearchResponse, error) {
+	d.requireBarriers()
+	request := &pb.SearchRequest{Org: d.query.Org, Query: d.query.Query, MatchAny: d.query.MatchAny, StatisticsOnly: true, BypassCache: d.query.BypassCache}
+	homeRequest := request.CloneVT()
 	homeRequest.GenerationName, homeRequest.User = d.query.GenerationName, d.query.User
-	home, err := d.server.searchPartition(ctx, d.partitions[0], homeRequest)
-	if err != nil {
+	if err := d.searchParts(ctx, d.parts[:1], homeRequest); err != nil {
 		return nil, err
 	}
-	var replies []*pb.SearchResponse
-	if home.GenerationId == guessedID {
-		err = speculation.Wait()
-		replies = others
-	} else {
-		replies, err = d.searchPartitions(ctx, d.partitions[1:], buildRequest(home.GenerationId))
-	}
-	if err != nil {
+	home := d.parts[0].reply
+	request.GenerationId = home.GenerationId
+	if err := d.searchParts(ctx, d.parts[1:], request); err != nil {
 		return nil, err
 	}
 	home.Statistics = cmp.Or(home.Statistics, &pb.Statistics{})
-	for _, reply := range replies {
-		home.Stale = home.Stale || reply.Stale
-		if err := addStatistics(home.Statistics, cmp.Or(reply.Statistics, &pb.Statistics{})); err != nil {
+	for _, part := range d.parts[1:] {
+		home.Stale = home.Stale || part.reply.Stale
+		if err := addStatistics(home.Statistics, cmp.Or(part.reply.Statistics, &pb.Statistics{})); err != nil {
 			return nil, err
 		}
 	}
@@ -124,21 +119,53 @@ func addStatistics(sum, part *pb.Statistics) error {
 }
 
 func (d *distributedSearch) resolveUser(ctx context.Context) (*pb.Principals, error) {
-	return d.server.resolveUser(ctx, d.partitions[0].ID, d.query.Org, d.query.User)
+	return d.server.resolveUser(ctx, d.parts[0].partition.ID, d.query.Org, d.query.User)
 }
 
-// searchPartitions returns a reply in the generation of request from every partition, or an error.
-func (d *distributedSearch) searchPartitions(ctx context.Context, partitions []*clustermap.Partition, request *pb.SearchRequest) ([]*pb.SearchResponse, error) {
-	replies := make([]*pb.SearchResponse, len(partitions))
-	calls, ctx := errgroup.WithContext(ctx)
-	for i, partition := range partitions {
-		calls.Go(func() (err error) {
-			replies[i], err = d.server.searchPartition(ctx, partition, request)
-			if err == nil && replies[i].GenerationId != request.GenerationId {
-				err = apierror.New(apierror.Unavailable, "partition %d answered from generation %d, expected %d", partition.ID, replies[i].GenerationId, request.GenerationId)
-			}
-			return err
-		})
+// searchParts sets the reply of each of parts, in the generation of request if that names one.
+// Abandoned attempts may still read request afterward, so it must never be modified.
+func (d *distributedSearch) searchParts(ctx context.Context, parts []*searchPart, request *pb.SearchRequest) error {
+	targets, reads := listTargets(parts), make([]pb.PartitionRead, len(parts))
+	for i, part := range parts {
+		reads[i].PartitionId, reads[i].MinAppliedIndex = uint32(part.partition.ID), part.minAppliedIndex
 	}
-	return replies, calls.Wait()
+	isFresh := func(answer *pb.PartitionAnswer) bool { return !answer.GetResponse().GetStale() }
+	answers, err := dispatch.CallReplicas(ctx, d.server.dispatcher, targets, isFresh,
+		func(ctx context.Context, client pb.DataClient, indexes []int) (dispatch.Batch[*pb.PartitionAnswer], error) {
+			call := &pb.SearchPartitionsRequest{Search: request, Partitions: make([]*pb.PartitionRead, len(indexes))}
+			for i, index := range indexes {
+				call.Partitions[i] = &reads[index]
+			}
+			reply, err := client.SearchPartitions(ctx, call)
+			return dispatch.Batch[*pb.PartitionAnswer]{Replies: reply.GetAnswers(), NodeLoad: reply.GetNodeLoad()}, err
+		})
+	if err != nil {
+		return err
+	}
+	for i, part := range parts {
+		part.reply, part.nodeID, part.minAppliedIndex = answers[i].Response, targets[i].NodeID, answers[i].AppliedIndex
+		if err := checkRange(part.partition, part.reply.GetRange()); err != nil {
+			return err
+		}
+		if request.GenerationId != 0 && part.reply.GenerationId != request.GenerationId {
+			return apierror.New(apierror.Unavailable, "partition %d answered from generation %d, expected %d", part.partition.ID, part.reply.GenerationId, request.GenerationId)
+		}
+	}
+	return nil
+}
+
+func listTargets(parts []*searchPart) []dispatch.Target {
+	targets := make([]dispatch.Target, len(parts))
+	for i, part := range parts {
+		targets[i] = dispatch.Target{PartitionID: part.partition.ID, NodeID: part.nodeID}
+	}
+	return targets
+}
+
+func listReplies(parts []*searchPart) []*pb.SearchResponse {
+	replies := make([]*pb.SearchResponse, len(parts))
+	for i, part := range parts {
+		replies[i] = part.reply
+	}
+	return replies
 }

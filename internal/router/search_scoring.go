@@ -61,22 +61,26 @@ func (h *roundHistory) addRound(replies []*pb.SearchResponse, hits []*pb.Hit) (i
 // first. Old memberships must not meet new content, so it repeats the round until either the user's
 // memberships or the documents did not change during it.
 func (d *distributedSearch) scoreWithStableMemberships(ctx context.Context, first *pb.SearchResponse) (*pb.SearchResponse, error) {
-	request := d.query.CloneVT()
-	request.User, request.Principals, request.DeferTexts = "", first.Principals, true
-	request.GenerationId, request.Statistics = first.GenerationId, first.Statistics
+	principals := first.Principals
 	var history roundHistory
 	for round, start := 1, time.Now(); ; round++ {
-		replies, err := d.searchPartitions(ctx, d.partitions, request)
-		if err != nil {
+		request := d.query.CloneVT()
+		request.User, request.Principals, request.DeferTexts = "", principals, true
+		request.GenerationId, request.Statistics = first.GenerationId, first.Statistics
+		// For a partition without a match, the reply with its statistics is the reply of this round.
+		parts := slices.DeleteFunc(slices.Clone(d.parts), func(part *searchPart) bool { return part.reply.GetHasNoMatch() })
+		if err := d.scoreParts(ctx, parts, request); err != nil {
 			return nil, err
 		}
+		replies := listReplies(d.parts)
 		merged := mergeReplies(replies, int(request.Limit))
 		merged.Statistics, merged.Stale = first.Statistics, merged.Stale || first.Stale
 		// The texts are fetched while the memberships are confirmed, which seldom fails.
-		fetches, fetchContext := errgroup.WithContext(ctx)
-		d.startFetches(fetchContext, fetches, replies, merged)
-		principals, err := d.resolveUser(fetchContext)
-		if err := cmp.Or(fetches.Wait(), err); err != nil {
+		fetch, fetchContext := errgroup.WithContext(ctx)
+		fetch.Go(func() error { return d.fetchTexts(fetchContext, merged) })
+		var err error
+		principals, err = d.resolveUser(fetchContext)
+		if err := cmp.Or(fetch.Wait(), err); err != nil {
 			return nil, err
 		}
 		if principals.MembershipTimestamp == request.Principals.GetMembershipTimestamp() {
@@ -88,41 +92,54 @@ func (d *distributedSearch) scoreWithStableMemberships(ctx context.Context, firs
 			merged.Stale = merged.Stale || !isComplete
 			return merged, nil
 		}
-		request.Principals = principals
+		d.requireBarriers()
 	}
 }
 
-// startFetches fills in the titles and snippets of merged's hits, with one call to each partition that has some.
-func (d *distributedSearch) startFetches(ctx context.Context, fetches *errgroup.Group, replies []*pb.SearchResponse, merged *pb.SearchResponse) {
-	for i, reply := range replies {
+// fetchTexts fills in the titles and snippets of merged's hits, with one call to each node that found some.
+func (d *distributedSearch) fetchTexts(ctx context.Context, merged *pb.SearchResponse) error {
+	var parts []*searchPart
+	var partitions []*pb.PartitionTexts
+	for _, part := range d.parts {
 		// A reply is in page order too, so its share of the page is a prefix.
-		count := 0
-		for count < len(reply.Hits) && compareHits(reply.Hits[count], merged.Hits[len(merged.Hits)-1]) <= 0 {
-			count++
+		var texts []*pb.TextReference
+		for _, hit := range part.reply.Hits {
+			if compareHits(hit, merged.Hits[len(merged.Hits)-1]) > 0 {
+				break
+			}
+			texts = append(texts, hit.Text)
 		}
-		if count > 0 {
-			fetches.Go(func() error { return d.fetchTexts(ctx, i, merged.GenerationId, reply.Hits[:count]) })
+		if len(texts) > 0 {
+			parts, partitions = append(parts, part), append(partitions, &pb.PartitionTexts{PartitionId: uint32(part.partition.ID), Texts: texts})
 		}
 	}
-}
-
-func (d *distributedSearch) fetchTexts(ctx context.Context, partitionIndex int, generationID uint64, hits []*pb.Hit) error {
-	id := d.partitions[partitionIndex].ID
-	request := &pb.FetchTextsRequest{PartitionId: uint32(id), Org: d.query.Org, GenerationId: generationID, Query: d.query.Query, Snippets: d.query.Snippets}
-	for _, hit := range hits {
-		request.Texts = append(request.Texts, hit.Text)
-	}
-	reply, err := dispatch.CallAnyReplica(ctx, d.server.dispatcher, id, func(ctx context.Context, client pb.DataClient) (*pb.FetchTextsResponse, error) {
-		return client.FetchTexts(ctx, request)
-	})
+	generationID := merged.GenerationId
+	replies, err := dispatch.CallReplicas(ctx, d.server.dispatcher, listTargets(parts), nil,
+		func(ctx context.Context, client pb.DataClient, indexes []int) (batch dispatch.Batch[[]*pb.Hit], err error) {
+			request := &pb.FetchTextsRequest{Org: d.query.Org, GenerationId: generationID, Query: d.query.Query, Snippets: d.query.Snippets}
+			for _, index := range indexes {
+				request.Partitions = append(request.Partitions, partitions[index])
+			}
+			reply, err := client.FetchTexts(ctx, request)
+			if err != nil {
+				return batch, err
+			}
+			for _, partition := range request.Partitions {
+				if len(reply.Hits) < len(partition.Texts) {
+					return batch, apierror.New(apierror.Unavailable, "partition %d returned %d texts, expected %d", partition.PartitionId, len(reply.Hits), len(partition.Texts))
+				}
+				batch.Replies, reply.Hits = append(batch.Replies, reply.Hits[:len(partition.Texts)]), reply.Hits[len(partition.Texts):]
+			}
+			return batch, nil
+		})
 	if err != nil {
 		return err
 	}
-	if len(reply.Hits) != len(hits) {
-		return apierror.New(apierror.Unavailable, "partition %d returned %d texts, expected %d", id, len(reply.Hits), len(hits))
-	}
-	for i, fetched := range reply.Hits {
-		hits[i].Title, hits[i].Snippet, hits[i].Highlights = fetched.Title, fetched.Snippet, fetched.Highlights
+	for i, part := range parts {
+		for j, fetched := range replies[i] {
+			hit := part.reply.Hits[j]
+			hit.Title, hit.Snippet, hit.Highlights = fetched.Title, fetched.Snippet, fetched.Highlights
+		}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -13,7 +14,7 @@ import (
 )
 
 // searchModel is splitOrg with two documents in each partition, which members of one group read.
-// Its route names generation 2, so the map's guess is wrong.
+// Its route names generation 2, unlike the router's map.
 type searchModel struct {
 	fakeNode
 	isMember            bool
@@ -159,6 +160,66 @@ func TestOldMembershipsNeverMeetNewContent(t *testing.T) {
 	page, err := startFixture(t, &m.fakeNode).client.Search(t.Context(), splitOrg, splitQuery)
 	if err != nil || len(page.Hits) != 0 || page.Stale {
 		t.Errorf("page = %+v, %v, expected a fresh one without hits", page, err)
+	}
+}
+
+// One step removes the group from the ACLs and then adds the user to it, so no document is ever
+// readable. The step comes before each call in turn, and replicas lag as far as a read allows.
+func TestNewMembershipsNeverMeetOldACLs(t *testing.T) {
+	const oldIndex, newIndex = 1, 2
+	m := newSearchModel()
+	var committedIndex, readIndex uint64
+	var remainingCallCount, barrierCount int
+	countCall := func() {
+		if remainingCallCount--; remainingCallCount == 0 {
+			committedIndex, m.isMember, m.membershipTimestamp = newIndex, true, 1
+		}
+	}
+	m.onRead = func(read *pb.PartitionRead) uint64 {
+		if countCall(); read.MinAppliedIndex == 0 {
+			barrierCount++
+		}
+		readIndex = cmp.Or(read.MinAppliedIndex, committedIndex)
+		return readIndex
+	}
+	m.onResolveUser = func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
+		countCall()
+		return &pb.ResolveUserResponse{Principals: m.getPrincipals()}, nil
+	}
+	m.afterScoring = func(_ uint32, reply *pb.SearchResponse) error {
+		if readIndex == newIndex {
+			reply.Hits = nil
+		}
+		return nil
+	}
+	f := startFixture(t, &m.fakeNode)
+	const callCount = 2*partitionCount + 1
+	for stepCall := 1; stepCall <= callCount+1; stepCall++ {
+		m.runLocked(func() {
+			committedIndex, m.isMember, m.membershipTimestamp = oldIndex, false, 0
+			remainingCallCount, barrierCount = stepCall, 0
+		})
+		if page, err := f.client.Search(t.Context(), splitOrg, splitQuery); err != nil || len(page.Hits) != 0 {
+			t.Errorf("stepCall=%d: page = %+v, %v, expected no hits", stepCall, page, err)
+		}
+	}
+	m.runLocked(func() {
+		if barrierCount != partitionCount {
+			t.Errorf("a query without a change passed %d barriers for searches, expected %d", barrierCount, partitionCount)
+		}
+	})
+}
+
+func TestPartitionWithoutMatchIsNotScored(t *testing.T) {
+	m := newSearchModel()
+	m.onSearch = func(request *pb.SearchRequest) (*pb.SearchResponse, error) {
+		reply, err := m.answerSearch(request)
+		reply.HasNoMatch = request.StatisticsOnly && request.PartitionId != 3
+		return reply, err
+	}
+	page, err := startFixture(t, &m.fakeNode).client.Search(t.Context(), splitOrg, splitQuery)
+	if err != nil || len(page.Hits) != 2 || page.Hits[0].ID != "2-3" || page.Hits[0].Score != 12 || page.NextCursor != "" {
+		t.Errorf("page = %+v, %v, expected the hits of partition 3 with the statistics of all", page, err)
 	}
 }
 

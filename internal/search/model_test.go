@@ -208,6 +208,9 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 		}
 		expectedStatistics, err := fresh.NewLookup(query).CollectStatistics()
 		requireNoError(t, err)
+		if len(exhaustive) > 0 && !query.CanMatch(expectedStatistics) {
+			t.Fatalf("%s: CanMatch is false for %d matches", description, len(exhaustive))
+		}
 		options := Options{Limit: selectOne(random, 1, 3, 10, 50), Accept: func(ordinal Ordinal, timestamp uint64) bool {
 			if expected := s.documents[ordinal].timestamp; timestamp != expected {
 				t.Errorf("Accept(%d, %d), expected timestamp=%d", ordinal, timestamp, expected)

@@ -62,7 +62,7 @@ func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
 // chainInterceptors runs interceptors in order, and recovers panics.
 func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
 	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
-		defer recoverPanic(info.FullMethod, &err)
+		defer RecoverPanic(info.FullMethod, &err)
 		for _, interceptor := range slices.Backward(interceptors) {
 			next := handler
 			handler = func(ctx context.Context, request any) (any, error) { return interceptor(ctx, request, info, next) }
@@ -87,7 +87,7 @@ func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterce
 		grpc.WaitForHandlers(true),
 		grpc.UnaryInterceptor(calls.interceptor),
 		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
-			defer recoverPanic(info.FullMethod, &err)
+			defer RecoverPanic(info.FullMethod, &err)
 			return handler(server, stream)
 		}),
 	)
@@ -95,7 +95,8 @@ func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterce
 	return &Server{server, calls}
 }
 
-func recoverPanic(method string, err *error) {
+// RecoverPanic, when deferred by a goroutine of a handler, turns a panic into *err.
+func RecoverPanic(method string, err *error) {
 	if value := recover(); value != nil {
 		slog.Error("RPC handler panicked", "method", method, "panic", value, "stack", string(debug.Stack()))
 		*err = apierror.New(apierror.Unavailable, "the handler of %s panicked", method)
