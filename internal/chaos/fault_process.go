@@ -146,7 +146,7 @@ func disableNodeWhileIdle(j *injection) error {
 	ctxtime.TrySleep(j.ctx, idleDuration)
 	return j.disableNodes(func() error {
 		ctxtime.TrySleep(j.ctx, drawDuration(j.random, 0, idleDuration))
-		j.stopTraffic = j.workload.StartTraffic(traffic)
+		j.stopTraffic = j.workload.StartTraffic(j.schedule.getTraffic())
 		return j.holdFault()
 	}, j.drawNode())
 }

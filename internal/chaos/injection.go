@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/ctxtime"
+	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/localcluster"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -69,8 +70,21 @@ func (r *run) startPhase(ctx context.Context, phase workload.Phase) {
 			}
 		})
 	}
+	if erasure := r.schedule.Erasure; erasure != nil && erasure.Phase == phase {
+		r.steps.Go(func() { r.eraseOrg(ctx, erasure.Org, leadTime+erasure.Offset) })
+	}
 	ctxtime.TrySleep(ctx, leadTime)
 	r.logger.Info("phase started", "phase", phase)
+}
+
+// eraseOrg is no fault, so it excuses nothing.
+func (r *run) eraseOrg(ctx context.Context, org history.OrgIndex, delay time.Duration) {
+	ctxtime.TrySleep(ctx, delay)
+	r.logger.Info("erasure started", "org", org)
+	r.countFault("erase_org")
+	if err := r.workload.EraseOrg(ctx, org); err != nil && ctx.Err() == nil {
+		r.abort(err)
+	}
 }
 
 func (r *run) executeStep(ctx context.Context, name string, step Step) error {

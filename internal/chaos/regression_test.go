@@ -30,6 +30,13 @@ var regressionSeeds = []struct {
 	{"port_in_ephemeral_range", 27, []uint64{184, 191, 263}},
 }
 
+// drawOriginalSchedule omits the erasure and the helpdesk queries, which the failing runs did not have.
+func drawOriginalSchedule(seed uint64, kinds []*Kind) Schedule {
+	schedule := DrawSchedule(seed, kinds)
+	schedule.Erasure, schedule.HelpdeskQueriesPerSecond = nil, 0
+	return schedule
+}
+
 func TestRegressionSeedsBreakNoPromise(t *testing.T) {
 	if !*runsRegressionSeeds {
 		t.Skip("needs the flag -regressions")
@@ -38,7 +45,7 @@ func TestRegressionSeedsBreakNoPromise(t *testing.T) {
 	for _, regression := range regressionSeeds {
 		for _, seed := range regression.seeds {
 			t.Run(fmt.Sprint(regression.cause, "/", seed), func(t *testing.T) {
-				schedule := DrawSchedule(seed, allKinds[:regression.kindCount])
+				schedule := drawOriginalSchedule(seed, allKinds[:regression.kindCount])
 				// The defects were found without a rollout, which would delay the last phases.
 				schedule.StagePercents = nil
 				requirePassingRun(t, schedule)
@@ -57,5 +64,5 @@ func TestRegressionSeedWithManyMovesEndsInTime(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	requirePassingRun(t, DrawSchedule(6111, kinds))
+	requirePassingRun(t, drawOriginalSchedule(6111, kinds))
 }

@@ -36,10 +36,12 @@ const (
 	clusterName     = "cluster"
 )
 
-// traffic suits two cores. Every write is followed by probes.
-var traffic = workload.Traffic{
-	QueriesPerSecond: 60, EditsPerSecond: 50, PermissionChangesPerSecond: 25,
-	ProbeShare: 1, MaxInFlight: 256, StillPeriod: 2 * time.Second,
+// getTraffic suits two cores. Every write is followed by probes.
+func (s Schedule) getTraffic() workload.Traffic {
+	return workload.Traffic{
+		QueriesPerSecond: 60, EditsPerSecond: 50, PermissionChangesPerSecond: 25, HelpdeskQueriesPerSecond: s.HelpdeskQueriesPerSecond,
+		ProbeShare: 1, MaxInFlight: 256, StillPeriod: 2 * time.Second,
+	}
 }
 
 // Config holds what all runs share.
@@ -192,7 +194,7 @@ func (r *run) runJob(ctx context.Context) error {
 	stepCtx, stopSteps := context.WithCancel(ctx)
 	var monitor sync.WaitGroup
 	monitor.Go(func() { r.monitorStatus(stepCtx) })
-	r.stopTraffic = r.workload.StartTraffic(traffic)
+	r.stopTraffic = r.workload.StartTraffic(r.schedule.getTraffic())
 	defer func() {
 		stopSteps()
 		r.steps.Wait()

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/workload"
 )
 
@@ -20,6 +21,8 @@ const (
 	maxFaultDuration = 3500 * time.Millisecond
 	// maxLeadTime is how long before its phase a fault may start.
 	maxLeadTime = 1500 * time.Millisecond
+
+	helpdeskQueriesPerSecond = 20
 )
 
 // Schedule is everything that a seed determines.
@@ -45,6 +48,17 @@ type Schedule struct {
 	// StagePercents are those of a rollout, if the job has one. Its first stage names the largest organization.
 	StagePercents []float64
 	Phases        map[workload.Phase]PhaseSchedule
+	// HelpdeskQueriesPerSecond is the rate of queries with a prefix, a sort or a total.
+	HelpdeskQueriesPerSecond float64
+	// Erasure is nil if the run erases no organization.
+	Erasure *Erasure
+}
+
+// Erasure is the erasure of an organization at Offset from the start of Phase.
+type Erasure struct {
+	Org    history.OrgIndex
+	Phase  workload.Phase
+	Offset time.Duration
 }
 
 // hasKind reports whether a step of any phase has the kind with the given name.
@@ -124,6 +138,15 @@ func DrawSchedule(seed uint64, kinds []*Kind) Schedule {
 		schedule.StagePercents = []float64{float64(1 + random.IntN(49)), float64(50 + random.IntN(50))}
 		for _, window := range rolloutWindows {
 			schedule.Phases[window.phase] = drawPhase(random, window, kinds)
+		}
+	}
+	schedule.HelpdeskQueriesPerSecond = helpdeskQueriesPerSecond
+	if random.IntN(2) == 0 {
+		window := drawElement(random, phaseWindows)
+		schedule.Erasure = &Erasure{Phase: window.phase, Offset: drawDuration(random, 0, window.duration)}
+		// The rest of a run needs the largest organization for queries over several partitions.
+		if random.IntN(3) > 0 {
+			schedule.Erasure.Org = history.OrgIndex(1 + random.IntN(orgCount-1))
 		}
 	}
 	return schedule

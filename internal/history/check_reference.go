@@ -83,22 +83,34 @@ func (c *checker) compareWithReference(searches []*Search, total tally) error {
 func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searches []*Search) tally {
 	bounds := c.header.Orgs[period.org]
 	var documents []reference.Document
-	indexes := map[string]DocumentIndex{}
+	indexes, attributes := map[string]DocumentIndex{}, map[string]Attributes{}
 	for offset := range bounds.DocumentCount {
 		index := DocumentIndex(bounds.FirstDocument + offset)
 		if content := c.getDocument(index).content.getFloor(searches[0].Start); content.rank.hasValue() {
 			text := GetDocumentText(source, index, content.value.revision)
 			documents = append(documents, reference.Document{ID: text.ID, Title: text.Title, Body: text.Body})
-			indexes[text.ID] = index
+			indexes[text.ID], attributes[text.ID] = index, content.value.Attributes
 		}
 	}
 	referenceIndex := reference.NewIndex(period.scheme, documents)
 	counts := newTally()
 	for _, search := range searches {
 		user := c.resolveAccess(search.Org, search.User, search.getSpanStart(), search.End)
-		expected := slices.DeleteFunc(referenceIndex.Search(search.Query, search.MatchAny), func(match reference.Hit) bool {
-			return !c.isExpected(search, user, indexes[match.ID])
+		matches := slices.DeleteFunc(referenceIndex.Search(search.Query, search.MatchAny), func(match reference.Hit) bool {
+			return !search.Filter.matchAttributes(attributes[match.ID])
 		})
+		s := c.newSearchSubject(search, counts)
+		if search.CountsTotal {
+			c.checkTotal(s, search.Total, user, matches, indexes)
+		}
+		expected := slices.DeleteFunc(matches, func(match reference.Hit) bool { return !c.isExpected(search, user, indexes[match.ID]) })
+		compareHits := reference.CompareHits
+		if search.Sort != nil {
+			compareHits = reference.CompareSortedHits
+			slices.SortFunc(expected, func(a, b reference.Hit) int {
+				return search.Sort.compareDocuments(sortedDocument{a.ID, attributes[a.ID]}, sortedDocument{b.ID, attributes[b.ID]})
+			})
+		}
 		var actual []reference.Hit
 		for _, hit := range search.Hits {
 			id := ""
@@ -107,21 +119,36 @@ func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searche
 			}
 			actual = append(actual, reference.Hit{ID: id, Score: hit.Score})
 		}
-		err := reference.CompareHits(expected, actual, search.Limit)
-		c.newSearchSubject(search, counts).checkRule(RuleOneGeneration, err == nil, func() string {
-			return fmt.Sprintf("the answer differs from the reference (match_any=%t, cursor=%t): %v", search.MatchAny, search.FirstPage != nil, err)
+		err := compareHits(expected, actual, search.Limit)
+		s.checkRule(RuleOneGeneration, err == nil, func() string {
+			return fmt.Sprintf("the answer differs from the reference (match_any=%t, cursor=%t, sort=%+v): %v", search.MatchAny, search.FirstPage != nil, search.Sort, err)
 		})
 	}
 	return counts
 }
 
-// isExpected reports whether a document that matches the query's text belongs in its ranking.
+// checkTotal checks that total lies between the matches that the user could read throughout the query and those that the user may have.
+func (c *checker) checkTotal(s subject, total int64, user *access, matches []reference.Hit, indexes map[string]DocumentIndex) {
+	var minTotal, maxTotal int64
+	for _, match := range matches {
+		document := c.getDocument(indexes[match.ID])
+		if user.mustRead(document) {
+			minTotal++
+		}
+		if mayPass, _ := document.acl.classifyStates(user.from, user.to, user.bounds.mayPass); mayPass {
+			maxTotal++
+		}
+	}
+	s.checkRule(RuleOneGeneration, minTotal <= total && total <= maxTotal, func() string {
+		return fmt.Sprintf("total is %d, expected %d to %d", total, minTotal, maxTotal)
+	})
+}
+
+// isExpected reports whether a document that matches the query and its filter belongs in its ranking.
 // While permissions change, either answer is right, so the answer decides; RuleNoLeak covers it.
 func (c *checker) isExpected(search *Search, user *access, index DocumentIndex) bool {
-	document := c.getDocument(index)
-	if !search.Filter.matchAttributes(document.content.getFloor(search.Start).value.Attributes) ||
-		search.FirstPage != nil && slices.Contains(search.FirstPage.Documents, index) {
+	if search.FirstPage != nil && slices.Contains(search.FirstPage.Documents, index) {
 		return false
 	}
-	return user.mustRead(document) || slices.ContainsFunc(search.Hits, func(hit Hit) bool { return hit.Document == index })
+	return user.mustRead(c.getDocument(index)) || slices.ContainsFunc(search.Hits, func(hit Hit) bool { return hit.Document == index })
 }

@@ -35,6 +35,9 @@ func (c *checker) checkSearch(search *Search, counts tally) error {
 	if search.Probe != nil {
 		c.checkProbe(s, search, user)
 	}
+	if search.Sort != nil {
+		return c.checkSortOrder(s, search)
+	}
 	return nil
 }
 
@@ -44,7 +47,7 @@ func findListProblem(search *Search) string {
 		return fmt.Sprintf("%d hits exceed the limit of %d", len(search.Hits), search.Limit)
 	}
 	for i, hit := range search.Hits {
-		if i > 0 && hit.Score > search.Hits[i-1].Score {
+		if search.Sort == nil && i > 0 && hit.Score > search.Hits[i-1].Score {
 			return fmt.Sprintf("hit %d has score %g after %g", i, hit.Score, search.Hits[i-1].Score)
 		}
 		if slices.ContainsFunc(search.Hits[:i], func(earlier Hit) bool { return earlier.Document == hit.Document }) {

@@ -44,6 +44,9 @@ func (c *checker) checkWrite(w *Write, counts tally) {
 	s := subject{&w.Call, counts, func() string {
 		return fmt.Sprintf("reply %q to %s in %s", w.Result, w.Op, c.header.Orgs[w.Org].Name)
 	}}
+	if w.Op == client.OpEraseOrg || !c.checkNotErased(s, w.Org) {
+		return
+	}
 	if isMembershipOp(w.Op) {
 		states := c.findMembership(w.Org, w.Group, w.Principal).states
 		checkReply(s, nameMembership(w.Group, w.Principal), states, w.getRank(), w.Result, w.ResultVersion)
@@ -155,12 +158,16 @@ func checkReadable(s subject, user *access, document *documentModel, index Docum
 func (c *checker) checkFeed(f *Feed, counts tally) {
 	org := c.header.Orgs[f.Org]
 	s := subject{&f.Call, counts, func() string { return "change feed of " + org.Name }}
+	if erasure := c.getErasure(f.Org); erasure.from <= f.End {
+		checkErasedFeed(s, f, erasure)
+		return
+	}
 	contents := map[DocumentIndex]Change{}
 	acls := map[DocumentIndex]*ACL{}
 	memberships := map[*membership]rank{}
 	for _, change := range f.Changes {
 		edge := c.findMembership(f.Org, change.Group, change.Principal)
-		isKnown := edge != nil || !isMembershipOp(change.Op) && c.hasDocument(f.Org, change.Document)
+		isKnown := edge != nil || !isMembershipOp(change.Op) && change.Op != client.OpEraseOrg && c.hasDocument(f.Org, change.Document)
 		if !s.checkRule(RuleNoRefusedWrite, isKnown, func() string { return fmt.Sprintf("nobody sent %+v", change) }) {
 			continue
 		}

@@ -255,6 +255,16 @@ func TestReferenceRule(t *testing.T) {
 	correct := newReferenceAnswer(t, call, analysis.InitialSchemeJSON)
 	incomplete := newReferenceAnswer(t, call, analysis.InitialSchemeJSON, func(s *Search) { s.Hits = s.Hits[1:] })
 	revocation := Change{Op: client.OpSetACL, Document: correct.Search.Hits[0].Document, ACL: newACL(2, "user:v")}
+	// A prefix in the body scores 1, so the hits are in the order of their IDs.
+	newPrefixAnswer := func(hitCount DocumentIndex) Record {
+		search := &Search{Call: call, User: testUser, MatchAny: true, Limit: 10, Compare: true, Generation: "g1"}
+		for index := range DocumentIndex(4) {
+			if search.Query += GetMarkerPrefix(index) + " "; index < hitCount {
+				search.Hits = append(search.Hits, Hit{Document: index, Version: 1, Score: 1, TitleHash: getContent(index, 1).TitleHash})
+			}
+		}
+		return Record{Search: search}
+	}
 	moveToSecondPage := func(s *Search) {
 		s.FirstPage = &FirstPage{Start: 5 * time.Second, Documents: []DocumentIndex{s.Hits[0].Document}}
 	}
@@ -267,6 +277,14 @@ func TestReferenceRule(t *testing.T) {
 		{"edit in flight prevents the comparison", RuleOneGeneration, listRecords(incomplete),
 			listRecords(newWrite(newUnknownCall(5, 6), newPutChange(5, 1, nil))),
 			listRecords(newWrite(newRefusedCall(5, 6), newPutChange(5, 1, nil)))},
+		{"prefix misses a match", RuleOneGeneration, nil, listRecords(newPrefixAnswer(4)), listRecords(newPrefixAnswer(3))},
+		{"total counts an unreadable match", RuleOneGeneration,
+			listRecords(newReferenceAnswer(t, call, analysis.InitialSchemeJSON, func(s *Search) { s.Hits, s.CountsTotal, s.Total = s.Hits[1:], true, 4 })),
+			listRecords(newWrite(newCall(5, 11), revocation)),
+			listRecords(newWrite(newCall(5, 6), revocation))},
+		{"total omits a match", RuleOneGeneration, nil,
+			listRecords(newReferenceAnswer(t, call, analysis.InitialSchemeJSON, func(s *Search) { s.CountsTotal, s.Total = true, 4 })),
+			listRecords(newReferenceAnswer(t, call, analysis.InitialSchemeJSON, func(s *Search) { s.CountsTotal, s.Total = true, 3 }))},
 		{"second page repeats a hit", RuleOneGeneration, nil,
 			listRecords(newReferenceAnswer(t, call, analysis.InitialSchemeJSON, moveToSecondPage, func(s *Search) { s.Hits = s.Hits[1:] })),
 			listRecords(newReferenceAnswer(t, call, analysis.InitialSchemeJSON, moveToSecondPage))},

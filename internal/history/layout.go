@@ -172,9 +172,25 @@ func (p ACLPlan) DependsOnGroup(group string) bool {
 	}
 }
 
-// The ranges of the attributes. Updated lies within UpdatedSpan seconds from MinUpdated.
+// StatusNames has the value of each Attributes.Status, and TagNames that of each bit of Attributes.Tags.
+var (
+	StatusNames = []string{"new", "open", "pending", "solved", "closed"}
+	TagNames    = []string{"vpn", "billing", "login", "mobile", "outage", "refund", "hardware", "urgent"}
+)
+
+// SelectNames returns the names whose bits are set in mask.
+func SelectNames(names []string, mask uint8) []string {
+	selected := []string{}
+	for bit, name := range names {
+		if mask&(1<<bit) != 0 {
+			selected = append(selected, name)
+		}
+	}
+	return selected
+}
+
+// Updated lies within UpdatedSpan seconds from MinUpdated.
 const (
-	StatusCount = 5
 	MinUpdated  = 1767225600
 	UpdatedSpan = 365 * 24 * 3600
 )
@@ -184,7 +200,7 @@ func DrawAttributes(seed uint64, document DocumentIndex, version int64) Attribut
 	random := rand.New(rand.NewPCG(^seed+uint64(version), uint64(document)))
 	bits := random.Uint32()
 	return Attributes{
-		Status:  uint8(random.IntN(StatusCount)),
+		Status:  uint8(random.IntN(len(StatusNames))),
 		Tags:    uint8(bits & (bits >> 8)),
 		Updated: MinUpdated + random.Uint32N(UpdatedSpan),
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/genswitch/genswitch/client"
@@ -52,6 +53,8 @@ type model struct {
 	// principals lets all ACLs share one copy of each name.
 	principals map[string]string
 	admins     []*Admin
+	// erasures holds those that were not refused.
+	erasures map[OrgIndex][]*Call
 	// readOrgs and readDocuments are what has been read back.
 	readOrgs      map[OrgIndex]bool
 	readDocuments map[DocumentIndex]OrgIndex
@@ -62,7 +65,7 @@ func newModel(header *Header) (*model, error) {
 	m := &model{
 		header: header, documents: map[DocumentIndex]*documentModel{}, loads: loadSet{},
 		getSource: sync.OnceValues(header.Corpus.Open), principals: map[string]string{},
-		readOrgs: map[OrgIndex]bool{}, readDocuments: map[DocumentIndex]OrgIndex{},
+		readOrgs: map[OrgIndex]bool{}, readDocuments: map[DocumentIndex]OrgIndex{}, erasures: map[OrgIndex][]*Call{},
 	}
 	documentCount := 0
 	for _, org := range header.Orgs {
@@ -98,12 +101,17 @@ func (m *model) getDocument(index DocumentIndex) *documentModel {
 	return document
 }
 
-// completeDocument adds the document's Load, if it has one, and computes its bounds.
+// completeDocument adds the document's Load and erasures, if it has any, and computes its bounds.
 func (m *model) completeDocument(index DocumentIndex, document *documentModel) {
 	if call := m.loads.findCall(index); call != nil {
 		write := m.buildLoadWrite(index, call)
 		document.addPut(write, true)
 		document.addACL(write.ACL.Version, call, accessList{write.ACL.Allow, write.ACL.Deny})
+	}
+	if len(m.erasures) > 0 {
+		for _, call := range m.erasures[OrgIndex(corpus.FindOrg(m.header.Orgs, int(index)))] {
+			document.content.addWrite(erasedRank, call)
+		}
 	}
 	document.content.computeBounds()
 	document.acl.computeBounds()
@@ -194,6 +202,12 @@ func (m *model) addWrite(w *Write) error {
 	if w.Outcome == OutcomeDropped {
 		return nil
 	}
+	if w.Op == client.OpEraseOrg {
+		if w.mayTakeEffect() {
+			m.erasures[w.Org] = append(m.erasures[w.Org], &w.Call)
+		}
+		return m.validateTarget(w.Org)
+	}
 	if isMembershipOp(w.Op) {
 		return m.addMembershipWrite(w)
 	}
@@ -246,6 +260,9 @@ func (m *model) addSearch(s *Search) error {
 	var targets []DocumentIndex
 	if s.Probe != nil {
 		targets = append(targets, s.Probe.Document)
+	}
+	if s.Sort != nil && !slices.Contains(SortAttributes, s.Sort.Attribute) {
+		return fmt.Errorf("a search sorts by %q, expected one of %v", s.Sort.Attribute, SortAttributes)
 	}
 	if err := m.validateTarget(s.Org, targets...); err != nil {
 		return err

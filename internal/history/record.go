@@ -141,7 +141,7 @@ func isSameSet(a, b []string) bool {
 }
 
 // Change is a new value for one register, or for two if it is a put with an ACL. Op is one of the
-// operation names of the bulk API.
+// operation names of the bulk API. An erasure of the organization has no other field.
 type Change struct {
 	Op       string        `json:"op"`
 	Document DocumentIndex `json:"document,omitempty"`
@@ -170,12 +170,14 @@ type Write struct {
 // Search is a query and its answer.
 type Search struct {
 	Call
-	Org      OrgIndex `json:"org"`
-	User     string   `json:"user"`
-	Query    string   `json:"query"`
-	MatchAny bool     `json:"match_any,omitempty"`
-	Limit    int      `json:"limit"`
-	Filter   Filter   `json:"filter,omitzero"`
+	Org         OrgIndex `json:"org"`
+	User        string   `json:"user"`
+	Query       string   `json:"query"`
+	MatchAny    bool     `json:"match_any,omitempty"`
+	Limit       int      `json:"limit"`
+	Filter      Filter   `json:"filter,omitzero"`
+	Sort        *Sort    `json:"sort,omitempty"`
+	CountsTotal bool     `json:"counts_total,omitempty"`
 	// RequestedGeneration is the generation that the request or its cursor names, if any.
 	RequestedGeneration string `json:"requested_generation,omitempty"`
 	Probe               *Probe `json:"probe,omitempty"`
@@ -188,12 +190,14 @@ type Search struct {
 	Generation string `json:"generation,omitempty"`
 	Stale      bool   `json:"stale,omitempty"`
 	Hits       []Hit  `json:"hits,omitempty"`
+	Total      int64  `json:"total,omitempty"`
 }
 
 // AnyRevision is the Probe.Revision of a marker that every revision of a document contains.
 const AnyRevision int32 = -1
 
-// Probe says that the query is GetMarker(Document, Revision), so that its matches are known.
+// Probe says that the query is GetMarker(Document, Revision), or GetMarkerPrefix(Document) with
+// AnyRevision, so that its matches are known.
 type Probe struct {
 	Document DocumentIndex `json:"document"`
 	Revision int32         `json:"revision"`

@@ -29,6 +29,8 @@ func (r rank) String() string {
 	switch {
 	case r == 0:
 		return "nothing"
+	case r == erasedRank:
+		return "the organization's erasure"
 	case r.isTombstone():
 		return fmt.Sprintf("the deletion at version %d", r.getVersion())
 	default:

@@ -2,6 +2,7 @@ package history
 
 import (
 	"errors"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/corpus"
 )
@@ -38,6 +39,11 @@ func GetMarker(document DocumentIndex, revision int32) string {
 		marker = append(marker, 'q')
 	}
 	return string(marker)
+}
+
+// GetMarkerPrefix returns a prefix query that matches the markers of one document and no other term.
+func GetMarkerPrefix(document DocumentIndex) string {
+	return strings.TrimSuffix(GetMarker(document, AnyRevision), "q") + "*"
 }
 
 // GetDocumentText returns the text that a put of revision carries: that of the source, with a last

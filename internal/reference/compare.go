@@ -12,8 +12,8 @@ const scoreTolerance = 1e-4
 // expected holds all matches in the order of Search. Documents whose expected scores are equal within the tolerance
 // may be in either order, and on either side of the limit, provided that actual is ordered by its own scores and IDs.
 func CompareHits(expected []Hit, actual []Hit, limit int) error {
-	if expectedCount := min(len(expected), limit); len(actual) != expectedCount {
-		return fmt.Errorf("hit count is %d, expected %d (%d matches, limit %d)", len(actual), expectedCount, len(expected), limit)
+	if err := compareCounts(expected, actual, limit); err != nil {
+		return err
 	}
 	unreturnedScores := make(map[string]float64, len(expected))
 	for _, hit := range expected {
@@ -32,6 +32,26 @@ func CompareHits(expected []Hit, actual []Hit, limit int) error {
 		case rank > 0 && compareRanks(actual[rank-1], hit) > 0:
 			return fmt.Errorf("hit %d (%+v) ranks before hit %d (%+v)", rank, hit, rank-1, actual[rank-1])
 		}
+	}
+	return nil
+}
+
+// CompareSortedHits is CompareHits for an order that does not depend on scores. expected is in that order.
+func CompareSortedHits(expected []Hit, actual []Hit, limit int) error {
+	if err := compareCounts(expected, actual, limit); err != nil {
+		return err
+	}
+	for rank, hit := range actual {
+		if hit.ID != expected[rank].ID || !isWithinTolerance(hit.Score, expected[rank].Score) {
+			return fmt.Errorf("hit %d is %+v, expected %+v", rank, hit, expected[rank])
+		}
+	}
+	return nil
+}
+
+func compareCounts(expected []Hit, actual []Hit, limit int) error {
+	if expectedCount := min(len(expected), limit); len(actual) != expectedCount {
+		return fmt.Errorf("hit count is %d, expected %d (%d matches, limit %d)", len(actual), expectedCount, len(expected), limit)
 	}
 	return nil
 }

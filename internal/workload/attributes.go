@@ -10,19 +10,14 @@ import (
 	"github.com/genswitch/genswitch/internal/history"
 )
 
-var (
-	statusNames = (&[history.StatusCount]string{"new", "open", "pending", "solved", "closed"})[:]
-	tagNames    = []string{"vpn", "billing", "login", "mobile", "outage", "refund", "hardware", "urgent"}
-)
-
 func drawFilter(random *rand.Rand) history.Filter {
 	var filter history.Filter
 	choices := 1 + random.IntN(7)
 	if choices&1 != 0 {
-		filter.Statuses = uint8(1 + random.IntN(1<<len(statusNames)-1))
+		filter.Statuses = uint8(1 + random.IntN(1<<len(history.StatusNames)-1))
 	}
 	if choices&2 != 0 {
-		filter.Tags = 1 << random.IntN(len(tagNames))
+		filter.Tags = 1 << random.IntN(len(history.TagNames))
 	}
 	if choices&4 != 0 {
 		filter.MinUpdated = history.MinUpdated + random.Uint32N(history.UpdatedSpan)
@@ -30,18 +25,8 @@ func drawFilter(random *rand.Rand) history.Filter {
 	return filter
 }
 
-func selectNames(names []string, mask uint8) []string {
-	selected := []string{}
-	for bit, name := range names {
-		if mask&(1<<bit) != 0 {
-			selected = append(selected, name)
-		}
-	}
-	return selected
-}
-
 func encodeAttributes(a history.Attributes) client.Attributes {
-	return client.Attributes{"status": statusNames[a.Status], "tags": selectNames(tagNames, a.Tags), "updated": a.Updated}
+	return client.Attributes{"status": history.StatusNames[a.Status], "tags": history.SelectNames(history.TagNames, a.Tags), "updated": a.Updated}
 }
 
 // decodeAttributes is the inverse of encodeAttributes. What that never returns decodes to a status
@@ -51,7 +36,7 @@ func decodeAttributes(encoded client.Attributes) history.Attributes {
 	statusName, _ := encoded["status"].(string)
 	tags, hasTags := encoded["tags"].([]any)
 	number, _ := encoded["updated"].(json.Number)
-	status := slices.Index(statusNames, statusName)
+	status := slices.Index(history.StatusNames, statusName)
 	updated, err := number.Int64()
 	if len(encoded) != 3 || status < 0 || !hasTags || err != nil || updated != int64(uint32(updated)) {
 		return invalid
@@ -59,7 +44,7 @@ func decodeAttributes(encoded client.Attributes) history.Attributes {
 	decoded := history.Attributes{Status: uint8(status), Updated: uint32(updated)}
 	for _, tag := range tags {
 		name, _ := tag.(string)
-		bit := slices.Index(tagNames, name)
+		bit := slices.Index(history.TagNames, name)
 		if bit < 0 {
 			return invalid
 		}
@@ -73,7 +58,7 @@ func encodeFilter(f history.Filter) map[string]any {
 		return nil
 	}
 	encoded := map[string]any{}
-	for name, values := range map[string][]string{"status": selectNames(statusNames, f.Statuses), "tags": selectNames(tagNames, f.Tags)} {
+	for name, values := range map[string][]string{"status": history.SelectNames(history.StatusNames, f.Statuses), "tags": history.SelectNames(history.TagNames, f.Tags)} {
 		if len(values) == 1 {
 			encoded[name] = values[0]
 		} else if len(values) > 1 {

@@ -94,8 +94,8 @@ func (s *eventSource) findOrg(document history.DocumentIndex) *orgLayout {
 func (s *eventSource) drawOrg() *orgLayout { return s.drawOwnOrg(s.random) }
 
 // drawPopularDocument draws the document of rank r with a probability close to proportional to 1/r.
-func (s *eventSource) drawPopularDocument(org *orgLayout) history.DocumentIndex {
-	rank := int(math.Pow(float64(org.DocumentCount+1), s.random.Float64()))
+func drawPopularDocument(random *rand.Rand, org *orgLayout) history.DocumentIndex {
+	rank := int(math.Pow(float64(org.DocumentCount+1), random.Float64()))
 	return history.DocumentIndex(org.FirstDocument + min(rank, org.DocumentCount) - 1)
 }
 
@@ -127,7 +127,7 @@ func buildMembershipEvent(org *orgLayout, slot history.MembershipSlot) event {
 // drawEdit returns the next edit in org. late, if not nil, is an older event of the same document
 // that the caller delivers afterwards.
 func (s *eventSource) drawEdit(org *orgLayout) (next event, late *event) {
-	document := s.drawPopularDocument(org)
+	document := drawPopularDocument(s.random, org)
 	state := s.ensureState(document)
 	if !drawChance(s.random, lateShare) {
 		return s.advanceContent(org, document, !state.isDeleted && drawChance(s.random, deleteShare)), nil
@@ -175,7 +175,7 @@ func (s *eventSource) drawPermissionChange(org *orgLayout) (next event, late *ev
 		slot := &slots[s.random.IntN(len(slots))]
 		advance = func() event { return s.advanceMembership(org, slot) }
 	} else {
-		document := s.drawPopularDocument(org)
+		document := drawPopularDocument(s.random, org)
 		advance = func() event { return s.advanceACL(org, document) }
 	}
 	if drawChance(s.random, lateShare) {

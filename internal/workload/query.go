@@ -62,7 +62,13 @@ func (w *Workload) DrawSearchRequest(random *rand.Rand) (org string, request cli
 
 func buildSearchRequest(search *history.Search, cursor string) client.SearchRequest {
 	request := client.SearchRequest{
-		Query: search.Query, User: search.User, Limit: search.Limit, Filter: encodeFilter(search.Filter), Cursor: cursor,
+		Query: search.Query, User: search.User, Limit: search.Limit, Filter: encodeFilter(search.Filter), Cursor: cursor, Total: search.CountsTotal,
+	}
+	if sort := search.Sort; sort != nil {
+		request.Sort = &client.Sort{Attribute: sort.Attribute, Order: client.OrderAscending}
+		if sort.IsDescending {
+			request.Sort.Order = client.OrderDescending
+		}
 	}
 	if cursor == "" {
 		request.Generation = search.RequestedGeneration
@@ -81,11 +87,14 @@ func (w *Workload) sendSearch(ctx context.Context, search *history.Search, curso
 		response, err = router.Search(ctx, w.orgs[search.Org].Name, request)
 		return err
 	})
-	search.Generation, search.Stale, search.Hits = "", false, nil
+	search.Generation, search.Stale, search.Hits, search.Total = "", false, nil, 0
 	if search.Outcome != history.OutcomeOK {
 		return ""
 	}
 	search.Generation, search.Stale = response.Generation, response.Stale
+	if response.Total != nil {
+		search.Total = *response.Total
+	}
 	search.Hits = make([]history.Hit, len(response.Hits))
 	for i, hit := range response.Hits {
 		search.Hits[i] = history.Hit{

@@ -36,6 +36,9 @@ type Traffic struct {
 	// ProbeShare is the share of writes that are followed by probes, which are queries in addition
 	// to QueriesPerSecond: about two for each live generation.
 	ProbeShare float64
+	// HelpdeskQueriesPerSecond is the rate of further probes with a prefix, a sort or a total. They have
+	// their own random source, so they change no other draw of a seed.
+	HelpdeskQueriesPerSecond float64
 	// MaxInFlight bounds queries, edits, permission changes and probes, each by itself. Arrivals
 	// beyond it are dropped and count as failed. The default is 2048.
 	MaxInFlight int
@@ -118,6 +121,9 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 
 	stillRandom := forkRandom(w.events.random)
 	r.tasks.Go(func() { r.holdOrgsStill(arrivalCtx, stillRandom) })
+	if traffic.HelpdeskQueriesPerSecond > 0 {
+		r.tasks.Go(func() { r.scheduleHelpdeskQueries(arrivalCtx) })
+	}
 	for range traffic.QueryClientCount {
 		random := forkRandom(w.events.random)
 		r.tasks.Go(func() { r.runQueryClient(arrivalCtx, random) })
