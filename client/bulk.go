@@ -168,6 +168,8 @@ type ChangesResponse struct {
 	Next    string      `json:"next"`
 	// CaughtUp means that no write acknowledged before the request is after Next.
 	CaughtUp bool `json:"caught_up"`
+	// Latest is the end of the feed during the request.
+	Latest string `json:"latest"`
 }
 
 // ReadChanges returns a page of the change feed.

@@ -48,6 +48,8 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&options.After, "after", "", "export only the changes after the `POSITION` that an earlier export printed")
 	command.Flags().StringVar(&compression, "compression", "", compressionUsage)
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "shards of the change feed that are read at once, at most one for each partition")
+	command.Flags().DurationVar(&options.CatchUpTimeout, "catch-up-timeout", transfer.DefaultCatchUpTimeout,
+		"time to catch up with the writes made during the export; at least 4 times the time to read the earlier ones")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) (err error) {
 		path := call.arguments[0]
 		if format, _ := transfer.ParseExtensions(path); format != transfer.FormatNDJSON {
@@ -55,6 +57,9 @@ func newExportCommand() *cobra.Command {
 		}
 		if command.Flags().Changed("org") && options.Org == "" {
 			return newUsageError("--org is empty; omit it to export every organization")
+		}
+		if options.CatchUpTimeout <= 0 {
+			return newUsageError("--catch-up-timeout is %s, expected a positive duration", options.CatchUpTimeout)
 		}
 		if err := checkConcurrency(options.Concurrency); err != nil {
 			return err

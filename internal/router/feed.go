@@ -31,6 +31,7 @@ type changesResponseJSON struct {
 	Changes  []lineJSON `json:"changes"`
 	Next     string     `json:"next"`
 	CaughtUp bool       `json:"caught_up"`
+	Latest   string     `json:"latest"`
 }
 
 func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, err error) {
@@ -64,7 +65,8 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 	return followSplits(ctx, s, request.keys, func(current *clustermap.Map) (response, error) {
 		page := request
 		caughtUp, err := page.fill(ctx, current.FindPartitions(request.keys))
-		return response{body: &changesResponseJSON{page.changes, page.next.String(), caughtUp}, isStreamed: true}, err
+		latest := keyspace.Position{Timestamp: keyspace.Timestamp(page.horizon), Partition: math.MaxUint32}
+		return response{body: &changesResponseJSON{page.changes, page.next.String(), caughtUp, latest.String()}, isStreamed: true}, err
 	})
 }
 

@@ -2,12 +2,14 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
@@ -19,6 +21,9 @@ import (
 // bufferedPageCount lets the cluster produce a page while earlier ones are compressed.
 const bufferedPageCount = 2
 
+// DefaultCatchUpTimeout is the default of ExportOptions.CatchUpTimeout.
+const DefaultCatchUpTimeout = time.Minute
+
 // ExportOptions select what Export writes.
 type ExportOptions struct {
 	// Org is empty for the whole cluster.
@@ -28,6 +33,8 @@ type ExportOptions struct {
 	Compression Compression
 	// Concurrency limits the shards of the feed that are read at once. One organization is one shard.
 	Concurrency int
+	// CatchUpTimeout is the least time that a shard gets for the writes that arrive during the export.
+	CatchUpTimeout time.Duration
 	// OnProgress, if not nil, is called after each page.
 	OnProgress func(ExportSummary)
 }
@@ -61,7 +68,7 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
 		defer close(pages)
-		position, err = readFeed(ctx, api, cursors, pages)
+		position, err = readFeed(ctx, api, cursors, cmp.Or(options.CatchUpTimeout, DefaultCatchUpTimeout), pages)
 		return err
 	})
 	group.Go(func() error {

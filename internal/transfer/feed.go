@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -13,11 +15,15 @@ import (
 	"github.com/genswitch/genswitch/client"
 )
 
+// catchUpFactor times the duration of its first pass lets a cursor catch up with writes at up to 80% of its rate.
+const catchUpFactor = 4
+
 // feedPage keeps changes as the router wrote them, so a backup has every operation and field of the feed.
 type feedPage struct {
 	Changes  []jsontext.Value `json:"changes"`
 	Next     string           `json:"next"`
 	CaughtUp bool             `json:"caught_up"`
+	Latest   string           `json:"latest"`
 }
 
 // planCursors returns the first request of each shard. A partition is read once for each shard
@@ -44,12 +50,14 @@ func planCursors(ctx context.Context, api *client.Client, options ExportOptions)
 // A write moves its register to the end of the feed, so a cursor must catch up: ending at a position
 // chosen in advance would lose documents. A round lets every cursor catch up once. Rounds repeat
 // while they get shorter, so that a small shard is not left as it was at the start.
-func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesRequest, output chan<- *feedPage) (string, error) {
+func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesRequest, minCatchUpTimeout time.Duration, output chan<- *feedPage) (string, error) {
 	for previousCount := int64(math.MaxInt64); ; {
 		var pageCount atomic.Int64
 		readers, ctx := errgroup.WithContext(ctx)
 		for index := range cursors {
-			readers.Go(func() error { return readUntilCaughtUp(ctx, api, &cursors[index], output, &pageCount) })
+			readers.Go(func() error {
+				return readUntilCaughtUp(ctx, api, &cursors[index], minCatchUpTimeout, output, &pageCount)
+			})
 		}
 		if err := readers.Wait(); err != nil {
 			return "", err
@@ -67,8 +75,12 @@ func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesR
 	return position, nil
 }
 
-func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.ChangesRequest, output chan<- *feedPage, pageCount *atomic.Int64) error {
-	for {
+// readUntilCaughtUp ends in bounded time. Its first pass reads up to the end that the feed had at the
+// start, a stretch that writes only shorten. The rest has a timeout.
+func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.ChangesRequest, minCatchUpTimeout time.Duration, output chan<- *feedPage, pageCount *atomic.Int64) error {
+	var firstPassEnd string
+	var firstPassDuration time.Duration
+	for start := time.Now(); ; {
 		page, err := readPage(ctx, api, *cursor)
 		if err != nil {
 			return err
@@ -79,10 +91,36 @@ func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.C
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+		if firstPassEnd = cmp.Or(firstPassEnd, page.Latest); cursor.After < firstPassEnd {
+			firstPassDuration = time.Since(start)
+		}
 		if cursor.After = page.Next; page.CaughtUp {
 			return nil
 		}
+		if timeout := max(catchUpFactor*firstPassDuration, minCatchUpTimeout); time.Since(start)-firstPassDuration > timeout {
+			return fmt.Errorf("the export did not catch up with new writes%s within %s: repeat it when they are slower, or raise --catch-up-timeout",
+				describeMostWrittenOrg(page), timeout.Round(time.Second))
+		}
 	}
+}
+
+// describeMostWrittenOrg returns "" for an empty page.
+func describeMostWrittenOrg(page *feedPage) string {
+	byteCounts, largest := map[string]int{}, ""
+	for _, change := range page.Changes {
+		var line struct {
+			Org string `json:"org"`
+		}
+		if json.Unmarshal(change, &line) == nil {
+			if byteCounts[line.Org] += len(change); byteCounts[line.Org] > byteCounts[largest] {
+				largest = line.Org
+			}
+		}
+	}
+	if largest == "" {
+		return ""
+	}
+	return fmt.Sprintf(", mostly to organization %q,", largest)
 }
 
 func readPage(ctx context.Context, api *client.Client, cursor client.ChangesRequest) (*feedPage, error) {

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func TestExportRereadsShardsThatCaughtUpEarly(t *testing.T) {
@@ -32,5 +33,29 @@ func TestExportRereadsShardsThatCaughtUpEarly(t *testing.T) {
 	requireNoError(t, err)
 	if summary.Position != "2" || summary.ChangeCount != largeShardPageCount+3 || !strings.Contains(backup.String(), `{"small_is_late":true}`) {
 		t.Errorf("summary is %+v for the backup:\n%s", summary, &backup)
+	}
+}
+
+func TestCatchUpTimeoutAppliesOnlyToNewWrites(t *testing.T) {
+	const firstPassPageCount = 50
+	export := func(isWritten bool) (string, error) {
+		api := startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+			after, _ := strconv.Atoi(request.URL.Query().Get("after"))
+			latest := firstPassPageCount
+			if isWritten {
+				latest += 2 * after
+			}
+			_, _ = fmt.Fprintf(writer, `{"changes":[{"org":"idle"},{"org":"loaded","body":"text"}],"next":"%09d","latest":"%09d","caught_up":%t}`, after+1, latest, after+1 >= latest)
+		})
+		var backup strings.Builder
+		_, err := Export(t.Context(), api, &backup, ExportOptions{CatchUpTimeout: time.Nanosecond})
+		return backup.String(), err
+	}
+	_, err := export(false)
+	requireNoError(t, err)
+	backup, err := export(true)
+	requireErrorText(t, err, `did not catch up with new writes, mostly to organization "loaded"`)
+	if strings.Contains(backup, trailerPrefix) {
+		t.Error("the incomplete backup has a trailer")
 	}
 }
