@@ -14,6 +14,7 @@ import (
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
 )
 
 const (
@@ -121,9 +122,7 @@ func (m *member) keepRegistered(ctx context.Context) {
 			}
 			continue
 		}
-		updated, err := dispatch.CallControl(ctx, m.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.ClusterMap, error) {
-			return client.RegisterNode(ctx, &pb.RegisterNodeRequest{Node: m.getNodeInfo()})
-		})
+		updated, err := m.registerNode(ctx, current)
 		if err == nil {
 			err = m.watcher.OfferMap(updated)
 		}
@@ -131,6 +130,18 @@ func (m *member) keepRegistered(ctx context.Context) {
 			m.Logger.Warn("cannot register with the control group", "error", err)
 		}
 	}
+}
+
+// registerNode calls the member's own address if it leads the control group, or is about to as its
+// only member: the dispatcher would use the address in current, which may be the old one.
+func (m *member) registerNode(ctx context.Context, current *clustermap.Map) (*pb.ClusterMap, error) {
+	register := func(ctx context.Context, client pb.ControlClient) (*pb.ClusterMap, error) {
+		return client.RegisterNode(ctx, &pb.RegisterNodeRequest{Node: m.getNodeInfo()})
+	}
+	if group := m.getGroup(changelog.ControlGroupID); group != nil && (group.GetStatus().IsLeader || len(current.Control.Replicas) == 1 && current.Control.HasReplica(m.id)) {
+		return transport.Call(ctx, m.pool, m.Advertise, dispatch.CallTimeout, pb.NewControlClient, register)
+	}
+	return dispatch.CallControl(ctx, m.dispatcher, register)
 }
 
 // keepMapSaved stores each new map. A failure, such as a full disk, is not fatal: an older map is
