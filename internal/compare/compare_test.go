@@ -6,11 +6,13 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/genswitch/genswitch/client"
 )
 
 func TestReportSummarizesChanges(t *testing.T) {
 	newResult := func(org, query, before, after string, milliseconds time.Duration) Result {
-		return Result{Query: Query{Org: org, Text: query},
+		return Result{Query: client.ComparedQuery{Org: org, Query: query},
 			Baseline: Answer{strings.Fields(before), time.Millisecond}, Candidate: Answer{strings.Fields(after), milliseconds * time.Millisecond}}
 	}
 	report := BuildReport("g1", "g2", []Result{
@@ -24,16 +26,17 @@ func TestReportSummarizesChanges(t *testing.T) {
 	})
 	var queries []string
 	for _, change := range report.ChangedQueries {
-		queries = append(queries, fmt.Sprint(change.Text, "=", change.Overlap))
+		queries = append(queries, fmt.Sprint(change.Query, "=", change.Overlap))
 	}
 	if actual := strings.Join(queries, " "); actual != "lost=0 gained=0 half=0.5" {
 		t.Errorf("changed queries are %s", actual)
 	}
 	report.ChangedQueries = nil
-	expected := &Report{
-		Baseline: GenerationSummary{"g1", 2, 1, 1}, Candidate: GenerationSummary{"g2", 2, 3, 6},
+	expected := &client.Comparison{
+		Baseline:   client.GenerationSummary{Generation: "g1", EmptyCount: 2, P50Milliseconds: 1, P99Milliseconds: 1},
+		Candidate:  client.GenerationSummary{Generation: "g2", EmptyCount: 2, P50Milliseconds: 3, P99Milliseconds: 6},
 		QueryCount: 6, SkippedCount: 1, OverlapAt10: new(0.4), TopHitChangedCount: 1, NewlyEmptyCount: 1, NoLongerEmptyCount: 1,
-		ChangedOrgs: []OrgChange{{"b", 3, 1.0 / 3, 0}, {"c", 1, 0, 1}},
+		ChangedOrgs: []client.OrgChange{{Org: "b", QueryCount: 3, Overlap: 1.0 / 3}, {Org: "c", QueryCount: 1, NewlyEmptyCount: 1}},
 	}
 	if !reflect.DeepEqual(report, expected) {
 		t.Errorf("report is %+v, expected %+v", report, expected)
@@ -45,15 +48,15 @@ func TestReportSummarizesChanges(t *testing.T) {
 
 func TestSampleIsBoundedAndExpires(t *testing.T) {
 	sample, now := NewSample(), time.Unix(1e9, 0)
-	sample.OfferQuery(Query{Text: strings.Repeat("x", maxSampledBytes+1)}, now)
+	sample.OfferQuery(client.ComparedQuery{Query: strings.Repeat("x", maxSampledBytes+1)}, now)
 	if queries := sample.ListQueries(now); len(queries) != 0 {
 		t.Fatalf("the sample holds %d queries, expected none", len(queries))
 	}
 	for i := range 3 * sampleCapacity {
-		sample.OfferQuery(Query{Text: fmt.Sprint(i)}, now)
+		sample.OfferQuery(client.ComparedQuery{Query: fmt.Sprint(i)}, now)
 	}
-	sample.OfferQuery(Query{Text: "later"}, now.Add(time.Minute))
-	if queries := sample.ListQueries(now.Add(time.Minute)); len(queries) != sampleCapacity || queries[0].Text != "later" || queries[1].Text != fmt.Sprint(sampleCapacity-1) {
+	sample.OfferQuery(client.ComparedQuery{Query: "later"}, now.Add(time.Minute))
+	if queries := sample.ListQueries(now.Add(time.Minute)); len(queries) != sampleCapacity || queries[0].Query != "later" || queries[1].Query != fmt.Sprint(sampleCapacity-1) {
 		t.Errorf("the sample holds %d queries, starting with %v", len(queries), queries[:2])
 	}
 	if queries := sample.ListQueries(now.Add(sampleRetention + time.Second)); len(queries) != 1 {
@@ -64,6 +67,6 @@ func TestSampleIsBoundedAndExpires(t *testing.T) {
 func BenchmarkOfferQuery(b *testing.B) {
 	sample := NewSample()
 	for b.Loop() {
-		sample.OfferQuery(Query{Text: "vpn"}, time.Now())
+		sample.OfferQuery(client.ComparedQuery{Query: "vpn"}, time.Now())
 	}
 }

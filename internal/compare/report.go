@@ -6,24 +6,15 @@ import (
 	"slices"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
+	"github.com/genswitch/genswitch/client"
 )
 
 const (
 	// HitCount is the number of hits that are compared.
 	HitCount = 10
-	// listedCount bounds each list of a Report.
+	// listedCount bounds each list of a report.
 	listedCount = 20
 )
-
-// Query is a search without its paging and presentation options.
-type Query struct {
-	Org      string         `json:"org"`
-	User     string         `json:"user"`
-	Text     string         `json:"query"`
-	Operator string         `json:"operator,omitzero"`
-	Filter   jsontext.Value `json:"filter,omitzero"`
-}
 
 // Answer is what one generation returned for a query.
 type Answer struct {
@@ -33,49 +24,9 @@ type Answer struct {
 
 // Result holds both answers to a query. IsSkipped means that one is stale or missing.
 type Result struct {
-	Query               Query
+	Query               client.ComparedQuery
 	Baseline, Candidate Answer
 	IsSkipped           bool
-}
-
-// Report summarizes results. Queries that neither generation finds anything for have no overlap.
-type Report struct {
-	Baseline  GenerationSummary `json:"baseline"`
-	Candidate GenerationSummary `json:"candidate"`
-	// QueryCount does not include SkippedCount.
-	QueryCount   int `json:"query_count"`
-	SkippedCount int `json:"skipped_count"`
-	// OverlapAt10 is the mean overlap, or nil if no query has one.
-	OverlapAt10        *float64      `json:"overlap_at_10"`
-	TopHitChangedCount int           `json:"top_hit_changed_count"`
-	NewlyEmptyCount    int           `json:"newly_empty_count"`
-	NoLongerEmptyCount int           `json:"no_longer_empty_count"`
-	ChangedQueries     []QueryChange `json:"changed_queries"`
-	ChangedOrgs        []OrgChange   `json:"changed_orgs"`
-}
-
-// GenerationSummary describes the answers of one generation.
-type GenerationSummary struct {
-	Generation      string  `json:"generation"`
-	EmptyCount      int     `json:"empty_count"`
-	P50Milliseconds float64 `json:"p50_ms"`
-	P99Milliseconds float64 `json:"p99_ms"`
-}
-
-// QueryChange is a query whose hits differ.
-type QueryChange struct {
-	Query
-	Overlap      float64  `json:"overlap"`
-	BaselineIDs  []string `json:"baseline_ids"`
-	CandidateIDs []string `json:"candidate_ids"`
-}
-
-// OrgChange summarizes the queries of an organization that have an overlap.
-type OrgChange struct {
-	Org             string  `json:"org"`
-	QueryCount      int     `json:"query_count"`
-	Overlap         float64 `json:"overlap"`
-	NewlyEmptyCount int     `json:"newly_empty_count"`
 }
 
 // computeOverlap returns the number of common IDs over the length of the longer list, which must not be empty.
@@ -89,15 +40,16 @@ func computeOverlap(left, right []string) float64 {
 	return float64(commonCount) / float64(max(len(left), len(right)))
 }
 
-// BuildReport summarizes results. A repeated query counts each time, and is listed once.
-func BuildReport(baselineName, candidateName string, results []Result) *Report {
+// BuildReport summarizes results. Queries that neither generation finds anything for have no overlap.
+// A repeated query counts each time, and is listed once.
+func BuildReport(baselineName, candidateName string, results []Result) *client.Comparison {
 	compared := slices.DeleteFunc(slices.Clone(results), func(result Result) bool { return result.IsSkipped })
-	report := &Report{
+	report := &client.Comparison{
 		Baseline:   summarizeGeneration(baselineName, compared, func(result *Result) *Answer { return &result.Baseline }),
 		Candidate:  summarizeGeneration(candidateName, compared, func(result *Result) *Answer { return &result.Candidate }),
 		QueryCount: len(compared), SkippedCount: len(results) - len(compared),
 	}
-	var changes []QueryChange
+	var changes []client.QueryChange
 	for _, result := range compared {
 		before, after := result.Baseline.IDs, result.Candidate.IDs
 		switch {
@@ -110,7 +62,7 @@ func BuildReport(baselineName, candidateName string, results []Result) *Report {
 		case before[0] != after[0]:
 			report.TopHitChangedCount++
 		}
-		changes = append(changes, QueryChange{result.Query, computeOverlap(before, after), before, after})
+		changes = append(changes, client.QueryChange{ComparedQuery: result.Query, Overlap: computeOverlap(before, after), BaselineIDs: before, CandidateIDs: after})
 	}
 	if len(changes) > 0 {
 		sum := 0.0
@@ -123,8 +75,8 @@ func BuildReport(baselineName, candidateName string, results []Result) *Report {
 	return report
 }
 
-func summarizeGeneration(name string, results []Result, getAnswer func(*Result) *Answer) GenerationSummary {
-	summary := GenerationSummary{Generation: name}
+func summarizeGeneration(name string, results []Result, getAnswer func(*Result) *Answer) client.GenerationSummary {
+	summary := client.GenerationSummary{Generation: name}
 	var latencies []float64
 	for i := range results {
 		answer := getAnswer(&results[i])
@@ -141,17 +93,17 @@ func summarizeGeneration(name string, results []Result, getAnswer func(*Result) 
 }
 
 // listChangedQueries orders by overlap, and then by the number of hits lost.
-func listChangedQueries(changes []QueryChange) (listed []QueryChange) {
+func listChangedQueries(changes []client.QueryChange) (listed []client.QueryChange) {
 	changes = slices.Clone(changes)
-	slices.SortStableFunc(changes, func(a, b QueryChange) int {
+	slices.SortStableFunc(changes, func(a, b client.QueryChange) int {
 		return cmp.Or(cmp.Compare(a.Overlap, b.Overlap), cmp.Compare(len(a.CandidateIDs)-len(a.BaselineIDs), len(b.CandidateIDs)-len(b.BaselineIDs)))
 	})
 	for _, change := range changes {
 		if change.Overlap == 1 || len(listed) == listedCount {
 			break
 		}
-		if !slices.ContainsFunc(listed, func(other QueryChange) bool {
-			return other.Org == change.Org && other.Text == change.Text
+		if !slices.ContainsFunc(listed, func(other client.QueryChange) bool {
+			return other.Org == change.Org && other.Query == change.Query
 		}) {
 			listed = append(listed, change)
 		}
@@ -161,8 +113,8 @@ func listChangedQueries(changes []QueryChange) (listed []QueryChange) {
 
 // listChangedOrgs orders by the sum of the overlap lost, so that one odd query does not put an
 // organization before one whose many queries all changed.
-func listChangedOrgs(changes []QueryChange) (listed []OrgChange) {
-	sums := map[string]OrgChange{}
+func listChangedOrgs(changes []client.QueryChange) (listed []client.OrgChange) {
+	sums := map[string]client.OrgChange{}
 	for _, change := range changes {
 		sum := sums[change.Org]
 		sum.Org, sum.QueryCount, sum.Overlap = change.Org, sum.QueryCount+1, sum.Overlap+change.Overlap
@@ -176,8 +128,8 @@ func listChangedOrgs(changes []QueryChange) (listed []OrgChange) {
 			listed = append(listed, org)
 		}
 	}
-	getLoss := func(org OrgChange) float64 { return float64(org.QueryCount) * (1 - org.Overlap) }
-	slices.SortFunc(listed, func(a, b OrgChange) int {
+	getLoss := func(org client.OrgChange) float64 { return float64(org.QueryCount) * (1 - org.Overlap) }
+	slices.SortFunc(listed, func(a, b client.OrgChange) int {
 		return cmp.Or(cmp.Compare(getLoss(b), getLoss(a)), cmp.Compare(a.Org, b.Org))
 	})
 	return listed[:min(len(listed), listedCount)]

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/genswitch/genswitch/client"
 )
 
 const (
@@ -29,7 +31,7 @@ type Sample struct {
 }
 
 type sampleEntry struct {
-	query Query
+	query client.ComparedQuery
 	time  time.Time
 }
 
@@ -37,8 +39,8 @@ type sampleEntry struct {
 func NewSample() *Sample { return &Sample{limiter: rate.NewLimiter(samplesPerSecond, sampleCapacity)} }
 
 // OfferQuery may add query, which it copies, in place of the oldest one.
-func (s *Sample) OfferQuery(query Query, now time.Time) {
-	if len(query.Text)+len(query.Filter) > maxSampledBytes || !s.limiter.AllowN(now, 1) {
+func (s *Sample) OfferQuery(query client.ComparedQuery, now time.Time) {
+	if len(query.Query)+len(query.Filter) > maxSampledBytes || !s.limiter.AllowN(now, 1) {
 		return
 	}
 	query.Filter = slices.Clone(query.Filter)
@@ -59,7 +61,7 @@ func (s *Sample) RemoveOrg(org string) {
 }
 
 // ListQueries returns the queries of the last hour, newest first.
-func (s *Sample) ListQueries(now time.Time) (queries []Query) {
+func (s *Sample) ListQueries(now time.Time) (queries []client.ComparedQuery) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range sampleCapacity {

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/compare"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -26,7 +27,7 @@ const (
 )
 
 type recentQueriesJSON struct {
-	Queries []compare.Query `json:"queries"`
+	Queries []client.ComparedQuery `json:"queries"`
 }
 
 func (s *server) handleListRecentQueries(ctx context.Context, _ *exchange) (response, error) {
@@ -35,7 +36,7 @@ func (s *server) handleListRecentQueries(ctx context.Context, _ *exchange) (resp
 
 // listRecentQueries returns the sampled queries of the organizations that are confirmed not to be
 // erased. Any router may have received an erasure, so their home partitions are asked.
-func (s *server) listRecentQueries(ctx context.Context) []compare.Query {
+func (s *server) listRecentQueries(ctx context.Context) []client.ComparedQuery {
 	ctx, cancel := context.WithTimeout(ctx, erasureCheckTimeout)
 	defer cancel()
 	queries := s.sample.ListQueries(time.Now())
@@ -55,7 +56,7 @@ func (s *server) listRecentQueries(ctx context.Context) []compare.Query {
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(queries, func(query compare.Query) bool { return !*isListed[query.Org] })
+	return slices.DeleteFunc(queries, func(query client.ComparedQuery) bool { return !*isListed[query.Org] })
 }
 
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
@@ -64,7 +65,7 @@ func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil {
 		return
 	}
-	sampled, now := compare.Query{Org: query.Org, User: query.User, Text: query.Query, Filter: query.Filter}, time.Now()
+	sampled, now := client.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter}, time.Now()
 	if query.MatchAny {
 		sampled.Operator = "or"
 	}
@@ -73,9 +74,9 @@ func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 }
 
 type compareRequestJSON struct {
-	Baseline  string          `json:"baseline"`
-	Candidate string          `json:"candidate"`
-	Queries   []compare.Query `json:"queries"`
+	Baseline  string                 `json:"baseline"`
+	Candidate string                 `json:"candidate"`
+	Queries   []client.ComparedQuery `json:"queries"`
 }
 
 func (s *server) handleCompare(ctx context.Context, x *exchange) (response, error) {
@@ -121,7 +122,7 @@ func (s *server) handleCompare(ctx context.Context, x *exchange) (response, erro
 	return response{body: compare.BuildReport(body.Baseline, body.Candidate, results)}, nil
 }
 
-func (s *server) parseComparedQueries(queries []compare.Query) ([]*pb.SearchRequest, error) {
+func (s *server) parseComparedQueries(queries []client.ComparedQuery) ([]*pb.SearchRequest, error) {
 	switch {
 	case len(queries) == 0:
 		return nil, newInvalidError("queries is required: there is no recent query to compare")
@@ -131,7 +132,7 @@ func (s *server) parseComparedQueries(queries []compare.Query) ([]*pb.SearchRequ
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {
 		request, err := s.buildSearch(query.Org, &searchRequestJSON{
-			Query: &query.Text, User: query.User, Operator: new(cmp.Or(query.Operator, "and")), Filter: query.Filter, Limit: new(int64(compare.HitCount)),
+			Query: &query.Query, User: query.User, Operator: new(cmp.Or(query.Operator, "and")), Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
 		})
 		if err := cmp.Or(validateIdentifier("org", query.Org), err); err != nil {
 			converted := apierror.Convert(err)

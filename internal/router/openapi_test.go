@@ -10,9 +10,9 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/compare"
 )
 
 type openAPIDescription struct {
@@ -78,8 +78,8 @@ func TestOpenAPISchemasMatchTypes(t *testing.T) {
 		"Hit": hitJSON{}, "SearchResponse": searchResponseJSON{}, "CreateGeneration": createGenerationJSON{}, "Progress": progressJSON{},
 		"Generation": generationJSON{}, "Check": checkJSON{}, "Verification": verificationJSON{}, "Cutover": cutoverJSON{},
 		"Rollback": rollbackJSON{}, "Route": routeJSON{}, "Rollout": rolloutJSON{}, "AnalyzeRequest": analyzeRequestJSON{}, "Analysis": analyzeResponseJSON{},
-		"ComparedQuery": compare.Query{}, "RecentQueries": recentQueriesJSON{}, "CompareRequest": compareRequestJSON{}, "Comparison": compare.Report{},
-		"GenerationSummary": compare.GenerationSummary{}, "QueryChange": compare.QueryChange{}, "OrgChange": compare.OrgChange{},
+		"ComparedQuery": client.ComparedQuery{}, "RecentQueries": recentQueriesJSON{}, "CompareRequest": compareRequestJSON{}, "Comparison": client.Comparison{},
+		"GenerationSummary": client.GenerationSummary{}, "QueryChange": client.QueryChange{}, "OrgChange": client.OrgChange{},
 		"ExplainRequest": explainRequestJSON{}, "Explanation": explanationJSON{}, "FieldExplanation": fieldExplanationJSON{}, "TermExplanation": termExplanationJSON{},
 		"CreateToken": createTokenJSON{}, "CreateUserToken": createUserTokenJSON{}, "Token": tokenJSON{}, "TokenList": tokenListJSON{},
 		"Repair": repairJSON{}, "Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
