@@ -55,6 +55,9 @@ func IsOutcomeUnknown(err error) bool {
 	return err != nil && (typed == nil || typed.Status >= http.StatusInternalServerError)
 }
 
+// IsTransient reports whether repeating the call that returned err may succeed.
+func IsTransient(err error) bool { return IsOutcomeUnknown(err) || HasCode(err, CodeOverloaded) }
+
 func getError(err error) *Error {
 	typed, _ := errors.AsType[*Error](err)
 	return typed

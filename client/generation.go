@@ -56,6 +56,9 @@ type Check struct {
 	Unit string `json:"unit"`
 }
 
+// IsBehind reports whether the check failed only because a replica is still building or lagging.
+func (c Check) IsBehind() bool { return !c.Passed && (c.Name == "built" || c.Name == "lag") }
+
 // Verification is the verdict of the gate.
 type Verification struct {
 	Passed bool    `json:"passed"`

@@ -6,13 +6,11 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"text/tabwriter"
 	"time"
 
 	"github.com/prometheus/procfs"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/localcluster"
@@ -91,13 +89,7 @@ func (r *CoordinationResult) measureSwitches(ctx context.Context, e *environment
 		return err
 	}
 	e.progress.printStep("Building %s, and timing %d gates, cutovers and rollbacks", newGeneration, switchCount)
-	r.Build, err = measureDuration(func() error {
-		if err := e.workload.CreateGeneration(ctx, newGeneration, analysis.BenchmarkSchemeJSON, false); err != nil {
-			return err
-		}
-		_, err := e.workload.WaitUntilReady(ctx, newGeneration, nil)
-		return err
-	})
+	r.Build, err = measureDuration(func() error { return e.buildGeneration(ctx, newGeneration, nil) })
 	// Each call finds the groups quiescent.
 	addSample := func(samples *[]time.Duration, action func() error) {
 		if err == nil {
@@ -221,7 +213,5 @@ func (r *CoordinationResult) WriteText(w io.Writer) error {
 	for _, name := range failoverNames {
 		text += fmt.Sprintf("%s\t%s\n", name, formatDuration(r.Failovers[name]))
 	}
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	_, err := io.WriteString(table, text)
-	return errors.Join(err, table.Flush())
+	return writeTables(w, text)
 }

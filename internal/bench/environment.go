@@ -57,6 +57,17 @@ func runInEnvironment(ctx context.Context, config Config, cores coreAssignment, 
 	return err
 }
 
+// runPinned is runInEnvironment, and permanently restricts the calling process to the load generator's
+// cores once the cluster has started.
+func runPinned(ctx context.Context, config Config, cores coreAssignment, run func(context.Context, *environment) error) error {
+	return runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) error {
+		if err := cores.pinLoadGenerator(); err != nil {
+			return err
+		}
+		return run(ctx, e)
+	})
+}
+
 func (e *environment) getHistoryPath() string { return filepath.Join(e.directory, "history") }
 
 func (e *environment) start(ctx context.Context, cores coreAssignment, fail context.CancelCauseFunc) error {

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
@@ -176,11 +178,7 @@ func (e *environment) verifyGenerations(ctx context.Context) (isFinal bool, err 
 			return false, err
 		}
 		if !verdict.Passed {
-			isBehind := false
-			for _, check := range verdict.Checks {
-				isBehind = isBehind || !check.Passed && (check.Name == "built" || check.Name == "lag")
-			}
-			return !isBehind, fmt.Errorf("%s failed the gate: %+v", generation.Name, verdict.Checks)
+			return !slices.ContainsFunc(verdict.Checks, client.Check.IsBehind), fmt.Errorf("%s failed the gate: %+v", generation.Name, verdict.Checks)
 		}
 	}
 	return false, nil

@@ -104,7 +104,7 @@ func writeLines(ctx context.Context, api *client.Client, lines []byte) (float64,
 func writeAllLines(ctx context.Context, api *client.Client, lines []byte) error {
 	for {
 		_, err := writeLines(ctx, api, lines)
-		if !client.IsOutcomeUnknown(err) && !client.HasCode(err, client.CodeOverloaded) {
+		if !client.IsTransient(err) {
 			return err
 		}
 		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {

@@ -40,10 +40,7 @@ func RunGrowth(ctx context.Context, config Config, traffic workload.Traffic) (*G
 	}
 	config.LoadQueriesPerSecond = traffic.QueriesPerSecond
 	result := &GrowthResult{Profile: config.Profile, Seed: config.Seed}
-	err = runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) error {
-		if err := cores.pinLoadGenerator(); err != nil {
-			return err
-		}
+	err = runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		return result.measureGrowth(ctx, e, traffic)
 	})
 	return result, err
@@ -59,10 +56,7 @@ func (r *GrowthResult) measureGrowth(ctx context.Context, e *environment, traffi
 	defer monitor.stop()
 	startCPU := monitor.readCPUUsage()
 	e.workload.MarkPhase(growthPhase)
-	stopProbe := startRevocationProbe(ctx, e.client, traffic.PermissionChangesPerSecond)
-	loaded, err := e.loadCorpus(ctx)
-	r.Load = LoadFigures{loaded.TextBytes, loaded.Elapsed, getMegabyteRate(loaded.TextBytes, loaded.Elapsed), stopProbe()}
-	if err != nil {
+	if r.Load, err = e.loadWithRevocations(ctx, traffic.PermissionChangesPerSecond); err != nil {
 		return err
 	}
 	r.LoadCPU = monitor.readCPUUsage().subtract(startCPU)

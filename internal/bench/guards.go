@@ -8,8 +8,10 @@ import (
 )
 
 const (
-	queryLatencyLimit  = 150 * time.Millisecond
-	queryLatencyTarget = 25 * time.Millisecond
+	queryLatencyLimit       = 150 * time.Millisecond
+	queryLatencyTarget      = 25 * time.Millisecond
+	revocationLatencyLimit  = time.Second
+	revocationLatencyTarget = 25 * time.Millisecond
 )
 
 // Guard is one figure that must stay within its limit for a run to have a rebuild rate.
@@ -45,7 +47,7 @@ func (r *Result) evaluateGuards() []Guard {
 	}
 	load := r.Load.Revocations
 	guards = append(guards,
-		newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.P99, load.Count, time.Second, 25*time.Millisecond),
+		newDurationGuard("load_revocation_p99", "Revocation p99 during the bulk load", load.P99, load.Count, revocationLatencyLimit, revocationLatencyTarget),
 		newDurationGuard("rollback", "Rollback", r.Job.Rollback, 1, 30*time.Second, time.Second))
 	return judgeGuards(guards)
 }
@@ -71,8 +73,7 @@ func (r *Result) buildTrafficGuards() []Guard {
 			Value: float64(all.WorstWindowP99) / float64(max(warmUp.Queries.P99, 1)), Target: 1.5, SampleCount: int64(warmUp.Queries.Count)},
 		newDurationGuard("edit_visibility", "Edit visible after acknowledgement, maximum",
 			all.EditVisibility.Max, all.EditVisibility.Count, 5*time.Second, 0),
-		{Name: "degraded_requests", Description: "Stale, refused or failed requests", Unit: "%",
-			Value: 100 * float64(degradedCount) / float64(max(requestCount, 1)), Limit: new(0.1), Target: 0.01, SampleCount: requestCount},
+		newShareGuard("degraded_requests", "Stale, refused or failed requests", degradedCount, requestCount, 0.1, 0.01),
 		newRevocationGuard(all, build),
 	}
 }
@@ -81,5 +82,27 @@ func (r *Result) buildTrafficGuards() []Guard {
 // samples, and the whole run alone would dilute a slow build.
 func newRevocationGuard(all, build history.Figures) Guard {
 	return newDurationGuard("revocation_p99", "Revocation p99, worse of the build and the whole run",
-		max(all.Revocations.P99, build.Revocations.P99), all.Revocations.Count, time.Second, 25*time.Millisecond)
+		max(all.Revocations.P99, build.Revocations.P99), all.Revocations.Count, revocationLatencyLimit, revocationLatencyTarget)
+}
+
+func newShareGuard(name, description string, count, totalCount int64, limitPercent, targetPercent float64) Guard {
+	return Guard{Name: name, Description: description, Unit: "%", Value: 100 * float64(count) / float64(max(totalCount, 1)),
+		Limit: &limitPercent, Target: targetPercent, SampleCount: totalCount}
+}
+
+// newRevocationGuards requires that revocations were acknowledged, and in time.
+func newRevocationGuards(name string, probe RevocationFigures, live history.Figures) []Guard {
+	return []Guard{
+		newDurationGuard(name+"_revocation_p99", name+": revocation p99", max(probe.P99, live.Revocations.P99), probe.Count,
+			revocationLatencyLimit, revocationLatencyTarget),
+		newShareGuard(name+"_revocation_failures", name+": revocations refused or failed", int64(probe.FailedCount), int64(probe.Count), 0, 0),
+	}
+}
+
+// newServiceGuards requires that the live traffic of a phase met the promises of normal operation.
+func newServiceGuards(name, description string, live history.Figures) []Guard {
+	return []Guard{
+		newDurationGuard(name+"_query_p99", description+": query p99", live.WorstWindowP99, live.Queries.Count, queryLatencyLimit, queryLatencyTarget),
+		newShareGuard(name+"_degraded_requests", description+": stale, refused or failed", live.GetDegradedCount(), live.RequestCount, 0.1, 0.01),
+	}
 }

@@ -30,10 +30,7 @@ func RunRebuild(ctx context.Context, config Config) (*Result, error) {
 	} else {
 		result.recordCores(cores)
 	}
-	err = runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) error {
-		if err := cores.pinLoadGenerator(); err != nil {
-			return err
-		}
+	err = runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		run := &rebuildRun{environment: e, result: result, monitor: e.startResourceMonitor()}
 		defer run.monitor.stop()
 		return run.measureRebuild(ctx)

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/localcluster"
 	"github.com/genswitch/genswitch/internal/workload"
@@ -70,10 +69,7 @@ func RunResize(ctx context.Context, config Config) (*ResizeResult, error) {
 	config.spareNodeCount = (growthFactor - 1) * config.Profile.NodeCount
 	config.InitArguments = append(config.InitArguments, "--dead-node-timeout", resizeDeadNodeTimeout.String())
 	result := &ResizeResult{ServingResult: ServingResult{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic")}}
-	return result, runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) (err error) {
-		if err := cores.pinLoadGenerator(); err != nil {
-			return err
-		}
+	return result, runPinned(ctx, config, cores, func(ctx context.Context, e *environment) (err error) {
 		if _, err := e.loadCorpus(ctx); err != nil {
 			return err
 		}
@@ -99,7 +95,7 @@ func (r *resizeRun) changeNodesDuringBuilds(ctx context.Context) error {
 				return nil
 			default:
 			}
-			if err := r.buildGeneration(ctx, fmt.Sprint("build-", r.result.BuildCount+1)); err != nil {
+			if err := r.buildAndDropGeneration(ctx, fmt.Sprint("build-", r.result.BuildCount+1)); err != nil {
 				return err
 			}
 			r.result.BuildCount++
@@ -121,12 +117,9 @@ func (r *resizeRun) changeNodesDuringBuilds(ctx context.Context) error {
 	return tasks.Wait()
 }
 
-func (r *resizeRun) buildGeneration(ctx context.Context, name string) error {
-	if err := r.workload.CreateGeneration(ctx, name, analysis.BenchmarkSchemeJSON, false); err != nil {
-		return err
-	}
+func (r *resizeRun) buildAndDropGeneration(ctx context.Context, name string) error {
 	var greatestShare float64
-	_, err := r.workload.WaitUntilReady(ctx, name, func(generation client.Generation) {
+	err := r.buildGeneration(ctx, name, func(generation client.Generation) {
 		if progress := generation.Progress; progress.BytesTotal > 0 {
 			share := float64(progress.BytesDone) / float64(progress.BytesTotal)
 			greatestShare = max(greatestShare, share)
@@ -244,7 +237,7 @@ func (r *resizeRun) restartNodes(ctx context.Context) error {
 
 // WriteText writes the result as tables.
 func (r *ResizeResult) WriteText(w io.Writer) error {
-	text := (&Result{HasTraffic: true, Report: r.Report}).formatPhases() + "\nStep\tDuration\tNodes\tReplicas of a node\tFrom even\tLeaders of a node\n"
+	text := formatPhases(r.Report.Phases) + "\nStep\tDuration\tNodes\tReplicas of a node\tFrom even\tLeaders of a node\n"
 	for _, step := range r.Steps {
 		text += fmt.Sprintf("%s\t%s\t%d\t%d to %d\t%.0f%%\t%d to %d\n", step.Name, formatDuration(step.Duration), len(step.ReplicaCounts),
 			slices.Min(step.ReplicaCounts), slices.Max(step.ReplicaCounts), 100*computeDeviation(step.ReplicaCounts),

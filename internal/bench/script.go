@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/workload"
@@ -69,10 +68,7 @@ func RunScript(ctx context.Context, config Config, script io.Reader) (*ScriptRes
 	}
 	result := &ScriptResult{StressResult: StressResult{Profile: config.Profile, Seed: config.Seed}}
 	result.Profile.CoreCount = cmp.Or(len(cores.clusterCPUs), config.Profile.CoreCount)
-	err = runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) (err error) {
-		if err := cores.pinLoadGenerator(); err != nil {
-			return err
-		}
+	err = runPinned(ctx, config, cores, func(ctx context.Context, e *environment) (err error) {
 		if result.Load, err = e.loadWithRevocations(ctx, result.Profile.getLiveTraffic().PermissionChangesPerSecond); err != nil {
 			return err
 		}
@@ -209,11 +205,7 @@ func (e *environment) changeGeneration(ctx context.Context, kind StepKind, name 
 	case StepRollback:
 		return e.workload.RollBack(ctx, name)
 	default:
-		if err := e.workload.CreateGeneration(ctx, name, analysis.BenchmarkSchemeJSON, false); err != nil {
-			return err
-		}
-		_, err := e.workload.WaitUntilReady(ctx, name, e.showBuildProgress)
-		return err
+		return e.buildGeneration(ctx, name, e.showBuildProgress)
 	}
 }
 

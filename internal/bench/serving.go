@@ -5,10 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"text/tabwriter"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/workload"
 )
@@ -30,10 +28,9 @@ func (r *ServingResult) writeText(w io.Writer, tables string) error {
 	if err := r.Report.WriteText(w); err != nil {
 		return err
 	}
-	p, table := r.Profile, tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	_, err := fmt.Fprintf(table, "\nProfile %s: %d documents, corpus %s, seed %d; %d nodes, %d routers, %d cores\n\n%s",
-		p.Name, p.DocumentCount, r.Corpus, r.Seed, p.NodeCount, p.RouterCount, p.CoreCount, tables)
-	return cmp.Or(err, table.Flush())
+	p := r.Profile
+	return writeTables(w, fmt.Sprintf("\nProfile %s: %d documents, corpus %s, seed %d; %d nodes, %d routers, %d cores\n\n%s",
+		p.Name, p.DocumentCount, r.Corpus, r.Seed, p.NodeCount, p.RouterCount, p.CoreCount, tables))
 }
 
 // Step is one period of constant traffic.
@@ -76,10 +73,7 @@ func runServing(ctx context.Context, config Config, result *ServingResult, measu
 	}
 	*result = ServingResult{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic")}
 	result.Profile.CoreCount = cmp.Or(len(cores.clusterCPUs), config.Profile.CoreCount)
-	return runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) error {
-		if err := cores.pinLoadGenerator(); err != nil {
-			return err
-		}
+	return runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		result.Profile.DocumentCount = e.workload.GetSource().GetDocumentCount()
 		run := &servingRun{environment: e, monitor: e.startResourceMonitor(), coreCount: result.Profile.CoreCount}
 		defer run.monitor.stop()
@@ -97,10 +91,7 @@ func runServing(ctx context.Context, config Config, result *ServingResult, measu
 // addGeneration builds the second generation and cuts over. The first stays current.
 func (r *servingRun) addGeneration(ctx context.Context) error {
 	r.progress.printStep("Building %s and cutting over to it", newGeneration)
-	if err := r.workload.CreateGeneration(ctx, newGeneration, analysis.BenchmarkSchemeJSON, false); err != nil {
-		return err
-	}
-	if _, err := r.workload.WaitUntilReady(ctx, newGeneration, nil); err != nil {
+	if err := r.buildGeneration(ctx, newGeneration, nil); err != nil {
 		return err
 	}
 	return r.workload.CutOver(ctx, newGeneration)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/analysis"
 	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/history"
 	"github.com/genswitch/genswitch/internal/workload"
@@ -113,6 +114,15 @@ func (e *environment) runMainJob(ctx context.Context, job workload.Job) (workloa
 		return timings, fmt.Errorf("run the main job: %w", err)
 	}
 	return timings, nil
+}
+
+// buildGeneration creates the generation with a name and waits until it is ready. onProgress may be nil.
+func (e *environment) buildGeneration(ctx context.Context, name string, onProgress func(client.Generation)) error {
+	if err := e.workload.CreateGeneration(ctx, name, analysis.BenchmarkSchemeJSON, false); err != nil {
+		return err
+	}
+	_, err := e.workload.WaitUntilReady(ctx, name, onProgress)
+	return err
 }
 
 func (e *environment) showBuildProgress(generation client.Generation) {

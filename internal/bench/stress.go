@@ -4,15 +4,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"text/tabwriter"
-	"time"
 
 	"github.com/genswitch/genswitch/internal/history"
-)
-
-const (
-	revocationLatencyLimit  = time.Second
-	revocationLatencyTarget = 25 * time.Millisecond
 )
 
 // StressResult is the common part of the runs that put overload or faults on top of live traffic.
@@ -37,10 +30,7 @@ func (r *StressResult) runUnderTraffic(ctx context.Context, config Config, probe
 		config.Profile.CoreCount = len(cores.clusterCPUs)
 	}
 	r.Profile, r.Seed = config.Profile, config.Seed
-	return runInEnvironment(ctx, config, cores, func(ctx context.Context, e *environment) error {
-		if err := cores.pinLoadGenerator(); err != nil {
-			return err
-		}
+	return runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
 		if _, err := e.loadCorpus(ctx); err != nil {
 			return err
 		}
@@ -65,31 +55,5 @@ func (r *StressResult) writeText(w io.Writer, phases []history.PhaseFigures, det
 	if err := writeReport(w, r.Report); err != nil {
 		return err
 	}
-	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	if _, err := fmt.Fprintf(table, "\n%s\n%s\n%s\nSeed %d, %d cores\n", formatPhases(phases), details, formatGuards(r.Guards), r.Seed, r.Profile.CoreCount); err != nil {
-		return err
-	}
-	return table.Flush()
-}
-
-func newShareGuard(name, description string, count, totalCount int64, limitPercent, targetPercent float64) Guard {
-	return Guard{Name: name, Description: description, Unit: "%", Value: 100 * float64(count) / float64(max(totalCount, 1)),
-		Limit: &limitPercent, Target: targetPercent, SampleCount: totalCount}
-}
-
-// newRevocationGuards requires that revocations were acknowledged, and in time.
-func newRevocationGuards(name string, probe RevocationFigures, live history.Figures) []Guard {
-	return []Guard{
-		newDurationGuard(name+"_revocation_p99", name+": revocation p99", max(probe.P99, live.Revocations.P99), probe.Count,
-			revocationLatencyLimit, revocationLatencyTarget),
-		newShareGuard(name+"_revocation_failures", name+": revocations refused or failed", int64(probe.FailedCount), int64(probe.Count), 0, 0),
-	}
-}
-
-// newServiceGuards requires that the live traffic of a phase met the promises of normal operation.
-func newServiceGuards(name, description string, live history.Figures) []Guard {
-	return []Guard{
-		newDurationGuard(name+"_query_p99", description+": query p99", live.WorstWindowP99, live.Queries.Count, queryLatencyLimit, queryLatencyTarget),
-		newShareGuard(name+"_degraded_requests", description+": stale, refused or failed", live.GetDegradedCount(), live.RequestCount, 0.1, 0.01),
-	}
+	return writeTables(w, fmt.Sprintf("\n%s\n%s\n%s\nSeed %d, %d cores\n", formatPhases(phases), details, formatGuards(r.Guards), r.Seed, r.Profile.CoreCount))
 }

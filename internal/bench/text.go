@@ -22,11 +22,14 @@ func (r *Result) WriteText(w io.Writer) error {
 	sections := []string{r.formatPhases(), r.formatSetup(), r.formatResources(),
 		formatLiveHeap(r.LiveHeapBytes, r.Profile.DocumentCount*r.ReplicaCount), formatGuards(r.Guards), r.formatRates()}
 	sections = slices.DeleteFunc(sections, func(section string) bool { return section == "" })
+	return writeTables(w, "\n"+strings.Join(sections, "\n"))
+}
+
+// writeTables aligns the cells of text, which end in tabs.
+func writeTables(w io.Writer, text string) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	if _, err := io.WriteString(table, "\n"+strings.Join(sections, "\n")); err != nil {
-		return err
-	}
-	return table.Flush()
+	_, err := io.WriteString(table, text)
+	return cmp.Or(err, table.Flush())
 }
 
 // writeReport writes the latency, if there was traffic, and the verdict on each promise.

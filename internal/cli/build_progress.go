@@ -11,6 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const (
@@ -32,10 +33,8 @@ func waitUntilReady(ctx context.Context, call clientCall, generation *client.Gen
 		if generation.State == client.StateReady || generation.State == client.StateActive {
 			return generation, nil
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.TrySleep(ctx, buildPollInterval) {
 			return nil, fmt.Errorf("stopped waiting (%w); the build of %s continues, and the same command reattaches to it", ctx.Err(), generation.Name)
-		case <-time.After(buildPollInterval):
 		}
 		// A build takes hours, and the wait outlasts an unavailable cluster.
 		latest, err := call.client.GetGeneration(ctx, generation.Name)

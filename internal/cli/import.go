@@ -157,12 +157,3 @@ func printImportSummary(call clientCall, summary transfer.ImportSummary, refused
 		{"Refused", strconv.FormatInt(summary.RefusedCount, 10)},
 	}))
 }
-
-// escapeText escapes what a terminal would interpret, like formatCell, but does not shorten text.
-func escapeText(text string) string {
-	var escaped strings.Builder
-	for _, character := range text {
-		escaped.WriteString(formatCell(string(character)))
-	}
-	return escaped.String()
-}

@@ -51,20 +51,6 @@ func formatSplitLimits(command *cobra.Command) (arguments []string) {
 	return arguments
 }
 
-// checkPositiveFlags returns a usage error if one of the named integer flags was set below 1.
-func checkPositiveFlags(command *cobra.Command, names ...string) error {
-	for _, name := range names {
-		value, err := command.Flags().GetInt(name)
-		if err != nil {
-			return err
-		}
-		if value < 1 && command.Flags().Changed(name) {
-			return newUsageError("--%s %d: expected at least 1", name, value)
-		}
-	}
-	return nil
-}
-
 // splitOrgFlag maps an organization to its partition count.
 type splitOrgFlag map[string]int
 

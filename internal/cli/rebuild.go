@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const gateRetryInterval = time.Second
@@ -125,17 +126,13 @@ func runGate(ctx context.Context, call clientCall, name string, timeout time.Dur
 		if err != nil {
 			return nil, err
 		}
-		index := slices.IndexFunc(verification.Checks, func(check client.Check) bool {
-			return !check.Passed && (check.Name == "built" || check.Name == "lag")
-		})
+		index := slices.IndexFunc(verification.Checks, client.Check.IsBehind)
 		if index < 0 || time.Now().After(deadline) {
 			return verification, nil
 		}
 		call.command.PrintErrf("Waiting for the check %s: %s\n", verification.Checks[index].Name, verification.Checks[index].Detail)
-		select {
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-time.After(gateRetryInterval):
+		if err := ctxtime.Sleep(ctx, gateRetryInterval); err != nil {
+			return nil, err
 		}
 	}
 }

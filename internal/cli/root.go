@@ -4,7 +4,6 @@ package cli
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -97,12 +96,4 @@ func newParentCommand(name, summary string, children ...*cobra.Command) *cobra.C
 	}
 	command.AddCommand(children...)
 	return command
-}
-
-func markFlagsRequired(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		if err := command.MarkFlagRequired(name); err != nil {
-			panic(fmt.Sprintf("command %s: %v", command.Name(), err))
-		}
-	}
 }

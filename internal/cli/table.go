@@ -87,3 +87,12 @@ func formatCell(text string) string {
 	}
 	return cell.String()
 }
+
+// escapeText escapes what a terminal would interpret, like formatCell, but does not shorten text.
+func escapeText(text string) string {
+	var escaped strings.Builder
+	for _, character := range text {
+		escaped.WriteString(formatCell(string(character)))
+	}
+	return escaped.String()
+}

@@ -1,4 +1,4 @@
-// Package ctxtime provides sleeps that end with their context.
+// Package ctxtime provides sleeps and retries that end with their context.
 package ctxtime
 
 import (

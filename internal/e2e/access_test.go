@@ -139,7 +139,7 @@ func TestNoTokenLeavesItsScope(t *testing.T) {
 	} {
 		for name, call := range calls {
 			for _, org := range []string{"acme", "globex"} {
-				err := retryWhile(f.ctx, isTransient, func() error { return call(caller.api, org) })
+				err := retryWhile(f.ctx, client.IsTransient, func() error { return call(caller.api, org) })
 				if isAllowed := org == "acme" && slices.Contains(caller.allowedCalls, name); isAllowed && err != nil || !isAllowed && !client.HasCode(err, client.CodeForbidden) {
 					t.Errorf("%s in %s as %s: error is %v, expected authorization to be %v", name, org, caller.name, err, isAllowed)
 				}
@@ -152,9 +152,9 @@ func TestNoTokenLeavesItsScope(t *testing.T) {
 	}
 
 	// Leaving the user out must not turn the permission check off.
-	requireCode(t, retryWhile(f.ctx, isTransient, func() error { return discardResult(searcher.GetDocument(f.ctx, "acme", "bob0")) }), client.CodeInvalidRequest)
+	requireCode(t, retryWhile(f.ctx, client.IsTransient, func() error { return discardResult(searcher.GetDocument(f.ctx, "acme", "bob0")) }), client.CodeInvalidRequest)
 	for _, api := range []*client.Client{alice, issuedAlice} {
-		requireCode(t, retryWhile(f.ctx, isTransient, func() error { return discardResult(api.GetDocument(f.ctx, "acme", "bob0")) }), client.CodeNotFound)
+		requireCode(t, retryWhile(f.ctx, client.IsTransient, func() error { return discardResult(api.GetDocument(f.ctx, "acme", "bob0")) }), client.CodeNotFound)
 		document, err := callUntilAnswered(f.ctx, func() (*client.Document, error) { return api.GetDocument(f.ctx, "acme", "alice0") })
 		if err != nil || document.ACL != nil {
 			t.Errorf("alice's document is %+v with error %v, expected it without its ACL", document, err)
@@ -199,7 +199,7 @@ func TestRevocationHoldsOnACutOffRouter(t *testing.T) {
 	f.setFaults(f.Routers[1:], fault.Plan{})
 	for _, url := range urls {
 		for _, token := range []*client.AccessToken{issuer, issued} {
-			requireCode(t, retryWhile(f.ctx, isTransient, func() error {
+			requireCode(t, retryWhile(f.ctx, client.IsTransient, func() error {
 				return discardResult(f.connectWithToken(token, url).Search(f.ctx, "acme", client.SearchRequest{Query: "ticket", User: "alice"}))
 			}), client.CodeUnauthenticated)
 		}

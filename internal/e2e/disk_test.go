@@ -80,7 +80,7 @@ func TestReplacedDiskNeverHidesRevocation(t *testing.T) {
 			api := client.New(f.GetRouterURLs(), f.Token, client.WithoutRetries(), client.WithAttemptTimeout(time.Second))
 			defer api.Close()
 			for start := time.Now(); time.Since(start) < unsafeElectionWindow; time.Sleep(pollInterval) {
-				if _, err := org.searchOnce(api, client.SearchRequest{Query: commonTerm, Limit: 100}); err != nil && !isTransient(err) {
+				if _, err := org.searchOnce(api, client.SearchRequest{Query: commonTerm, Limit: 100}); err != nil && !client.IsTransient(err) {
 					t.Fatal(err)
 				}
 			}

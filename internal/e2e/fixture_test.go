@@ -112,14 +112,9 @@ func waitUntil(t *testing.T, condition string, check func() error) {
 	}
 }
 
-// isTransient reports whether err is a refusal that a fault or load excuses.
-func isTransient(err error) bool {
-	return client.IsOutcomeUnknown(err) || client.HasCode(err, client.CodeOverloaded)
-}
-
 // callUntilAnswered repeats call while it fails transiently.
 func callUntilAnswered[Result any](ctx context.Context, call func() (Result, error)) (result Result, err error) {
-	err = retryWhile(ctx, isTransient, func() (err error) {
+	err = retryWhile(ctx, client.IsTransient, func() (err error) {
 		result, err = call()
 		return err
 	})
@@ -182,7 +177,7 @@ func (f *fixture) cutOver() {
 	f.t.Helper()
 	isReplicaBehind := func(err error) bool {
 		failed := getFailedChecks(err)
-		return isTransient(err) || failed["built"] != "" || failed["lag"] != ""
+		return client.IsTransient(err) || failed["built"] != "" || failed["lag"] != ""
 	}
 	requireNoError(f.t, retryWhile(f.ctx, isReplicaBehind, func() error {
 		route, err := f.api.CutOver(f.ctx, newGeneration, client.CutoverRequest{})

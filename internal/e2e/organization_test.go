@@ -109,7 +109,7 @@ func (o *organization) newChange(index int) client.Operation {
 // sendOperations writes operations until each is acknowledged, and records them.
 func (o *organization) sendOperations(operations ...client.Operation) error {
 	for batch := range slices.Chunk(operations, bulkOperationCount) {
-		err := retryWhile(o.ctx, isTransient, func() error {
+		err := retryWhile(o.ctx, client.IsTransient, func() error {
 			response, err := o.api.WriteBulk(o.ctx, batch)
 			if err != nil {
 				return err
@@ -197,7 +197,7 @@ func (o *organization) searchOnce(api *client.Client, request client.SearchReque
 // searchUntilFresh returns the first answer that is not stale.
 func (o *organization) searchUntilFresh(api *client.Client, request client.SearchRequest) (response *client.SearchResponse) {
 	o.t.Helper()
-	isRetryable := func(err error) bool { return errors.Is(err, errStale) || isTransient(err) }
+	isRetryable := func(err error) bool { return errors.Is(err, errStale) || client.IsTransient(err) }
 	requireNoError(o.t, retryWhile(o.ctx, isRetryable, func() (err error) {
 		if response, err = o.searchOnce(api, request); err == nil && response.Stale {
 			return errStale

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 // Cluster is a running cluster. Its fields are constant after Start.
@@ -80,7 +82,7 @@ func (c *Cluster) stopProcesses(signal syscall.Signal) (err error) {
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	for i, url := range c.GetRouterURLs() {
 		for _, path := range []string{"/readyz", "/v1/route", "/v1/changes?limit=1"} {
-			err := retryUntilSuccess(ctx, func() error {
+			err := ctxtime.RetryUntilSuccess(ctx, probeInterval, func() error {
 				if !c.Routers[i].IsRunning() {
 					return nil
 				}

@@ -18,21 +18,6 @@ const (
 // probeClient ignores proxy settings and keeps no connection open.
 var probeClient = &http.Client{Timeout: probeTimeout, Transport: &http.Transport{DisableKeepAlives: true}}
 
-// retryUntilSuccess calls attempt until it succeeds or ctx ends.
-func retryUntilSuccess(ctx context.Context, attempt func() error) error {
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%w (last attempt: %v)", context.Cause(ctx), err)
-		case <-time.After(probeInterval):
-		}
-	}
-}
-
 func probeURL(ctx context.Context, url, token string) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

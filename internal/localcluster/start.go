@@ -17,6 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/fault"
 	"github.com/genswitch/genswitch/internal/transport"
 )
@@ -143,7 +144,7 @@ func (c *Cluster) acquirePorts(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, portReleaseTimeout, ErrPortsInUse)
 	defer cancel()
 	portCount := c.Layout.NodeCount + c.Layout.RouterCount
-	return retryUntilSuccess(ctx, func() (err error) {
+	return ctxtime.RetryUntilSuccess(ctx, probeInterval, func() (err error) {
 		var reservation *PortReservation
 		switch {
 		case !c.Layout.ReservesPorts:
@@ -257,7 +258,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 
 func (c *Cluster) initializeNodes(ctx context.Context) error {
 	for _, node := range c.Nodes {
-		if err := retryUntilSuccess(ctx, func() error { return probeListener(ctx, node.Address) }); err != nil {
+		if err := ctxtime.RetryUntilSuccess(ctx, probeInterval, func() error { return probeListener(ctx, node.Address) }); err != nil {
 			return err
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/localcluster"
@@ -134,7 +135,7 @@ func (c *testCluster) initializeCluster() *InitializeResult {
 
 func (c *testCluster) waitUntil(attempt func() error) {
 	c.t.Helper()
-	requireSuccess(c.t, retryUntilSuccess(c.newContext(), attempt))
+	requireSuccess(c.t, ctxtime.RetryUntilSuccess(c.newContext(), commandRetryDelay, attempt))
 }
 
 // waitUntilHealthy waits until retiredCount identities are retired, the status is healthy,

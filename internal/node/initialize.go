@@ -58,7 +58,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 
 	// created is the map that this call offered last.
 	var created, current *pb.ClusterMap
-	err := retryUntilSuccess(ctx, func() (err error) {
+	err := ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() (err error) {
 		if current, err = fetchNewestMap(ctx, pool, config.Join); current != nil {
 			if current.DeliveredConfiguration == nil {
 				return errors.New("the partitions are not initialized yet")
@@ -159,21 +159,4 @@ func callEachAddress[Reply any](addresses []string, call func(address string) (R
 		})
 	}
 	return replies, calls.Wait()
-}
-
-// retryUntilSuccess returns the last error that the end of ctx did not cause, if ctx ends first.
-func retryUntilSuccess(ctx context.Context, attempt func() error) error {
-	var lastErr error
-	for {
-		err := attempt()
-		if err == nil {
-			return nil
-		}
-		if lastErr == nil || ctx.Err() == nil {
-			lastErr = err
-		}
-		if !ctxtime.TrySleep(ctx, commandRetryDelay) {
-			return fmt.Errorf("%w: %w", ctx.Err(), lastErr)
-		}
-	}
 }

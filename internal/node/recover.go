@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -96,7 +97,7 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 
 	_, err = callEachAddress(survivors, func(address string) (any, error) {
 		// A node refuses for as long as it remembers a lost leader: an election timeout.
-		return nil, retryUntilSuccess(ctx, func() error {
+		return nil, ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() error {
 			_, err := transport.Call(ctx, pool, address, recoverNodeTimeout, pb.NewNodeClient,
 				func(ctx context.Context, client pb.NodeClient) (*pb.RecoverNodeResponse, error) {
 					return client.RecoverNode(ctx, &pb.RecoverNodeRequest{LostNodeIds: lostIDs})
@@ -109,7 +110,7 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 	}
 	dispatcher := dispatch.New(pool, func() *clustermap.Map { return current })
 	defer dispatcher.Close()
-	err = retryUntilSuccess(ctx, func() error {
+	err = ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() error {
 		_, err := dispatch.CallControl(ctx, dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.ClusterMap, error) {
 			return client.RemoveNodes(ctx, &pb.RemoveNodesRequest{NodeIds: lostIDs, NewestMap: current.Encoded})
 		})
