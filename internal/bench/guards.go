@@ -63,7 +63,7 @@ func judgeGuards(guards []Guard) []Guard {
 func (r *Result) buildTrafficGuards() []Guard {
 	all, warmUp, build := r.Report.Figures, findPhase(r.Report, warmUpPhase), findPhase(r.Report, string(workload.PhaseBuild))
 	requestCount := all.RequestCount + int64(r.Load.Revocations.Count)
-	degradedCount := all.StaleCount + all.RefusedCount + all.FailedCount + int64(r.Load.Revocations.FailedCount)
+	degradedCount := all.GetDegradedCount() + int64(r.Load.Revocations.FailedCount)
 	return []Guard{
 		newDurationGuard("query_p99", "Query p99, worst 10 s window",
 			all.WorstWindowP99, all.Queries.Count, queryLatencyLimit, queryLatencyTarget),

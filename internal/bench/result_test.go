@@ -64,6 +64,7 @@ func TestEachBrokenGuardRemovesTheRate(t *testing.T) {
 		{"guard edit_visibility", func(r *Result) { r.Report.Figures.EditVisibility.Max = 6 * time.Second }},
 		{"guard edit_visibility", func(r *Result) { r.Report.Figures.EditVisibility = history.Latency{} }},
 		{"guard degraded_requests", func(r *Result) { r.Report.Figures.StaleCount = 11 }},
+		{"guard degraded_requests", func(r *Result) { r.Report.Figures.RetriedCount = 11 }},
 		{"guard degraded_requests", func(r *Result) { r.Load.Revocations.FailedCount = 11 }},
 		{"guard revocation_p99", func(r *Result) { r.Report.Phases[1].Revocations.P99 = 2 * time.Second }},
 		{"guard load_revocation_p99", func(r *Result) { r.Load.Revocations.P99 = 2 * time.Second }},
