@@ -12,8 +12,8 @@ type Matcher struct {
 	subject    *Subject
 	filter     *attribute.Filter
 	attributes []byte
-	// loadedLength keeps the compiler from removing the loads of Prefetch.
-	loadedLength int
+	// loadedBits keeps the compiler from removing the loads of PrefetchDocuments.
+	loadedBits uint32
 }
 
 // NewMatcher returns the matcher for subject and filter, which may be nil.
@@ -21,14 +21,25 @@ func (v *View) NewMatcher(subject *Subject, filter *attribute.Filter) *Matcher {
 	return &Matcher{view: v, subject: subject, filter: filter}
 }
 
-// Prefetch loads what Accept reads into the CPU cache. Consecutive calls overlap their cache misses.
-func (m *Matcher) Prefetch(ordinal Ordinal) {
-	if documents := &m.view.documents; uint32(ordinal) < documents.length {
-		current := documents.getPage(uint32(ordinal))
-		if start := current.slots[ordinal%pageSlots].start; start != 0 {
-			m.loadedLength = int(current.payloads[start-1])
+// PrefetchDocuments loads what m.Accept reads into the CPU cache. Each step has a loop of its own, in
+// which the cache misses of all documents overlap.
+func PrefetchDocuments[T ~uint32](m *Matcher, ordinals []T) {
+	documents, loadedBits := &m.view.documents, uint32(0)
+	for _, ordinal := range ordinals {
+		if uint32(ordinal) < documents.length {
+			current := documents.getPage(uint32(ordinal))
+			loadedBits |= uint32(current.slots[ordinal%pageSlots].start) | uint32(len(current.payloads))
 		}
 	}
+	for _, ordinal := range ordinals {
+		if uint32(ordinal) < documents.length {
+			current := documents.getPage(uint32(ordinal))
+			if start := current.slots[ordinal%pageSlots].start; start != 0 {
+				loadedBits |= uint32(current.payloads[start-1])
+			}
+		}
+	}
+	m.loadedBits = loadedBits
 }
 
 // Accept reports whether textTimestamp names the document's current text, the subject may read the

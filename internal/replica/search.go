@@ -225,7 +225,7 @@ func (e *searchExecution) setFilters(options *search.Options) error {
 			return order.BuildKey(source.GetAttributes(catalog.Ordinal(ordinal)))
 		}
 	}
-	options.Prefetch = func(ordinal search.Ordinal) { matcher.Prefetch(catalog.Ordinal(ordinal)) }
+	options.Prefetch = func(ordinals []search.Ordinal) { catalog.PrefetchDocuments(matcher, ordinals) }
 	options.MaskAccepted = func(maxWriteCount int, buffer []uint64) []uint64 {
 		return documents.MaskReadable(subject, maxWriteCount, buffer)
 	}

@@ -80,7 +80,7 @@ func BenchmarkLargeOrg(b *testing.B) {
 					Accept: func(ordinal Ordinal, timestamp uint64) bool {
 						return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(timestamp))
 					},
-					Prefetch: func(ordinal Ordinal) { matcher.Prefetch(catalog.Ordinal(ordinal)) },
+					Prefetch: func(ordinals []Ordinal) { catalog.PrefetchDocuments(matcher, ordinals) },
 					MaskAccepted: func(maxWriteCount int, buffer []uint64) []uint64 {
 						return documents.MaskReadable(subject, maxWriteCount, buffer)
 					},

@@ -40,7 +40,7 @@ func (l *Lookup) runExhaustive(ctx context.Context, options Options, run func(*e
 	}
 	e := exhaustiveSearcherPool.Get().(*exhaustiveSearcher)
 	e.searcher, e.options = searcherPool.Get().(*searcher), options
-	e.prepareQuery(ctx, l.query, &options)
+	e.prepareQuery(ctx, l, &options)
 	if err := l.readSegments(func() error { return run(e) }); err != nil {
 		return err
 	}
@@ -56,11 +56,12 @@ func (l *Lookup) CountMatches(ctx context.Context, options Options) (count int, 
 	options.GetSortKey = nil
 	err = l.runExhaustive(ctx, options, func(e *exhaustiveSearcher) error {
 		for i := range l.view.segments {
-			err := e.visitSegment(l, i, func(document uint32) error {
+			err := e.visitSegment(i, func(document uint32) error {
 				if !e.isAccepted(document) {
 					return nil
 				}
-				_, isMatch, err := e.matchPhrases(document)
+				e.startEvaluation(document)
+				isMatch, err := e.matchPhrases()
 				if isMatch {
 					count++
 				}
@@ -78,7 +79,7 @@ func (l *Lookup) CountMatches(ctx context.Context, options Options) (count int, 
 func (l *Lookup) searchExhaustively(ctx context.Context, options Options) (hits []Hit, err error) {
 	err = l.runExhaustive(ctx, options, func(e *exhaustiveSearcher) error {
 		for i := range l.view.segments {
-			if err := e.visitSegment(l, i, e.offerDocument); err != nil {
+			if err := e.visitSegment(i, e.offerDocument); err != nil {
 				return err
 			}
 			if err := e.completeCandidates(&l.view.segments[i]); err != nil {
@@ -96,10 +97,10 @@ func (l *Lookup) searchExhaustively(ctx context.Context, options Options) (hits 
 }
 
 // visitSegment passes the live documents of a segment's match set to visit.
-func (e *exhaustiveSearcher) visitSegment(l *Lookup, segmentIndex int, visit func(document uint32) error) error {
+func (e *exhaustiveSearcher) visitSegment(segmentIndex int, visit func(document uint32) error) error {
 	// prepareSegment leaves source unset if a required term is absent.
 	e.source = nil
-	if hasTerms := e.prepareSegment(l, segmentIndex); e.source == nil || !hasTerms && len(e.query.prefixes.scored) == 0 {
+	if hasTerms := e.prepareSegment(segmentIndex); e.source == nil || !hasTerms && len(e.query.prefixes.scored) == 0 {
 		return nil
 	}
 	if err := e.matches.compute(e.searcher); err != nil {
@@ -126,17 +127,18 @@ func (e *exhaustiveSearcher) isAccepted(document uint32) bool {
 
 func (e *exhaustiveSearcher) offerDocument(document uint32) error {
 	next := rankedCandidate{candidate: candidate{source: e.source, document: document}}
+	evaluated := e.startEvaluation(document)
 	if e.options.GetSortKey != nil {
 		next.sortKey = e.options.GetSortKey(e.source.ordinals[document])
-	} else if e.cutoff != nil && len(e.probeOrder) > 0 && e.computeBound(document) < e.cutoff.score*(1-boundTolerance) {
+	} else if e.cutoff != nil && len(e.probeOrder) > 0 && e.computeBound(evaluated) < e.cutoff.score*(1-boundTolerance) {
 		return nil
 	} else {
-		next.score, _ = e.computeFullScore(document)
+		next.score = e.computeFullScore(evaluated)
 	}
 	if e.cutoff != nil && e.compareRanks(&next, e.cutoff) > 0 || e.isOnEarlierPage(&next) || !e.isAccepted(document) {
 		return nil
 	}
-	if _, isMatch, err := e.matchPhrases(document); !isMatch {
+	if isMatch, err := e.matchPhrases(); !isMatch {
 		return err
 	}
 	next.sortKey = bytes.Clone(next.sortKey)
@@ -187,13 +189,13 @@ func (e *exhaustiveSearcher) completeCandidates(source *snapshot) error {
 		if next.source != source {
 			continue
 		}
-		phraseStart, _, err := e.matchPhrases(next.document)
-		if err != nil {
+		evaluated := e.startEvaluation(next.document)
+		if _, err := e.matchPhrases(); err != nil {
 			return err
 		}
-		var bestChunk uint32
-		next.score, bestChunk = e.computeFullScore(next.document)
-		if next.match = e.locateMatch(next.document, bestChunk, phraseStart); !next.match.isFound {
+		next.score = e.computeFullScore(evaluated)
+		e.evaluator.locateMatch(evaluated)
+		if next.match = evaluated.match; !next.match.isFound {
 			next.match = e.locatePrefix(next.document)
 		}
 	}
@@ -208,19 +210,33 @@ func (e *exhaustiveSearcher) computePrefixScore(document uint32) float64 {
 	return float64(e.query.scheme.Scorer.TitleBoost*float64(match.titleCount)) + float64(match.bodyCount)
 }
 
+// startEvaluation makes a document of the current segment the evaluator's whole batch.
+func (e *exhaustiveSearcher) startEvaluation(document uint32) *evaluation {
+	e.evaluator.startBatch([]pendingDocument{{e.sourceIndex, document, math.Inf(1)}})
+	return e.evaluator.remaining[0]
+}
+
+// matchPhrases applies the phrases and exclusions to the document that is being evaluated.
+func (e *exhaustiveSearcher) matchPhrases() (isMatch bool, err error) {
+	err = e.evaluator.selectPhraseMatches()
+	return err == nil && len(e.evaluator.remaining) > 0, err
+}
+
 // computeBound bounds computeFullScore without reading positions.
-func (e *exhaustiveSearcher) computeBound(document uint32) float64 {
-	bound := e.computePrefixScore(document)
+func (e *exhaustiveSearcher) computeBound(evaluated *evaluation) float64 {
+	bound := e.computePrefixScore(evaluated.document)
+	titleLength, maxChunkLength := e.source.segment.GetLengths(evaluated.document)
 	for _, term := range e.probeOrder {
-		e.probeTerm(term, document)
-		bound += term.titleWeight + term.chunkBound
+		e.evaluator.loadTerm(term)
+		posting := evaluated.occurrences[term.index].Posting
+		bound += term.computeTitleWeight(posting, titleLength) + term.computeChunkBound(posting, maxChunkLength)
 	}
 	return bound
 }
 
-func (e *exhaustiveSearcher) computeFullScore(document uint32) (score float64, bestChunk uint32) {
-	score, bestChunk, _ = e.computeScore(pendingDocument{document: document, bound: math.Inf(1)})
-	return score + e.computePrefixScore(document), bestChunk
+func (e *exhaustiveSearcher) computeFullScore(evaluated *evaluation) float64 {
+	e.evaluator.addAllTerms(0)
+	return evaluated.score + e.computePrefixScore(evaluated.document)
 }
 
 // locatePrefix returns an occurrence of a scored prefix in the body, if there is one.
@@ -228,7 +244,7 @@ func (e *exhaustiveSearcher) locatePrefix(document uint32) bodyMatch {
 	if len(e.matches.prefixMatches) == 0 || e.matches.prefixMatches[document].bodyCount == 0 {
 		return bodyMatch{}
 	}
-	cursor, layout := &e.matches.cursor, e.loadLayout(document)
+	cursor, layout := &e.matches.cursor, e.evaluator.loadLayout(&candidate{source: e.source, document: document})
 	cursor.Reset(e.source.segment, e.matches.prefixMatches[document].bodyTerm)
 	cursor.Seek(document)
 	positions := cursor.GetPositions()

@@ -1,8 +1,14 @@
 package search
 
+import "slices"
+
 // writesPerPendingDocument is the number of writes to a mask that cost as much as probing and
 // rejecting one pending document.
 const writesPerPendingDocument = 40
+
+// minAcceptedPerRejected is the ratio from which scoring the rejected documents costs less than filtering
+// those that miss the page.
+const minAcceptedPerRejected = 3
 
 // documentFilter applies the filters of Options.
 type documentFilter struct {
@@ -12,14 +18,16 @@ type documentFilter struct {
 	unmaskedCount, nextRequestCount int
 	mask, maskBuffer                []uint64
 	timestamps                      []uint64
+	ordinals                        []Ordinal
+	acceptedCount, rejectedCount    int
 }
 
 func (f *documentFilter) reset(options Options) {
-	*f = documentFilter{options: options, maskBuffer: f.maskBuffer, timestamps: f.timestamps}
+	*f = documentFilter{options: options, maskBuffer: f.maskBuffer, timestamps: f.timestamps, ordinals: f.ordinals}
 }
 
-// selectPlausible removes the documents that are dead or outside the mask.
-func (f *documentFilter) selectPlausible(source *snapshot, documents []pendingDocument) []pendingDocument {
+// selectPlausible removes the documents that are outside the mask.
+func (f *documentFilter) selectPlausible(source *snapshot, documents []boundedDocument) []boundedDocument {
 	if f.unmaskedCount += len(documents); f.mask == nil && f.options.MaskAccepted != nil && f.unmaskedCount > f.nextRequestCount {
 		f.nextRequestCount = 2 * f.unmaskedCount
 		if f.mask = f.options.MaskAccepted(writesPerPendingDocument*f.unmaskedCount, f.maskBuffer); f.mask != nil {
@@ -27,43 +35,48 @@ func (f *documentFilter) selectPlausible(source *snapshot, documents []pendingDo
 		}
 	}
 	if mask := f.mask; mask != nil {
-		count, ordinals := 0, source.ordinals
-		for _, next := range documents {
-			if ordinal := ordinals[next.document]; int(ordinal/64) < len(mask) {
-				documents[count] = next
+		// The first loop's cache misses overlap, which they would not across the stores of the second.
+		f.ordinals = slices.Grow(f.ordinals[:0], len(documents))[:len(documents)]
+		count, ordinals := 0, f.ordinals
+		for i, next := range documents {
+			ordinals[i] = source.ordinals[next.document]
+		}
+		for i, ordinal := range ordinals {
+			if int(ordinal/64) < len(mask) {
+				documents[count] = documents[i]
 				count += int(mask[ordinal/64] >> (ordinal % 64) & 1)
 			}
 		}
 		documents = documents[:count]
 	}
-	live := documents[:0]
-	for _, next := range documents {
-		if source.isLive(next.document) {
-			live = append(live, next)
-		}
-	}
-	return live
+	return documents
+}
+
+// isSelective reports whether Options.Accept may reject enough documents to be called before they are scored.
+func (f *documentFilter) isSelective() bool {
+	return f.acceptedCount < minAcceptedPerRejected*(f.rejectedCount+1)
 }
 
 // selectAccepted removes the documents that Options.Accept rejects.
-func (f *documentFilter) selectAccepted(source *snapshot, documents []pendingDocument) []pendingDocument {
+func (f *documentFilter) selectAccepted(documents []*evaluation) []*evaluation {
 	if f.options.Accept == nil {
 		return documents
 	}
-	f.timestamps = f.timestamps[:0]
+	f.timestamps, f.ordinals = f.timestamps[:0], f.ordinals[:0]
 	for _, next := range documents {
-		f.timestamps = append(f.timestamps, source.segment.GetTextTimestamp(int(next.document)))
+		f.timestamps = append(f.timestamps, next.source.segment.GetTextTimestamp(int(next.document)))
+		f.ordinals = append(f.ordinals, next.source.ordinals[next.document])
 	}
-	if prefetch := f.options.Prefetch; prefetch != nil {
-		for _, next := range documents {
-			prefetch(source.ordinals[next.document])
-		}
+	if f.options.Prefetch != nil {
+		f.options.Prefetch(f.ordinals)
 	}
 	accepted := documents[:0]
 	for i, next := range documents {
-		if f.options.Accept(source.ordinals[next.document], f.timestamps[i]) {
+		if f.options.Accept(f.ordinals[i], f.timestamps[i]) {
 			accepted = append(accepted, next)
 		}
 	}
+	f.acceptedCount += len(accepted)
+	f.rejectedCount += len(documents) - len(accepted)
 	return accepted
 }

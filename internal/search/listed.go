@@ -70,22 +70,20 @@ func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
 	return uint64(index)<<32 | uint64(document), int(document) < len(s.ordinals) && s.ordinals[document] == ordinal && s.isLive(document)
 }
 
-// searchListed offers the matches among the documents at addresses to the collector.
-func (s *searcher) searchListed(l *Lookup, addresses []uint64) error {
+// searchListed makes the competitive documents at addresses pending.
+func (s *searcher) searchListed(addresses []uint64) error {
 	for len(addresses) > 0 {
 		index := int(addresses[0] >> 32)
-		s.pending = s.pending[:0]
-		for ; len(addresses) > 0 && int(addresses[0]>>32) == index && len(s.pending) < windowSize; addresses = addresses[1:] {
-			s.pending = append(s.pending, pendingDocument{document: uint32(addresses[0])})
+		s.bounded = s.bounded[:0]
+		for ; len(addresses) > 0 && int(addresses[0]>>32) == index && len(s.bounded) < windowSize; addresses = addresses[1:] {
+			s.bounded = append(s.bounded, boundedDocument{document: uint32(addresses[0])})
 		}
-		if !s.prepareSegment(l, index) {
+		if !s.prepareSegment(index) || !s.loadImpacts() {
 			continue
 		}
-		for _, term := range s.probeOrder {
-			term.role, term.windowBound = probedRole, fieldBounds{term.title.factor, term.chunk.factor}
-		}
-		s.setFollowingBounds()
-		if err := s.evaluatePending(); err != nil {
+		s.assignRoles(probedRole)
+		s.sumRoles()
+		if err := s.probeDocuments(s.getThreshold(), len(s.bounded)); err != nil {
 			return err
 		}
 	}

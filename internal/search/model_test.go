@@ -25,15 +25,16 @@ type modelDocument struct {
 // model applies random operations to the indexes of one organization and to a plain map. An ordinal
 // belongs to index ordinal % len(indexes).
 type model struct {
-	t            *testing.T
-	random       *rand.Rand
-	scheme       *analysis.Scheme
-	builder      *segment.Builder
-	ordinalCount int // per index
-	indexes      []*Index
-	merges       [][]*Merge // unfinished, by index
-	documents    map[Ordinal]modelDocument
-	timestamp    uint64
+	generateDocument func(random *rand.Rand, id string) reference.Document
+	t                *testing.T
+	random           *rand.Rand
+	scheme           *analysis.Scheme
+	builder          *segment.Builder
+	ordinalCount     int // per index
+	indexes          []*Index
+	merges           [][]*Merge // unfinished, by index
+	documents        map[Ordinal]modelDocument
+	timestamp        uint64
 }
 
 // modelState is a pinned state of a model.
@@ -49,7 +50,7 @@ func newModel(t *testing.T, seed uint64, ordinalCount, indexCount int) *model {
 	t.Logf("seed=%d, scheme=%s", seed, scheme.EncodeJSON())
 	m := &model{
 		t: t, random: random, scheme: scheme, builder: segment.NewBuilder(scheme), ordinalCount: ordinalCount,
-		merges: make([][]*Merge, indexCount), documents: map[Ordinal]modelDocument{},
+		merges: make([][]*Merge, indexCount), documents: map[Ordinal]modelDocument{}, generateDocument: generateDocument,
 	}
 	for range indexCount {
 		m.indexes = append(m.indexes, NewIndex())
@@ -66,7 +67,7 @@ func (m *model) addBatch(part, documentCount int) {
 	for i := range ordinals {
 		m.timestamp++
 		ordinals[i] = m.drawOrdinal(part)
-		document := generateDocument(m.random, fmt.Sprintf("d%d", ordinals[i]))
+		document := m.generateDocument(m.random, fmt.Sprintf("d%d", ordinals[i]))
 		m.builder.Add(segment.Document{
 			ID: document.ID, KeyHash: ^m.timestamp, TextTimestamp: m.timestamp, Title: []byte(document.Title), Body: []byte(document.Body),
 		})
@@ -271,7 +272,7 @@ func TestRandomOperationsMatchReference(t *testing.T) {
 	}
 }
 
-// TestLargeSegmentsMatchReference covers skip tables, block bounds and several windows.
+// TestLargeSegmentsMatchReference covers skip tables and stored impacts.
 func TestLargeSegmentsMatchReference(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -283,6 +284,24 @@ func TestLargeSegmentsMatchReference(t *testing.T) {
 			m.addBatch(0, 20)
 			m.pinState().checkQueries(t, m.random, 30)
 			older.checkQueries(t, m.random, 10)
+		})
+	}
+}
+
+// TestUnequalSegmentsMatchReference covers scans of several windows, and impacts that were stored for
+// average lengths far from the organization's.
+func TestUnequalSegmentsMatchReference(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := newModel(t, 300+seed, 200_000, 1)
+			for _, batch := range []struct{ documentCount, maxWordCount int }{{150, 600}, {3 * windowSize, 2}, {200, 20}} {
+				m.generateDocument = func(random *rand.Rand, id string) reference.Document {
+					return reference.Document{ID: id, Title: generateText(random, 1+batch.maxWordCount/10), Body: generateText(random, batch.maxWordCount)}
+				}
+				m.addBatch(0, batch.documentCount)
+			}
+			m.pinState().checkQueries(t, m.random, 15)
 		})
 	}
 }

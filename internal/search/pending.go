@@ -11,38 +11,35 @@ const (
 	bandGrowth  = 4
 	minBandSize = 8
 	bucketCount = 64
-	// With a phrase, only this many terms are probed, because their positions reject more than a further term would.
-	probedPhraseTerms = 2
-	// filterBatchSize is the number of documents whose cache misses in the filter overlap.
-	filterBatchSize = 32
+	// Pending documents are evaluated each time that the scanned documents have grown by scanGrowth,
+	// or when there are maxPendingCount.
+	scanGrowth      = 4
+	maxPendingCount = 2048
 )
 
-// pendingDocument is a live document that may enter the page.
+// pendingDocument is a document that may enter the page.
 type pendingDocument struct {
-	document uint32
-	// bound bounds the contribution of the terms that have been accumulated or probed.
-	bound float64
+	sourceIndex, document uint32
+	bound                 float64 // of its score
 }
 
-// evaluatePending completes the bounds of s.pending with what has not been accumulated, and
-// offers the competitive documents to the collector.
+// evaluatePendingIfDue follows the scan of scannedCount more documents. Each evaluation raises the
+// threshold for the rest of the scan, but most documents that enter the page early are displaced later.
+func (s *searcher) evaluatePendingIfDue(scannedCount int) error {
+	s.scannedCount += scannedCount
+	if len(s.pending) < maxPendingCount && (len(s.pending) < 2*s.collector.limit || s.scannedCount < s.nextEvaluationCount) {
+		return nil
+	}
+	s.nextEvaluationCount = scanGrowth * s.scannedCount
+	return s.evaluatePending()
+}
+
+// evaluatePending offers the competitive documents of s.pending to the collector.
 //
 // In document order, many documents would have their positions read only to be displaced. In the
 // order of their bounds, the cursors would jump between blocks. So it takes bands by descending
 // bound, and each band in document order.
 func (s *searcher) evaluatePending() error {
-	for i, term := range s.probeOrder {
-		switch {
-		case len(s.pending) == 0:
-			return nil
-		case term.role == probedRole && i >= probedPhraseTerms && len(s.query.phrases) > 0:
-			for j := range s.pending {
-				s.pending[j].bound += term.windowBound.getSum()
-			}
-		case term.role != fullRole:
-			s.pending = s.probePending(term)
-		}
-	}
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
 		minBound, threshold := selectBound(s.pending, bandSize), s.collector.threshold
 		band, rest := s.band[:0], s.pending[:0]
@@ -67,38 +64,36 @@ func (s *searcher) evaluatePending() error {
 }
 
 func (s *searcher) evaluateBand() error {
-	for batch := range slices.Chunk(s.band, filterBatchSize) {
-		if err := s.ctx.Err(); err != nil {
+	for batch := range slices.Chunk(s.band, s.evaluator.getBatchSize()) {
+		if err := s.evaluateBatch(batch); err != nil {
 			return err
-		}
-		batch = slices.DeleteFunc(batch, func(next pendingDocument) bool { return next.bound < s.collector.threshold })
-		for _, next := range s.filter.selectAccepted(s.source, batch) {
-			if next.bound >= s.collector.threshold {
-				if err := s.evaluateDocument(next); err != nil {
-					return err
-				}
-			}
 		}
 	}
 	return nil
 }
 
-// probePending adds the term to the bounds, and returns the documents that can still compete.
-func (s *searcher) probePending(term *termScorer) []pendingDocument {
-	kept, minBound := s.pending[:0], s.collector.threshold-term.followingBound
-	for _, next := range s.pending {
-		if s.probeTerm(term, next.document) {
-			if next.bound += term.chunkBound; term.role == probedRole {
-				next.bound += term.titleWeight
-			}
-		} else if term.isRequired {
-			continue
-		}
-		if next.bound >= minBound {
-			kept = append(kept, next)
+func (s *searcher) evaluateBatch(batch []pendingDocument) error {
+	e, threshold := &s.evaluator, s.collector.threshold
+	e.startBatch(slices.DeleteFunc(batch, func(next pendingDocument) bool {
+		return next.bound < threshold || !s.lookup.view.segments[next.sourceIndex].isLive(next.document)
+	}))
+	filtersFirst := s.filter.isSelective()
+	if filtersFirst {
+		e.remaining = s.filter.selectAccepted(e.remaining)
+	}
+	if err := e.selectPhraseMatches(); err != nil {
+		return err
+	}
+	if e.computeScores(threshold); !filtersFirst {
+		e.remaining = s.filter.selectAccepted(e.remaining)
+	}
+	for _, next := range e.remaining {
+		if s.collector.isCompetitive(&next.candidate) {
+			e.locateMatch(next)
+			s.collector.addCandidate(&next.candidate)
 		}
 	}
-	return kept
+	return s.ctx.Err()
 }
 
 // selectBound returns a bound that count or somewhat more of documents reach, or all if there are few.

@@ -2,17 +2,11 @@ package search
 
 import (
 	"cmp"
-	"math"
 	"slices"
 )
 
-// Relative costs, in units of one accumulated posting.
-const (
-	// skippedPostingCost is that of a posting without a title occurrence, when only titles are accumulated.
-	skippedPostingCost = 0.15
-	titlePostingCost   = 2
-	probeCost          = 2
-)
+// probeCost is that of probing a document, in units of one accumulated posting.
+const probeCost = 1
 
 // The closer the bound of the probed lists is to the threshold, the fewer documents the accumulated
 // ones rule out. With many terms, the further probes cost more than accumulating another list.
@@ -21,7 +15,7 @@ const (
 	longQueryProbedShare = 0.6
 )
 
-// termRole says which of a term's weights are accumulated in a window. The others are probed, and
+// termRole says which of a term's bounds are accumulated in a window. The others are probed, and
 // only for documents that can still compete.
 type termRole int8
 
@@ -40,10 +34,6 @@ type component struct {
 	boundPerCost float64
 }
 
-func estimateTitleCost(titleCount, postingCount float64) float64 {
-	return titlePostingCost*titleCount + skippedPostingCost*postingCount
-}
-
 // orderComponents fills s.components, with each term's chunks before its titles.
 func (s *searcher) orderComponents(statistics *Statistics) {
 	s.components = s.components[:0]
@@ -53,27 +43,26 @@ func (s *searcher) orderComponents(statistics *Statistics) {
 		// Statistics count chunks, not postings. This is exact for the rarest and the most frequent terms.
 		postingCount := 1 + titleCount + chunkCount/(1+(chunksPerDocument-1)*min(chunkCount/float64(max(statistics.ChunkCount, 1)), 1))
 		chunkRatio := term.chunk.factor / postingCount
-		s.components = append(s.components, component{term, false, chunkRatio},
-			component{term, true, max(chunkRatio, term.title.factor/estimateTitleCost(titleCount, postingCount))})
+		s.components = append(s.components, component{term, false, chunkRatio}, component{term, true, max(chunkRatio, term.title.factor/(1+titleCount))})
 	}
 	slices.SortStableFunc(s.components, func(left, right component) int { return cmp.Compare(left.boundPerCost, right.boundPerCost) })
 }
 
-// planWindow assigns the roles, so that every competitive match of the window is in an accumulated
-// list. It returns the sum of all bounds.
-func (s *searcher) planWindow() (totalBound float64) {
-	for _, term := range s.probeOrder {
-		term.role, term.windowBound = fullRole, s.computeWindowBound(term)
-		totalBound += term.windowBound.getSum()
+// planRoles assigns the roles, so that every match of s.source that reaches threshold is in an accumulated list.
+func (s *searcher) planRoles(threshold int) {
+	if threshold == s.plannedThreshold {
+		return
 	}
-	probedBound, maxProbedBound := 0.0, s.collector.threshold
+	s.plannedThreshold = threshold
+	s.assignRoles(fullRole)
+	probedBound, maxProbedBound := 0, threshold
 	if len(s.probeOrder) >= minLongQueryTerms {
-		maxProbedBound *= longQueryProbedShare
+		maxProbedBound = int(longQueryProbedShare * float64(threshold))
 	}
 	for _, next := range s.components {
-		role, bound := fullRole, next.term.windowBound.chunk
+		role, bound := fullRole, next.term.getChunkBound()
 		if next.isTitle {
-			role, bound = titleRole, next.term.windowBound.title
+			role, bound = titleRole, next.term.getTitleBound()
 		}
 		if next.term.isInSegment && next.term.role == role && probedBound+bound < maxProbedBound {
 			next.term.role--
@@ -81,42 +70,44 @@ func (s *searcher) planWindow() (totalBound float64) {
 		}
 	}
 	// Every match is also in the list of the rarest required term.
-	if s.isConjunctive && s.estimateCost() >= float64(s.probeOrder[0].cursor.GetPostingCount()*(1+probeCost*min(len(s.probeOrder)-1, 1))) {
-		for _, term := range s.probeOrder {
-			term.role = probedRole
-		}
-		s.probeOrder[0].role = fullRole
+	if rarest := s.probeOrder[0]; s.isConjunctive && s.estimateCost() >= rarest.cursor.GetPostingCount()*(1+probeCost*min(len(s.probeOrder)-1, 1)) {
+		s.assignRoles(probedRole)
+		rarest.role = fullRole
 	}
-	return totalBound
+	s.sumRoles()
 }
 
-// estimateCost returns the cost of the current roles over the whole segment.
-func (s *searcher) estimateCost() (cost float64) {
-	if s.collector.threshold == 0 {
-		return math.Inf(1)
-	}
+func (s *searcher) assignRoles(role termRole) {
 	for _, term := range s.probeOrder {
-		switch postingCount := float64(term.cursor.GetPostingCount()); term.role {
+		term.role = role
+	}
+}
+
+// estimateCost returns the number of postings that the current roles accumulate.
+func (s *searcher) estimateCost() (cost int) {
+	for _, term := range s.probeOrder {
+		switch term.role {
 		case fullRole:
-			cost += postingCount
+			cost += term.cursor.GetPostingCount()
 		case titleRole:
-			cost += estimateTitleCost(float64(term.cursor.GetTitleCount()), postingCount)
+			cost += term.cursor.GetTitleCount()
 		case probedRole:
 		}
 	}
 	return cost
 }
 
-// setFollowingBounds returns the bound of all that is not accumulated.
-func (s *searcher) setFollowingBounds() (probedBound float64) {
-	for _, term := range slices.Backward(s.probeOrder) {
-		term.followingBound = probedBound
+// sumRoles sets s.probedBound and s.accumulatedCount.
+func (s *searcher) sumRoles() {
+	s.probedBound, s.accumulatedCount = 0, 0
+	for _, term := range s.probeOrder {
 		if term.role != fullRole {
-			probedBound += term.windowBound.chunk
+			s.probedBound += term.getChunkBound()
 		}
 		if term.role == probedRole {
-			probedBound += term.windowBound.title
+			s.probedBound += term.getTitleBound()
+		} else {
+			s.accumulatedCount++
 		}
 	}
-	return probedBound
 }

@@ -32,8 +32,8 @@ type Options struct {
 	// Accept filters documents before they are ranked; nil accepts all. It is called at most once
 	// for a document, and not for those that cannot enter the page.
 	Accept func(ordinal Ordinal, textTimestamp uint64) bool
-	// Prefetch, if set, is called for several documents in a row before Accept is called for them.
-	Prefetch func(Ordinal)
+	// Prefetch, if set, announces the documents for which Accept is called next.
+	Prefetch func([]Ordinal)
 	// ListAccepted, if set, may return a superset of the documents that Accept accepts, with about
 	// maxCount elements at most. The search is then driven by that list instead of by postings.
 	ListAccepted func(maxCount int) (ordinals []Ordinal, isComplete bool)
@@ -67,50 +67,57 @@ const maxPooledTerms = 512
 type termScorer struct {
 	termWeight
 	*queryTerm
+	index       int // in Query.terms
 	isInSegment bool
 
-	// Bounds of the term's contribution within the current window.
-	role           termRole
-	windowBound    fieldBounds
-	followingBound float64 // of what is not accumulated, over the later elements of searcher.probeOrder
-	boundedBlock   int     // the block that blockBound describes, or -1
-	blockBound     fieldBounds
+	// The term in the segment that is being scanned. An impact times its step is a bound, in units.
+	role                 termRole
+	titleStep, chunkStep uint32
+	impacts              segment.Impacts
+	titleIndex           int // no later window starts before this element of impacts.Titles
+	cursor               segment.Cursor
 
-	// The term in the document that is being evaluated.
-	posting     segment.Posting // zero if the document does not contain the term
-	titleWeight float64
-	chunkBound  float64
-
-	cursor segment.Cursor
+	// The term in the batch that is being evaluated.
+	finder   segment.OccurrenceFinder
+	isLoaded bool
 }
 
 // searcher holds the state and the buffers of one search.
 type searcher struct {
-	ctx       context.Context
-	query     *Query
-	filter    documentFilter
-	collector collector
-	terms     []termScorer // parallel to query.terms
+	ctx        context.Context
+	lookup     *Lookup
+	query      *Query
+	filter     documentFilter
+	collector  collector
+	evaluator  evaluator
+	prefetcher segment.Prefetcher
+	terms      []termScorer // parallel to query.terms
 	// ranked holds the scored terms by descending chunk factor. Scores are summed in this order.
 	ranked     []*termScorer
 	components []component
 
-	// The segment that is being searched.
+	saturations segment.FieldSaturations
+
+	// The segment that the cursors read.
 	source        *snapshot
+	sourceIndex   uint32
 	probeOrder    []*termScorer // scored terms in the segment: required ones by frequency, then the others by rank
 	isConjunctive bool          // probeOrder[0] is required
-	window        window
-	pending, band []pendingDocument // in document order
 
-	// The document that is being evaluated.
-	present        []*termScorer // the scored terms in its body, by rank
-	layout         segment.Layout
-	layoutDocument uint32 // the document that layout describes, or segment.NoDocument
-	chunkScores    []float64
-	phraseCursors  []phraseCursor
+	// The segment that is being scanned.
+	unit                    float64 // of bounds
+	totalBound, probedBound int     // of all lists, and of those that are not accumulated
+	accumulatedCount        int     // terms
+	plannedThreshold        int
+	window                  window
+	bounded                 []boundedDocument    // in document order, with a capacity of two windows
+	probedImpacts           [2 * windowSize]byte // parallel to bounded
+
+	pending, band                     []pendingDocument // in the order of segments and documents
+	scannedCount, nextEvaluationCount int
 }
 
-var searcherPool = sync.Pool{New: func() any { return new(searcher) }}
+var searcherPool = sync.Pool{New: func() any { return &searcher{bounded: make([]boundedDocument, 0, 2*windowSize)} }}
 
 // Search returns the best options.Limit accepted documents after options.After, by descending score
 // and then by ID. A damaged segment causes a *segment.CorruptionError.
@@ -123,9 +130,12 @@ func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err e
 		return l.searchExhaustively(ctx, options)
 	}
 	s := searcherPool.Get().(*searcher)
-	s.prepareQuery(ctx, q, &options)
+	s.prepareQuery(ctx, l, &options)
 	err = l.readSegments(func() error {
-		if err := s.searchView(l, options.ListAccepted); err != nil {
+		if err := s.scanView(options.ListAccepted); err != nil {
+			return err
+		}
+		if err := s.evaluatePending(); err != nil {
 			return err
 		}
 		hits = s.buildHits()
@@ -138,12 +148,13 @@ func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err e
 	return hits, err
 }
 
-func (s *searcher) searchView(l *Lookup, listAccepted func(int) ([]Ordinal, bool)) error {
-	if addresses, isComplete := l.locateListed(listAccepted); isComplete {
-		return s.searchListed(l, addresses)
+// scanView leaves the last of the competitive documents pending.
+func (s *searcher) scanView(listAccepted func(int) ([]Ordinal, bool)) error {
+	if addresses, isComplete := s.lookup.locateListed(listAccepted); isComplete {
+		return s.searchListed(addresses)
 	}
-	for i := range l.view.segments {
-		if s.prepareSegment(l, i) {
+	for i := range s.lookup.view.segments {
+		if s.prepareSegment(i) && s.loadImpacts() {
 			if err := s.searchSegment(); err != nil {
 				return err
 			}
@@ -152,15 +163,19 @@ func (s *searcher) searchView(l *Lookup, listAccepted func(int) ([]Ordinal, bool
 	return nil
 }
 
-func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options) {
-	s.ctx, s.query = ctx, q
+func (s *searcher) prepareQuery(ctx context.Context, l *Lookup, options *Options) {
+	q := l.query
+	s.ctx, s.lookup, s.query, s.scannedCount, s.nextEvaluationCount = ctx, l, q, 0, 0
+	if options.MinScore > 0 {
+		s.nextEvaluationCount = maxScanCount
+	}
 	s.filter.reset(*options)
 	s.collector.reset(options.Limit, options.After, options.MinScore)
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
 	for i := range s.terms {
 		term := &s.terms[i]
-		term.queryTerm = &q.terms[i]
+		term.queryTerm, term.index = &q.terms[i], i
 		if i < q.scoredCount {
 			term.title = newFieldWeight(scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies[i])
 			term.chunk = newFieldWeight(scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies[i])
@@ -168,7 +183,11 @@ func (s *searcher) prepareQuery(ctx context.Context, q *Query, options *Options)
 		}
 	}
 	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
+	s.saturations = segment.NewFieldSaturations(segment.NewSaturation(scorer), segment.Counts{
+		Documents: statistics.DocumentCount, TitleTokens: statistics.TitleTokenCount, Chunks: statistics.ChunkCount, ChunkTokens: statistics.ChunkTokenCount,
+	})
 	s.orderComponents(statistics)
+	s.evaluator.reset(ctx, l, s.terms, s.ranked)
 }
 
 // release returns s to the pool without any reference to the query or the view.
@@ -179,27 +198,29 @@ func (s *searcher) release() {
 	for i := range s.terms {
 		s.terms[i].queryTerm = nil
 		s.terms[i].cursor.Release()
+		s.terms[i].impacts.Release()
+		s.terms[i].finder.Release()
 	}
-	s.layout.Release()
+	s.evaluator.release()
 	s.collector.reset(0, nil, 0)
 	s.filter.reset(Options{})
-	s.ctx, s.query, s.source = nil, nil, nil
+	s.ctx, s.lookup, s.query, s.source = nil, nil, nil, nil
 	searcherPool.Put(s)
 }
 
 // prepareSegment opens the terms in a segment of the view, and reports whether it can hold a match.
-func (s *searcher) prepareSegment(l *Lookup, segmentIndex int) bool {
-	locations := l.getLocations(segmentIndex)
+func (s *searcher) prepareSegment(segmentIndex int) bool {
+	locations := s.lookup.getLocations(segmentIndex)
 	for i, location := range locations {
 		if location == segment.NoTerm && s.query.terms[i].isRequired {
 			return false
 		}
 	}
-	s.source, s.probeOrder, s.layoutDocument = &l.view.segments[segmentIndex], s.probeOrder[:0], segment.NoDocument
+	s.source, s.sourceIndex = &s.lookup.view.segments[segmentIndex], uint32(segmentIndex)
+	s.probeOrder = s.probeOrder[:0]
 	for i, location := range locations {
 		term := &s.terms[i]
-		term.isInSegment, term.posting, term.boundedBlock = location != segment.NoTerm, segment.Posting{}, -1
-		if term.isInSegment {
+		if term.isInSegment = location != segment.NoTerm; term.isInSegment {
 			term.cursor.Reset(s.source.segment, location)
 		}
 		if term.isRequired {
@@ -220,6 +241,12 @@ func (s *searcher) prepareSegment(l *Lookup, segmentIndex int) bool {
 
 func (s *searcher) buildHits() []Hit {
 	candidates := s.collector.heap
+	for _, addToPrefetcher := range [...]func(*segment.Prefetcher, *segment.Segment, uint32){(*segment.Prefetcher).AddRecordOffset, (*segment.Prefetcher).AddRecord} {
+		for i := range candidates {
+			addToPrefetcher(&s.prefetcher, candidates[i].source.segment, candidates[i].document)
+		}
+		s.prefetcher.LoadAll()
+	}
 	hits := make([]Hit, len(candidates))
 	for i := range candidates {
 		hits[i] = s.buildHit(&candidates[i])
@@ -231,8 +258,7 @@ func (s *searcher) buildHits() []Hit {
 func (s *searcher) buildHit(best *candidate) Hit {
 	hit := Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score}
 	if best.match.isFound {
-		s.layout.Reset(best.source.segment, best.document)
-		hit.ChunkStart, hit.ChunkEnd = s.layout.GetByteRange(best.match.chunk, best.match.position)
+		hit.ChunkStart, hit.ChunkEnd = s.evaluator.loadLayout(best).GetByteRange(best.match.chunk, best.match.position)
 	}
 	return hit
 }

@@ -65,7 +65,7 @@ type Builder struct {
 // NewBuilder returns a Builder that analyzes text with scheme.
 func NewBuilder(scheme *analysis.Scheme) *Builder {
 	b := &Builder{analyzer: analysis.NewAnalyzer(scheme)}
-	b.writer.documents.table.chunkStride = uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap, 1))
+	b.writer.documents.table.schemeParameters = newSchemeParameters(scheme)
 	return b
 }
 

@@ -64,11 +64,9 @@ func checkPosting(t *testing.T, s *Segment, cursor *Cursor, term string, expecte
 	}
 	frequency, peak := posting.GetChunkBound()
 	_, maxChunkLength := s.GetLengths(expected.document)
-	_, blockBound := cursor.GetBlockBounds(cursor.FindBlock(expected.document))
 	for _, chunk := range chunks {
-		if chunk.Frequency > frequency || uint64(chunk.Frequency)*uint64(maxChunkLength) > uint64(peak)*uint64(chunk.Length) ||
-			float32(chunk.Frequency) > blockBound.MaxFrequency || float32(chunk.Frequency)/float32(chunk.Length) > blockBound.MaxDensity {
-			t.Fatalf("term=%q: chunk=%+v exceeds posting=%+v or blockBound=%+v", term, chunk, posting, blockBound)
+		if chunk.Frequency > frequency || uint64(chunk.Frequency)*uint64(maxChunkLength) > uint64(peak)*uint64(chunk.Length) {
+			t.Fatalf("term=%q: chunk=%+v exceeds posting=%+v", term, chunk, posting)
 		}
 	}
 }
@@ -91,6 +89,7 @@ func checkSegment(t *testing.T, s *Segment, scheme *analysis.Scheme, documents [
 		postings := index[term]
 		location, _ := findTerm(s, []byte(term))
 		cursor.Reset(s, location)
+		checkImpacts(t, s, location, scheme, postings)
 		var expectedCounts TermCounts
 		for _, i := range random.Perm(len(postings)) {
 			target := uint32(0)

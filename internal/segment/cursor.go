@@ -1,9 +1,6 @@
 package segment
 
-import (
-	"math"
-	"math/bits"
-)
+import "math"
 
 // NoDocument is above every document number.
 const NoDocument = math.MaxUint32
@@ -14,12 +11,13 @@ const seekStride = 8
 // Cursor reads the postings of one term, one block at a time. It decodes a block's documents when
 // it enters the block, and the other columns only for scans and positions. It is reused between terms.
 type Cursor struct {
-	segment      *Segment
-	data         []byte // from the skip table, or the only block, to the end of the segment
-	postingCount int
-	blockCount   int
-	counts       TermCounts
-	lastDocument uint32
+	segment           *Segment
+	impacts           []byte // nil unless they are stored
+	data              []byte // from the skip table, or the only block, to the end of the segment
+	postingCount      int
+	blockCount        int
+	blocksPerDocument float32
+	counts            TermCounts
 
 	block                 int
 	blockStart, blockLast uint32 // Seek finds every target in this inclusive range in block
@@ -36,7 +34,6 @@ type Cursor struct {
 
 	documents                            [BlockSize + seekStride]uint32 // followed by NoDocument
 	frequencies, titleFrequencies, peaks [BlockSize]uint32
-	titleDocuments, titleValues          [BlockSize]uint32
 }
 
 // Positions is the increasing sequence of a term's positions in one document.
@@ -66,24 +63,23 @@ func (p *Positions) unpack(buffer []uint32) []uint32 {
 	return buffer
 }
 
-// Reset makes c read term in s. It has no current posting until Seek.
+// Reset makes c read term in s, and reads only the term's header. It has no current posting until Seek.
 func (c *Cursor) Reset(s *Segment, term Term) {
 	c.segment = s
 	c.postingCount, c.counts, c.data = s.readTermHeader(term)
 	c.blockCount = (c.postingCount + BlockSize - 1) / BlockSize
-	if c.blockCount == 1 {
-		c.loadBlock(0)
-		c.lastDocument = c.blockLast
-		return
+	c.impacts, c.blocksPerDocument = nil, float32(c.blockCount)/float32(s.documents.count)
+	if c.postingCount >= minStoredPostings {
+		size := getImpactsSize(c.postingCount, c.GetTitleCount(), s.documents.count)
+		c.impacts, c.data = c.data[:size], c.data[size:]
 	}
 	// No block is loaded yet, and no target is inside this range.
 	c.block, c.blockStart, c.blockLast = -1, 1, 0
-	c.lastDocument = c.getSkipField(c.blockCount-1, skipLastDocument)
 }
 
 // Release drops c's references to its segment.
 func (c *Cursor) Release() {
-	c.segment, c.data, c.positions.array.data = nil, nil, nil
+	c.segment, c.impacts, c.data, c.positions.array.data = nil, nil, nil, nil
 	clear(c.columns[:])
 }
 
@@ -100,47 +96,20 @@ func (c *Cursor) getSkipField(block, field int) uint32 {
 // GetTitleCount returns the number of documents whose title contains the term.
 func (c *Cursor) GetTitleCount() int { return int(c.counts.Titles) }
 
-// MergeBlockBounds returns bounds of all blocks from first to limit. The term must have several blocks.
-func (c *Cursor) MergeBlockBounds(first, limit int) (title, chunk Bound) {
-	// The halves of an encoded bound are ordered like their values.
-	var titleFrequency, titleDensity, chunkFrequency, chunkDensity uint32
-	for block := first; block < limit; block++ {
-		titleBound, chunkBound := c.getSkipField(block, skipTitleBound), c.getSkipField(block, skipChunkBound)
-		titleFrequency, titleDensity = max(titleFrequency, titleBound&0xffff), max(titleDensity, titleBound&^0xffff)
-		chunkFrequency, chunkDensity = max(chunkFrequency, chunkBound&0xffff), max(chunkDensity, chunkBound&^0xffff)
-	}
-	return decodeBound(titleFrequency | titleDensity), decodeBound(chunkFrequency | chunkDensity)
-}
-
-// GetBlockBounds returns the bounds of block in titles and in chunks. They are stored for a term of
-// several blocks, and otherwise computed from every posting.
-func (c *Cursor) GetBlockBounds(block int) (title, chunk Bound) {
-	if c.blockCount == 1 {
-		postings := c.LoadPostings(0)
-		return postings.computeBounds(&c.segment.documents)
-	}
-	return decodeBound(c.getSkipField(block, skipTitleBound)), decodeBound(c.getSkipField(block, skipChunkBound))
-}
-
-// EstimateBlockBounds is GetBlockBounds, but for a term of one block it reads no posting, and
-// returns the looser bounds that the widths of the columns imply.
-func (c *Cursor) EstimateBlockBounds(block int) (title, chunk Bound) {
+// locateBlock returns the block's offset in c.data, and the document after the previous block's last.
+func (c *Cursor) locateBlock(block int) (bitOffset uint, start uint32) {
 	if c.blockCount > 1 {
-		return c.GetBlockBounds(block)
+		bitOffset = uint(c.getSkipField(block, skipBlockOffset))
 	}
-	titleFrequency := uint64(1)<<c.columns[titleFrequencyColumn].width - 1
-	return Bound{float32(titleFrequency), 1}, Bound{float32(uint64(1) << c.columns[frequencyColumn].width), 1}
+	if block > 0 {
+		start = c.getSkipField(block-1, skipLastDocument) + 1
+	}
+	return bitOffset, start
 }
 
 func (c *Cursor) loadBlock(block int) {
 	var bitOffset uint
-	c.blockStart = 0
-	if c.blockCount > 1 {
-		bitOffset = uint(c.getSkipField(block, skipBlockOffset))
-		if block > 0 {
-			c.blockStart = c.getSkipField(block-1, skipLastDocument) + 1
-		}
-	}
+	bitOffset, c.blockStart = c.locateBlock(block)
 	length := min(BlockSize, c.postingCount-block*BlockSize)
 	c.block, c.length, c.index, c.offsetIndex, c.indexOffset = block, length, 0, 0, 0
 	c.hasFrequencies, c.hasAllColumns = false, false
@@ -200,63 +169,43 @@ func (c *Cursor) LoadDocuments(block int) []uint32 {
 	return c.documents[:c.length]
 }
 
-// LoadTitlePostings moves c into block, and returns the documents whose title contains the term, with
-// the frequencies there. Both are valid until the next call.
-func (c *Cursor) LoadTitlePostings(block int) (documents, frequencies []uint32) {
-	if block != c.block {
-		c.loadBlock(block)
-	}
-	column, count := &c.columns[titleFrequencyColumn], 0
-	width := column.width & 63
-	if width == 0 {
-		return nil, nil
-	}
-	// Most frequencies are 0, so it searches whole words for set bits.
-	perWord, mask := maxRunBits/width, uint64(1)<<width-1
-	for first := uint(0); first < uint(c.length); first += perWord {
-		word := loadBits(column.data, column.bitOffset+first*width) & (1<<(min(perWord, uint(c.length)-first)*width&63) - 1)
-		for ; word != 0; count++ {
-			index := uint(uint8(bits.TrailingZeros64(word)) / uint8(width))
-			shift := index * width & 63
-			c.titleDocuments[count], c.titleValues[count] = c.documents[first+index], uint32(word>>shift&mask)
-			word &^= mask << shift
-		}
-	}
-	return c.titleDocuments[:count], c.titleValues[:count]
+// estimateBlock returns the block of target if the postings are spread evenly.
+func (c *Cursor) estimateBlock(target uint32) int {
+	// Before the first block is loaded, block and blockLast describe one that ends at document 0.
+	return min(max(c.block+1+int(float32(int(target)-int(c.blockLast))*c.blocksPerDocument), 0), c.blockCount-1)
 }
 
-// FindBlock returns the first block whose last document is at least target, or GetBlockCount.
+// FindBlock returns the first block whose last document is at least target, or else the last block.
 func (c *Cursor) FindBlock(target uint32) int {
-	if target > c.lastDocument {
-		return c.blockCount
-	}
-	low, high := 0, c.blockCount-1
-	switch {
-	case c.blockStart <= target && target <= c.blockLast:
+	if c.blockStart <= target && target <= c.blockLast {
 		return c.block
-	case c.block < high && target > c.blockLast:
-		if low = c.block + 1; target <= c.getSkipField(low, skipLastDocument) {
-			return low
-		}
 	}
-	for low < high {
-		if middle := int(uint(low+high) >> 1); c.getSkipField(middle, skipLastDocument) < target {
-			low = middle + 1
-		} else {
-			high = middle
-		}
+	low := c.estimateBlock(target)
+	high := low
+	for step := 1; low > 0 && c.getSkipField(low-1, skipLastDocument) >= target; step *= 2 {
+		low, high = max(low-step, 0), low-1
+	}
+	for step := 1; high < c.blockCount-1 && c.getSkipField(high, skipLastDocument) < target; step *= 2 {
+		low, high = high+1, min(high+step, c.blockCount-1)
+	}
+	for count := high - low; count > 0; count /= 2 {
+		// The sign bit selects a half without a branch.
+		isBelow := int((int64(c.getSkipField(low+count/2, skipLastDocument)) - int64(target)) >> 63)
+		low += (count - count/2) & isBelow
 	}
 	return low
 }
+
+// GetPostingIndex returns the number of postings before the current one.
+func (c *Cursor) GetPostingIndex() int { return c.block*BlockSize + c.index }
 
 // Seek moves c, in either direction, to the first posting whose document is at least target, and
 // returns that document. If there is none, it returns NoDocument and c has no current posting.
 func (c *Cursor) Seek(target uint32) uint32 {
 	if target > c.blockLast || target < c.blockStart {
-		if target > c.lastDocument {
-			return NoDocument
+		if block := c.FindBlock(target); block != c.block {
+			c.loadBlock(block)
 		}
-		c.loadBlock(c.FindBlock(target))
 	}
 	index := c.index
 	if index > 0 && c.documents[index-1] >= target {

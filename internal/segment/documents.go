@@ -41,8 +41,8 @@ func (c *Counts) Subtract(other Counts) {
 // documentTable holds one column per access pattern, so that scoring touches only lengths and
 // positionWidths.
 type documentTable struct {
+	schemeParameters
 	count          int
-	chunkStride    uint32 // positions between the starts of two chunks of a regular document
 	identities     []byte // key hash, text timestamp
 	lengths        []byte // tokens in the title, in the longest chunk, and in the body if it is regular
 	recordOffsets  []byte // into records
@@ -50,13 +50,13 @@ type documentTable struct {
 	records        []byte
 }
 
-func parseDocumentTable(data []byte, count int, chunkStride uint32) documentTable {
+func parseDocumentTable(data []byte, count int, parameters schemeParameters) documentTable {
 	cutColumn := func(size int) []byte {
 		column := data[:size*count]
 		data = data[size*count:]
 		return column
 	}
-	table := documentTable{count: count, chunkStride: chunkStride}
+	table := documentTable{schemeParameters: parameters, count: count}
 	table.identities = cutColumn(identitySize)
 	table.lengths = cutColumn(lengthsSize)
 	table.recordOffsets = cutColumn(recordOffsetSize)
@@ -159,7 +159,7 @@ type documentWriter struct {
 func (w *documentWriter) reset() {
 	t := &w.table
 	*t = documentTable{
-		chunkStride: t.chunkStride, identities: t.identities[:0], lengths: t.lengths[:0],
+		schemeParameters: t.schemeParameters, identities: t.identities[:0], lengths: t.lengths[:0],
 		recordOffsets: t.recordOffsets[:0], positionWidths: t.positionWidths[:0],
 	}
 	w.records.reset()

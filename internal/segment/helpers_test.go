@@ -90,11 +90,12 @@ func decodeSegment(s *Segment) error {
 	return s.Read(func() error {
 		var cursor Cursor
 		var layout Layout
+		var impacts Impacts
 		for terms := (termIterator{dictionary: &s.dictionary}); terms.advance(); {
 			findTerm(s, terms.getTerm())
 			cursor.Reset(s, terms.location)
+			impacts.Load(&cursor, &s.saturations)
 			for document := cursor.Seek(0); document != NoDocument; document = cursor.Seek(document + 1) {
-				cursor.GetBlockBounds(cursor.FindBlock(document))
 				cursor.ComputeTermCounts(&layout)
 			}
 		}

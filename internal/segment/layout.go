@@ -37,9 +37,13 @@ type Layout struct {
 	chunks          []uint32    // chunkPositions unpacked; empty until it is needed
 
 	positions       []uint32
+	runs            []chunkRun
 	frequencyDeltas []uint32
 	frequencies     []ChunkFrequency
 }
+
+// chunkRun is the chunks that contain a position. It is never empty, and end is exclusive.
+type chunkRun struct{ start, end uint32 }
 
 // ChunkFrequency describes the occurrences of a term in one chunk.
 type ChunkFrequency struct {
@@ -192,10 +196,16 @@ func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency 
 	l.frequencyDeltas = resize(l.frequencyDeltas, l.chunkCount+1)
 	deltas := l.frequencyDeltas
 	clear(deltas)
-	for _, position := range positions {
+	// In one loop, each load would wait for the divisions that address the stores before it.
+	l.runs = resize(l.runs, len(positions))
+	runs := l.runs[:len(positions)]
+	for i, position := range positions {
 		offset := position - l.BodyStart
-		deltas[(max(offset+stride, size)-size)/stride]++
-		deltas[min(offset/stride, lastChunk)+1]--
+		runs[i] = chunkRun{(max(offset+stride, size) - size) / stride, min(offset/stride, lastChunk) + 1}
+	}
+	for _, run := range runs {
+		start, end := deltas[run.start], deltas[run.end]
+		deltas[run.start], deltas[run.end] = start+1, end-1
 	}
 	frequencies := resize(l.frequencies, l.chunkCount)
 	var count, frequency uint32

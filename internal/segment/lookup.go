@@ -8,11 +8,8 @@ import (
 // NoTerm is the location of a term that a segment does not contain.
 const NoTerm Term = math.MaxUint32
 
-const (
-	// lookupBatchSize exceeds the number of cache misses that a core can have outstanding.
-	lookupBatchSize = 32
-	cacheLineSize   = 64
-)
+// lookupBatchSize exceeds the number of cache misses that a core can have outstanding.
+const lookupBatchSize = 32
 
 // pendingLookup is one term in one segment. The blocks from first to first+count remain.
 type pendingLookup struct {

@@ -67,7 +67,7 @@ func (m *merger) copyDocuments(input MergeInput) *mergeSource {
 		hasDeletes: len(input.Deleted) > 0,
 		terms:      termIterator{dictionary: &input.Segment.dictionary},
 	}
-	m.writer.documents.table.chunkStride = input.Segment.documents.chunkStride
+	m.writer.documents.table.schemeParameters = input.Segment.documents.schemeParameters
 	for _, document := range input.Deleted {
 		source.numbers[document] = NoDocument
 	}

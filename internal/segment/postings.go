@@ -1,12 +1,9 @@
 package segment
 
-import (
-	"encoding/binary"
-	"math"
-)
+import "encoding/binary"
 
 // BlockSize is the number of postings in each block of a term but the last.
-const BlockSize = 128
+const BlockSize = 32
 
 // Packed columns of a block, in stored order. The block starts with their widths.
 const (
@@ -25,8 +22,6 @@ const (
 	skipLastDocument = iota
 	skipBlockOffset
 	skipPositionOffset
-	skipTitleBound
-	skipChunkBound
 	skipFieldCount
 	skipEntrySize = 4 * skipFieldCount
 )
@@ -90,41 +85,6 @@ func (p *Postings) getRange(start, end int) Postings {
 	return Postings{p.Documents[start:end], p.frequencies[start:end], p.titleFrequencies[start:end], p.peaks[start:end]}
 }
 
-// Bound limits a term's weight in a set of titles or chunks. Both scorers increase with frequency
-// and with frequency/length, whatever the collection statistics are. The zero Bound means that the
-// term does not occur.
-type Bound struct {
-	MaxFrequency float32
-	MaxDensity   float32 // frequency/length
-}
-
-// encode packs the upper 16 bits of each value, rounded up.
-func (b Bound) encode() uint32 {
-	return (math.Float32bits(b.MaxFrequency)+0xffff)>>16 | (math.Float32bits(b.MaxDensity)+0xffff)&^0xffff
-}
-
-func decodeBound(encoded uint32) Bound {
-	return Bound{math.Float32frombits(encoded << 16), math.Float32frombits(encoded &^ 0xffff)}
-}
-
-// computeBounds returns the bounds of p in titles and in chunks.
-func (p *Postings) computeBounds(table *documentTable) (title, chunk Bound) {
-	// Non-negative floats are ordered like their bits, and an integer maximum needs no NaN handling.
-	var titleFrequency, titleDensity, chunkFrequency, chunkDensity uint32
-	for i, document := range p.Documents {
-		titleLength, maxChunkLength := table.getLengths(document)
-		frequency, peak := p.Get(i).GetChunkBound()
-		chunkFrequency = max(chunkFrequency, frequency)
-		chunkDensity = max(chunkDensity, math.Float32bits(float32(peak)/float32(max(maxChunkLength, 1))))
-		if frequency := p.titleFrequencies[i]; frequency != 0 {
-			titleFrequency = max(titleFrequency, frequency)
-			titleDensity = max(titleDensity, math.Float32bits(float32(frequency)/float32(titleLength)))
-		}
-	}
-	return Bound{float32(titleFrequency), math.Float32frombits(titleDensity)},
-		Bound{float32(chunkFrequency), math.Float32frombits(chunkDensity)}
-}
-
 // countPositionBits returns the size of the positions of the given postings.
 func countPositionBits(documents, frequencies []uint32, positionWidths []byte) uint {
 	var bitCount uint
@@ -146,16 +106,22 @@ type termData struct {
 type postingsWriter struct {
 	bitWriter
 	gaps, extraFrequencies [BlockSize]uint32
+	impacts                impactEncoder
 }
 
 // addTerm appends term, which must have a posting, and returns its location.
-func (w *postingsWriter) addTerm(term *termData, table *documentTable) Term {
+func (w *postingsWriter) addTerm(term *termData, documents *documentWriter) Term {
 	location, postingCount := Term(w.getSize()), len(term.Documents)
 	w.appendUvarint(uint64(postingCount)<<1 | min(term.counts.Titles, 1))
 	if term.counts.Titles != 0 {
 		w.appendUvarint(term.counts.Titles)
 	}
 	w.appendUvarint(term.counts.Chunks)
+	table := &documents.table
+	if postingCount >= minStoredPostings {
+		saturations := NewFieldSaturations(table.saturation, documents.totals)
+		w.impacts.appendImpacts(&w.bitWriter, &term.Postings, int(term.counts.Titles), table, &saturations)
+	}
 	if postingCount <= BlockSize {
 		w.appendBlock(&term.Postings, 0)
 	} else {
@@ -177,12 +143,9 @@ func (w *postingsWriter) appendSkippableBlocks(postings *Postings, table *docume
 	for i := range blockCount {
 		block := postings.getRange(i*BlockSize, min((i+1)*BlockSize, postingCount))
 		lastDocument := block.Documents[len(block.Documents)-1]
-		titleBound, chunkBound := block.computeBounds(table)
 		setField(i, skipLastDocument, lastDocument)
 		setField(i, skipBlockOffset, uint32(w.bitCount-8*uint(tableOffset)))
 		setField(i, skipPositionOffset, positionOffset)
-		setField(i, skipTitleBound, titleBound.encode())
-		setField(i, skipChunkBound, chunkBound.encode())
 		w.appendBlock(&block, firstDocument)
 		firstDocument = lastDocument + 1
 		positionOffset += uint32(countPositionBits(block.Documents, block.frequencies, table.positionWidths))

@@ -19,7 +19,7 @@ import (
 
 const (
 	segmentMagic   = "GSSG"
-	segmentVersion = 1
+	segmentVersion = 2
 	// maxSegmentSize keeps every bit offset within 32 bits.
 	maxSegmentSize = 1 << 29
 )
@@ -35,8 +35,8 @@ const (
 	headerTitleTokenCount  = 32
 	headerChunkCount       = 40
 	headerChunkTokenCount  = 48
-	headerChunkStride      = 56
-	headerSize             = 60
+	headerParameters       = 56
+	headerSize             = headerParameters + parametersSize
 )
 
 // Segment is an immutable index, safe for concurrent use. Documents are numbered from 0.
@@ -44,13 +44,14 @@ const (
 // A mapped file can become unreadable at any time. So documents must be read inside ReadTable or
 // Read, and terms, cursors and layouts inside Read.
 type Segment struct {
-	data       []byte
-	file       *File // keeps data mapped; nil if data is on the heap
-	fileOffset int
-	totals     Counts
-	documents  documentTable
-	dictionary dictionary
-	postings   []byte // extends to the end of data
+	data        []byte
+	file        *File // keeps data mapped; nil if data is on the heap
+	fileOffset  int
+	totals      Counts
+	saturations FieldSaturations // of the stored impacts
+	documents   documentTable
+	dictionary  dictionary
+	postings    []byte // extends to the end of data
 
 	verification         sync.Once
 	verificationError    error // written once, under verification
@@ -89,7 +90,7 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 	if err := checkChecksum("document table", data[headerDocumentCount:postings], data[headerTableChecksum:]); err != nil {
 		return nil, err
 	}
-	return &Segment{
+	s := &Segment{
 		data:       data,
 		file:       file,
 		fileOffset: fileOffset,
@@ -99,10 +100,12 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 			Chunks:      binary.LittleEndian.Uint64(data[headerChunkCount:]),
 			ChunkTokens: binary.LittleEndian.Uint64(data[headerChunkTokenCount:]),
 		},
-		documents:  parseDocumentTable(data[headerSize:], documentCount, uint32(readField(headerChunkStride))),
+		documents:  parseDocumentTable(data[headerSize:], documentCount, decodeParameters(data[headerParameters:])),
 		dictionary: parseDictionary(data[terms:termIndex], data[termIndex:end]),
 		postings:   data[postings:],
-	}, nil
+	}
+	s.saturations = NewFieldSaturations(s.documents.saturation, s.totals)
+	return s, nil
 }
 
 func checkChecksum(section string, content, stored []byte) error {

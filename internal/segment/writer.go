@@ -18,7 +18,7 @@ type writer struct {
 
 // addTerm appends w.term under the given text.
 func (w *writer) addTerm(text []byte) {
-	w.dictionary.addTerm(text, w.postings.addTerm(&w.term, &w.documents.table))
+	w.dictionary.addTerm(text, w.postings.addTerm(&w.term, &w.documents))
 }
 
 func (w *writer) reset() {
@@ -42,7 +42,7 @@ func (w *writer) finish() (*Segment, error) {
 	binary.LittleEndian.PutUint32(header[headerPostingsOffset:], uint32(postingsOffset))
 	binary.LittleEndian.PutUint32(header[headerDictionaryOffset:], uint32(dictionaryOffset))
 	binary.LittleEndian.PutUint32(header[headerTermIndexOffset:], uint32(termIndexOffset))
-	binary.LittleEndian.PutUint32(header[headerChunkStride:], table.chunkStride)
+	table.encodeParameters(header[headerParameters:])
 	binary.LittleEndian.PutUint64(header[headerTitleTokenCount:], totals.TitleTokens)
 	binary.LittleEndian.PutUint64(header[headerChunkCount:], totals.Chunks)
 	binary.LittleEndian.PutUint64(header[headerChunkTokenCount:], totals.ChunkTokens)
