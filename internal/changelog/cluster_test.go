@@ -121,6 +121,9 @@ func (c *testCluster) tryStartNode(nodeIndex int) (err error) {
 		Dial: func(address string) (grpc.ClientConnInterface, error) {
 			return c.network.dialAddress(link{node.address, address})
 		},
+		DialLink: func(ctx context.Context, address string) Link {
+			return c.network.dialLink(ctx, link{node.address, address})
+		},
 		TickInterval: testTickInterval, SegmentBytes: 16 << 10, SegmentCount: 4,
 		OpenStateMachine: func(groupID GroupID) (StateMachine, error) { return openTestMachine(filesystem, groupID) },
 		OnFatalError: func(err error) {
@@ -137,7 +140,7 @@ func (c *testCluster) tryStartNode(nodeIndex int) (err error) {
 	}
 	process.server = grpc.NewServer(grpc.MaxRecvMsgSize(maxTestMessageBytes), grpc.WaitForHandlers(true))
 	process.host.RegisterService(process.server)
-	listener := c.network.createListener(node.address)
+	listener := c.network.createListener(node.address, process.host)
 	go func() { _ = process.server.Serve(listener) }() // It returns once the server is stopped.
 	node.process.Store(process)
 	return nil

@@ -54,7 +54,9 @@ func (h *Host) compactLog() {
 		return
 	}
 	for group, index := range truncationIndexes {
-		h.wal.WaitForCapacity()
+		if !h.wal.WaitForCapacity(h.convertToDuration(electionTicks)) {
+			return
+		}
 		group.update(func() { group.vacateSegments(cutoff, index) })
 	}
 	// A group that did not run has been replaced by a tombstone, unless the host is stopping.

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"cmp"
+	"context"
 	"log/slog"
 	"time"
 
@@ -45,7 +46,9 @@ type Config struct {
 	// ResolveAddress returns the last known address of a node.
 	ResolveAddress func(NodeID) (string, bool)
 	// Dial returns a shared connection, which the host does not close.
-	Dial             func(address string) (grpc.ClientConnInterface, error)
+	Dial func(address string) (grpc.ClientConnInterface, error)
+	// DialLink returns a new link of LinkProtocol, which ends with ctx. It must not block.
+	DialLink         func(ctx context.Context, address string) Link
 	OpenStateMachine func(GroupID) (StateMachine, error)
 	// PreloadStateMachines, if set, may be called once by Open, before any OpenStateMachine, with the
 	// groups that it is about to open. It can load them in parallel.

@@ -15,8 +15,8 @@ import (
 
 // Group is this node's replica of one Raft group.
 //
-// It has no goroutine of its own. Whoever brings an event calls update, which only queues the work
-// that results: for the transport, the write-ahead log and the apply goroutine. Unexported methods
+// It has no goroutine of its own. Whoever brings an event calls update, which sends the
+// resulting messages and queues the work of the write-ahead log and the apply goroutine. Unexported methods
 // require mutex unless they call update.
 type Group struct {
 	host         *Host
@@ -110,6 +110,13 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 // update runs change with mutex held, and then dispatches Raft's output. It returns false, without
 // running change, if the replica is stopped.
 func (g *Group) update(change func()) (isRunning bool) {
+	isRunning = g.updateWithoutFlush(change)
+	g.host.messenger.flushMessages()
+	return isRunning
+}
+
+// updateWithoutFlush is update for a caller that handles a batch of events and then calls flushMessages.
+func (g *Group) updateWithoutFlush(change func()) (isRunning bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.isStopped {

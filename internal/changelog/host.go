@@ -32,7 +32,7 @@ type Host struct {
 	config    Config
 	mark      highWaterMark
 	wal       *wal.Log
-	transport *transport
+	messenger *messenger
 	backlog   nodeBacklog
 	schedule  tickSchedule
 	// writeCount counts the log appends of all groups and the chunks of incoming snapshots.
@@ -82,7 +82,7 @@ func Open(config Config) (*Host, error) {
 		schedule:          tickSchedule{suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)},
 	}
 	h.context, h.cancel = context.WithCancel(context.Background())
-	h.transport = newTransport(h)
+	h.messenger = newMessenger(h)
 	h.snapshotLimiter = rate.NewLimiter(rate.Limit(h.config.SnapshotBytesPerSecond), snapshotChunkBytes)
 	h.groups.Store(&map[GroupID]*Group{})
 	if err := h.recoverReplicas(); err != nil {
@@ -102,7 +102,7 @@ func (h *Host) recoverReplicas() (err error) {
 	replicas := replayedReplicas{}
 	h.wal, err = wal.Open(wal.Config{
 		FS: h.config.FS, Directory: h.config.Directory, SegmentBytes: h.config.SegmentBytes,
-		OnSync: h.mark.writePosition, OnError: h.reportFatalError,
+		OnSync: h.mark.writePosition, OnBatchEnd: h.messenger.flushMessages, OnError: h.reportFatalError,
 	}, replicas.replayRecord)
 	if err != nil {
 		return err

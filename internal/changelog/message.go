@@ -76,7 +76,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	// A forwarded MsgReadIndex names its origin, not this member.
 	outgoing := &pb.RaftMessage{GroupId: uint32(g.id), FromMemberId: message.GetFrom(), ToMemberId: uint64(recipient), Body: &pb.RaftMessage_Protocol{Protocol: body}}
 	if messageType != raftpb.MsgApp {
-		g.host.transport.sendMessage(recipient.getNodeID(), controlLane, outgoing)
+		g.host.messenger.queueMessage(recipient.getNodeID(), controlLane, outgoing)
 		return
 	}
 	if body.SizeVT() >= largeAppendBytes {
@@ -86,7 +86,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		}
 		peer.largeAppendIndex = body.Index
 	}
-	if !g.host.transport.sendMessage(recipient.getNodeID(), appendLane, outgoing) {
+	if !g.host.messenger.queueMessage(recipient.getNodeID(), appendLane, outgoing) {
 		g.node.ReportUnreachable(uint64(recipient))
 	}
 }
@@ -99,7 +99,7 @@ func (h *Host) receiveMessage(message *pb.RaftMessage) {
 	case message.GetQuery() != nil:
 		h.answerQuery(message)
 	case group != nil && group.memberID == memberID(message.ToMemberId):
-		group.update(func() {
+		group.updateWithoutFlush(func() {
 			switch body := message.Body.(type) {
 			case *pb.RaftMessage_Protocol:
 				group.receiveProtocolMessage(sender, body.Protocol)
@@ -112,7 +112,7 @@ func (h *Host) receiveMessage(message *pb.RaftMessage) {
 			}
 		})
 	case raftpb.MessageType(message.GetProtocol().GetType()) == raftpb.MsgHeartbeat:
-		h.transport.sendMessage(sender.getNodeID(), controlLane, &pb.RaftMessage{
+		h.messenger.queueMessage(sender.getNodeID(), controlLane, &pb.RaftMessage{
 			GroupId: message.GroupId, FromMemberId: message.ToMemberId, ToMemberId: message.FromMemberId,
 			Body: &pb.RaftMessage_MemberAbsent{MemberAbsent: &pb.RaftEmpty{}},
 		})

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/test/bufconn"
 
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
 )
 
 // maxTestMessageBytes leaves room for the largest entry.
@@ -23,11 +24,12 @@ var errLinkDown = errors.New("the link is down")
 
 type link struct{ from, to string }
 
-// testNetwork connects nodes through in-memory gRPC, and loses, duplicates and delays Raft messages.
+// testNetwork connects nodes through in-memory gRPC and links, and loses, duplicates and delays Raft messages.
 type testNetwork struct {
 	mutex       sync.Mutex
 	random      *rand.Rand
 	listeners   map[string]*bufconn.Listener
+	hosts       map[string]*Host
 	connections map[link]*grpc.ClientConn
 	cutLinks    map[link]bool
 	// faultPercent is the probability of each kind of fault, for each message.
@@ -37,13 +39,15 @@ type testNetwork struct {
 func newTestNetwork(seed uint64) *testNetwork {
 	return &testNetwork{
 		random: rand.New(rand.NewPCG(seed, 1)), listeners: map[string]*bufconn.Listener{},
-		connections: map[link]*grpc.ClientConn{}, cutLinks: map[link]bool{},
+		connections: map[link]*grpc.ClientConn{}, cutLinks: map[link]bool{}, hosts: map[string]*Host{},
 	}
 }
 
-func (n *testNetwork) createListener(address string) net.Listener {
+// createListener also directs new links to host.
+func (n *testNetwork) createListener(address string, host *Host) net.Listener {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	n.hosts[address] = host
 	n.listeners[address] = bufconn.Listen(256 << 10)
 	return n.listeners[address]
 }
@@ -118,31 +122,97 @@ type faultyStream struct {
 	grpc.ClientStream
 	network *testNetwork
 	path    link
-	// delayed holds messages that follow a later batch.
-	delayed []*pb.RaftMessage
 }
 
 func (s *faultyStream) SendMsg(request any) error {
-	batch, isBatch := request.(*pb.RaftBatch)
-	switch isCut := s.network.isLinkCut(s.path); {
-	case isCut && isBatch:
-		return nil
-	case isCut:
+	if s.network.isLinkCut(s.path) {
 		return errLinkDown
-	case !isBatch:
-		return s.ClientStream.SendMsg(request)
 	}
-	disturbed := &pb.RaftBatch{Envelope: batch.Envelope}
-	for _, message := range batch.Messages {
-		if !s.network.drawFault() {
-			disturbed.Messages = append(disturbed.Messages, message)
+	return s.ClientStream.SendMsg(request)
+}
+
+// faultyLink implements Link. It delivers nothing without a Flush, and ends with either host.
+type faultyLink struct {
+	ctx       context.Context
+	hasFrames chan struct{}
+
+	mutex           sync.Mutex
+	queued, flushed []transport.Message
+}
+
+func (n *testNetwork) dialLink(ctx context.Context, path link) Link {
+	n.mutex.Lock()
+	recipient := n.hosts[path.to]
+	n.mutex.Unlock()
+	ctx, cancel := context.WithCancelCause(ctx)
+	dialed := &faultyLink{ctx: ctx, hasFrames: make(chan struct{}, 1)}
+	go func() { cancel(dialed.deliverFrames(n, path, recipient)) }()
+	return dialed
+}
+
+func (l *faultyLink) GetContext() context.Context { return l.ctx }
+
+func (l *faultyLink) QueueMessage(message transport.Message) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queued = append(l.queued, message)
+	return l.ctx.Err() == nil
+}
+
+func (l *faultyLink) Flush() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.flushed, l.queued = append(l.flushed, l.queued...), nil
+	select {
+	case l.hasFrames <- struct{}{}:
+	default:
+	}
+}
+
+func (l *faultyLink) takeFrame() (frame []transport.Message) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	frame, l.flushed = l.flushed, nil
+	return frame
+}
+
+func (l *faultyLink) deliverFrames(network *testNetwork, path link, recipient *Host) error {
+	if recipient == nil {
+		return errLinkDown
+	}
+	handleFrame := recipient.NewFrameHandler()
+	// delayed holds messages that follow a later frame.
+	var delayed [][]byte
+	for {
+		select {
+		case <-l.hasFrames:
+		case <-l.ctx.Done():
+			return nil
+		case <-recipient.context.Done():
+			return errLinkDown
 		}
-		if s.network.drawFault() {
-			s.delayed = append(s.delayed, message)
+		var disturbed [][]byte
+		isCut := network.isLinkCut(path)
+		for _, message := range l.takeFrame() {
+			encoded, err := message.MarshalVT()
+			if err != nil {
+				return err
+			}
+			_, isEnvelope := message.(*pb.RaftEnvelope)
+			if isEnvelope || !isCut && !network.drawFault() {
+				disturbed = append(disturbed, encoded)
+			}
+			if !isEnvelope && !isCut && network.drawFault() {
+				delayed = append(delayed, encoded)
+			}
+		}
+		if !isCut && network.drawFault() {
+			disturbed, delayed = append(disturbed, delayed...), nil
+		}
+		if len(disturbed) > 0 {
+			if err := handleFrame(disturbed); err != nil {
+				return err
+			}
 		}
 	}
-	if s.network.drawFault() {
-		disturbed.Messages, s.delayed = append(disturbed.Messages, s.delayed...), nil
-	}
-	return s.ClientStream.SendMsg(disturbed)
 }

@@ -226,13 +226,13 @@ func (g *Group) startReplicaCreation(nodeID NodeID) {
 func (g *Group) requestReplica(nodeID NodeID, membership *pb.RaftMembership) (memberID, error) {
 	ctx, cancel := context.WithTimeout(g.context, g.host.convertToDuration(inactiveTicks))
 	defer cancel()
-	client, envelope, err := g.host.transport.connectToNode(nodeID)
+	client, envelope, err := g.host.messenger.connectToNode(nodeID)
 	if err != nil {
 		return 0, err
 	}
 	response, err := client.CreateReplica(ctx, &pb.RaftCreateReplicaRequest{Envelope: envelope, GroupId: uint32(g.id), Membership: membership})
 	if err != nil {
-		g.host.transport.reportFailure(nodeID)
+		g.host.messenger.reportFailure(nodeID)
 	}
 	return memberID(response.GetMemberId()), err
 }

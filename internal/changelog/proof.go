@@ -102,7 +102,7 @@ func (g *Group) queryPeers() {
 	slices.Sort(nodes)
 	for _, nodeID := range slices.Compact(nodes) {
 		if nodeID != g.host.config.NodeID {
-			g.host.transport.sendMessage(nodeID, controlLane, &pb.RaftMessage{
+			g.host.messenger.queueMessage(nodeID, controlLane, &pb.RaftMessage{
 				GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), Body: &pb.RaftMessage_Query{Query: query},
 			})
 		}
@@ -118,7 +118,7 @@ func (h *Host) answerQuery(query *pb.RaftMessage) {
 		return
 	}
 	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
-		h.transport.sendMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
+		h.messenger.queueMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
 			GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
 		})
 	}

@@ -16,7 +16,7 @@ import (
 // An idle group is quiescent: its replicas receive no ticks, so they send nothing and no timeout
 // advances. Raft's safety does not depend on ticks, and a read barrier still confirms the leader with
 // a round of heartbeats, so quiescence affects only when a failure is noticed. These events end it:
-// a proposal, a barrier without an answer, a new placement, a broken stream to a member's node, and a
+// a proposal, a barrier without an answer, a new placement, a broken link to a member's node, and a
 // silent leader in another group. journal/coordination.md has the alternatives.
 
 const (
@@ -74,12 +74,13 @@ func (h *Host) runTicks() {
 		h.recordTickDelay(time.Since(start) - h.convertToDuration(1))
 		groups, suspectedNodes := h.schedule.takeWork()
 		for _, group := range groups {
-			group.update(func() {
+			group.updateWithoutFlush(func() {
 				if group.isScheduled = false; group.needsTick() {
 					group.advanceTick()
 				}
 			})
 		}
+		h.messenger.flushMessages()
 		if len(suspectedNodes) > 0 {
 			h.wakeGroups(func(g *Group) bool {
 				return suspectedNodes[g.leader.getNodeID()] || g.isLeader() &&
@@ -123,7 +124,7 @@ func (g *Group) wakeReplica() {
 func (g *Group) sendWakeMessages() {
 	for _, voter := range g.state.Membership.GetVoters() {
 		if memberID(voter) != g.memberID {
-			g.host.transport.sendMessage(memberID(voter).getNodeID(), controlLane, &pb.RaftMessage{
+			g.host.messenger.queueMessage(memberID(voter).getNodeID(), controlLane, &pb.RaftMessage{
 				GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), ToMemberId: voter, Body: &pb.RaftMessage_Wake{Wake: &pb.RaftEmpty{}},
 			})
 		}

@@ -98,7 +98,7 @@ func (g *Group) writeState(entries []*raftpb.Entry) *pendingWrite {
 	write := &pendingWrite{startTick: g.tick}
 	g.pendingWrites = append(g.pendingWrites, write)
 	g.host.wal.Append(append(records, encodeStateRecord(g.id, g.state)), func(locations []wal.Location) {
-		g.update(func() { g.finishWrite(entries, locations) })
+		g.updateWithoutFlush(func() { g.finishWrite(entries, locations) })
 	})
 	return write
 }

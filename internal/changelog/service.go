@@ -8,10 +8,10 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/transport"
 )
 
-// RegisterService adds the service through which hosts talk to each other. The server must accept
-// messages of 2 MiB more than the largest proposal.
+// RegisterService adds the calls of other hosts. The server must also pass links to NewFrameHandler.
 func (h *Host) RegisterService(registrar grpc.ServiceRegistrar) {
 	pb.RegisterRaftServer(registrar, raftService{host: h})
 }
@@ -19,6 +19,46 @@ func (h *Host) RegisterService(registrar grpc.ServiceRegistrar) {
 type raftService struct {
 	pb.UnimplementedRaftServer
 	host *Host
+}
+
+// NewFrameHandler returns the receiver of one link of LinkProtocol.
+func (h *Host) NewFrameHandler() transport.FrameHandler {
+	hasEnvelope := false
+	return func(encoded [][]byte) error {
+		if h.context.Err() != nil {
+			return errHostStopped
+		}
+		if !hasEnvelope {
+			envelope := &pb.RaftEnvelope{}
+			if err := envelope.UnmarshalVT(encoded[0]); err != nil {
+				return err
+			}
+			if err := h.messenger.acceptEnvelope(envelope); err != nil {
+				return err
+			}
+			hasEnvelope, encoded = true, encoded[1:]
+		}
+		return h.receiveMessages(encoded)
+	}
+}
+
+func (h *Host) receiveMessages(encoded [][]byte) error {
+	messages := make([]*pb.RaftMessage, len(encoded))
+	for i, data := range encoded {
+		messages[i] = &pb.RaftMessage{}
+		if err := messages[i].UnmarshalVT(data); err != nil {
+			return err
+		}
+	}
+	// Without a timeout, a full disk would retain a receiver for every link that its peers gave up.
+	if slices.ContainsFunc(messages, isAppendWithEntries) && !h.wal.WaitForCapacity(h.convertToDuration(electionTicks)) {
+		messages = slices.DeleteFunc(messages, isAppendWithEntries)
+	}
+	for _, message := range messages {
+		h.receiveMessage(message)
+	}
+	h.messenger.flushMessages()
+	return nil
 }
 
 // receiveUnlessCanceled runs receive, which reads from a server stream, until ctx ends. The handler must
@@ -39,37 +79,13 @@ func receiveUnlessCanceled[Value any](ctx context.Context, receive func() (Value
 	}
 }
 
-// Send returns when the host stops, even if the sender is idle, so that the server can stop too.
-func (s raftService) Send(stream pb.Raft_SendServer) error {
-	_, err := receiveUnlessCanceled(s.host.context, func() (any, error) { return nil, s.receiveBatches(stream) })
-	return err
-}
-
-func (s raftService) receiveBatches(stream pb.Raft_SendServer) error {
-	for {
-		batch, err := stream.Recv()
-		if err != nil {
-			return err
-		}
-		if err := s.host.transport.acceptEnvelope(batch.Envelope); err != nil {
-			return err
-		}
-		if slices.ContainsFunc(batch.Messages, isAppendWithEntries) {
-			s.host.wal.WaitForCapacity()
-		}
-		for _, message := range batch.Messages {
-			s.host.receiveMessage(message)
-		}
-	}
-}
-
 func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error {
 	first, err := stream.Recv()
 	if err != nil {
 		return err
 	}
 	header := first.Header
-	if err := s.host.transport.acceptEnvelope(header.GetEnvelope()); err != nil {
+	if err := s.host.messenger.acceptEnvelope(header.GetEnvelope()); err != nil {
 		return err
 	}
 	group := s.host.GetGroup(GroupID(header.GroupId))
@@ -87,7 +103,7 @@ func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error
 }
 
 func (s raftService) CreateReplica(_ context.Context, request *pb.RaftCreateReplicaRequest) (*pb.RaftCreateReplicaResponse, error) {
-	if err := s.host.transport.acceptEnvelope(request.Envelope); err != nil {
+	if err := s.host.messenger.acceptEnvelope(request.Envelope); err != nil {
 		return nil, err
 	}
 	member, err := s.host.createReplica(GroupID(request.GroupId), request.Membership)

@@ -82,7 +82,7 @@ func (g *Group) sendSnapshot(recipient memberID) (err error) {
 	case <-g.context.Done():
 		return g.context.Err()
 	}
-	client, envelope, err := g.host.transport.connectToNode(recipient.getNodeID())
+	client, envelope, err := g.host.messenger.connectToNode(recipient.getNodeID())
 	if err != nil {
 		return err
 	}

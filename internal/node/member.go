@@ -63,7 +63,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		NodeID: changelog.NodeID(m.id), Address: p.Advertise,
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
-		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, OnFatalError: stop, Logger: p.Logger,
+		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
 		PreloadStateMachines: replicas.PreloadStateMachines,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
@@ -89,6 +89,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	var requests requestTracker
 	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)
 	host.RegisterService(server)
+	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler()) })
 	pb.RegisterDataServer(server, replicas)
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
@@ -127,9 +128,13 @@ func (m *member) getControlLog() control.Log {
 	return nil
 }
 
-// dialForLog keeps replication off the connection that carries probes and the controller's calls.
+// dialForLog keeps snapshots off the connection that carries probes and the controller's calls.
 func (p *process) dialForLog(address string) (grpc.ClientConnInterface, error) {
 	return p.pool.DialTraffic(address, transport.BulkTraffic)
+}
+
+func (p *process) dialLogLink(ctx context.Context, address string) changelog.Link {
+	return p.pool.DialLink(ctx, address, changelog.LinkProtocol)
 }
 
 func (p *process) dialNode(id changelog.NodeID, traffic transport.Traffic) (grpc.ClientConnInterface, error) {

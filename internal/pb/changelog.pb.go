@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{13, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type RaftEmpty struct {
@@ -168,58 +168,6 @@ func (x *RaftEnvelope) GetRecipientNodeId() uint64 {
 	return 0
 }
 
-type RaftBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Envelope      *RaftEnvelope          `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
-	Messages      []*RaftMessage         `protobuf:"bytes,2,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RaftBatch) Reset() {
-	*x = RaftBatch{}
-	mi := &file_changelog_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RaftBatch) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RaftBatch) ProtoMessage() {}
-
-func (x *RaftBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RaftBatch.ProtoReflect.Descriptor instead.
-func (*RaftBatch) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *RaftBatch) GetEnvelope() *RaftEnvelope {
-	if x != nil {
-		return x.Envelope
-	}
-	return nil
-}
-
-func (x *RaftBatch) GetMessages() []*RaftMessage {
-	if x != nil {
-		return x.Messages
-	}
-	return nil
-}
-
 // A member ID is the node ID shifted left by 24 bits, plus an incarnation.
 type RaftMessage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -241,7 +189,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_changelog_proto_msgTypes[3]
+	mi := &file_changelog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +201,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[3]
+	mi := &file_changelog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +214,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{3}
+	return file_changelog_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RaftMessage) GetGroupId() uint32 {
@@ -404,7 +352,7 @@ type RaftProtocolMessage struct {
 
 func (x *RaftProtocolMessage) Reset() {
 	*x = RaftProtocolMessage{}
-	mi := &file_changelog_proto_msgTypes[4]
+	mi := &file_changelog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +364,7 @@ func (x *RaftProtocolMessage) String() string {
 func (*RaftProtocolMessage) ProtoMessage() {}
 
 func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[4]
+	mi := &file_changelog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +377,7 @@ func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftProtocolMessage.ProtoReflect.Descriptor instead.
 func (*RaftProtocolMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{4}
+	return file_changelog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RaftProtocolMessage) GetType() int32 {
@@ -535,7 +483,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_changelog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +495,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_changelog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +508,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{5}
+	return file_changelog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -601,7 +549,7 @@ type RaftStateQuery struct {
 
 func (x *RaftStateQuery) Reset() {
 	*x = RaftStateQuery{}
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_changelog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +561,7 @@ func (x *RaftStateQuery) String() string {
 func (*RaftStateQuery) ProtoMessage() {}
 
 func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_changelog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +574,7 @@ func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateQuery.ProtoReflect.Descriptor instead.
 func (*RaftStateQuery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{6}
+	return file_changelog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftStateQuery) GetNonce() uint64 {
@@ -650,7 +598,7 @@ type RaftStateReply struct {
 
 func (x *RaftStateReply) Reset() {
 	*x = RaftStateReply{}
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_changelog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +610,7 @@ func (x *RaftStateReply) String() string {
 func (*RaftStateReply) ProtoMessage() {}
 
 func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_changelog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +623,7 @@ func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateReply.ProtoReflect.Descriptor instead.
 func (*RaftStateReply) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{7}
+	return file_changelog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftStateReply) GetNonce() uint64 {
@@ -730,7 +678,7 @@ type RaftMembership struct {
 
 func (x *RaftMembership) Reset() {
 	*x = RaftMembership{}
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_changelog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -742,7 +690,7 @@ func (x *RaftMembership) String() string {
 func (*RaftMembership) ProtoMessage() {}
 
 func (x *RaftMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_changelog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -755,7 +703,7 @@ func (x *RaftMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembership.ProtoReflect.Descriptor instead.
 func (*RaftMembership) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{8}
+	return file_changelog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftMembership) GetIndex() uint64 {
@@ -811,7 +759,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[9]
+	mi := &file_changelog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +771,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[9]
+	mi := &file_changelog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +784,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{9}
+	return file_changelog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -869,7 +817,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +829,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +842,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{10}
+	return file_changelog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -964,7 +912,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -976,7 +924,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -989,7 +937,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{11}
+	return file_changelog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -1022,7 +970,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +982,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +995,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{12}
+	return file_changelog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -1085,7 +1033,7 @@ type RaftReplicaState struct {
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1045,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1058,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{13}
+	return file_changelog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -1213,10 +1161,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\fRaftEnvelope\x12$\n" +
 	"\x0esender_node_id\x18\x01 \x01(\x06R\fsenderNodeId\x12%\n" +
 	"\x0esender_address\x18\x02 \x01(\tR\rsenderAddress\x12*\n" +
-	"\x11recipient_node_id\x18\x03 \x01(\x06R\x0frecipientNodeId\"z\n" +
-	"\tRaftBatch\x126\n" +
-	"\benvelope\x18\x01 \x01(\v2\x1a.genswitch.v1.RaftEnvelopeR\benvelope\x125\n" +
-	"\bmessages\x18\x02 \x03(\v2\x19.genswitch.v1.RaftMessageR\bmessages\"\x94\x03\n" +
+	"\x11recipient_node_id\x18\x03 \x01(\x06R\x0frecipientNodeId\"\x94\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -1314,9 +1259,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
-	"\x13LIFECYCLE_DESTROYED\x10\x022\xf3\x01\n" +
-	"\x04Raft\x12:\n" +
-	"\x04Send\x12\x17.genswitch.v1.RaftBatch\x1a\x17.genswitch.v1.RaftEmpty(\x01\x12M\n" +
+	"\x13LIFECYCLE_DESTROYED\x10\x022\xb7\x01\n" +
+	"\x04Raft\x12M\n" +
 	"\x0fInstallSnapshot\x12\x1f.genswitch.v1.RaftSnapshotChunk\x1a\x17.genswitch.v1.RaftEmpty(\x01\x12`\n" +
 	"\rCreateReplica\x12&.genswitch.v1.RaftCreateReplicaRequest\x1a'.genswitch.v1.RaftCreateReplicaResponseB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
@@ -1333,53 +1277,48 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
 	(*RaftEnvelope)(nil),              // 2: genswitch.v1.RaftEnvelope
-	(*RaftBatch)(nil),                 // 3: genswitch.v1.RaftBatch
-	(*RaftMessage)(nil),               // 4: genswitch.v1.RaftMessage
-	(*RaftProtocolMessage)(nil),       // 5: genswitch.v1.RaftProtocolMessage
-	(*RaftEntry)(nil),                 // 6: genswitch.v1.RaftEntry
-	(*RaftStateQuery)(nil),            // 7: genswitch.v1.RaftStateQuery
-	(*RaftStateReply)(nil),            // 8: genswitch.v1.RaftStateReply
-	(*RaftMembership)(nil),            // 9: genswitch.v1.RaftMembership
-	(*RaftSnapshotChunk)(nil),         // 10: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 11: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 12: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 13: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 14: genswitch.v1.RaftReplicaState
+	(*RaftMessage)(nil),               // 3: genswitch.v1.RaftMessage
+	(*RaftProtocolMessage)(nil),       // 4: genswitch.v1.RaftProtocolMessage
+	(*RaftEntry)(nil),                 // 5: genswitch.v1.RaftEntry
+	(*RaftStateQuery)(nil),            // 6: genswitch.v1.RaftStateQuery
+	(*RaftStateReply)(nil),            // 7: genswitch.v1.RaftStateReply
+	(*RaftMembership)(nil),            // 8: genswitch.v1.RaftMembership
+	(*RaftSnapshotChunk)(nil),         // 9: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 10: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 11: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 12: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 13: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
-	2,  // 0: genswitch.v1.RaftBatch.envelope:type_name -> genswitch.v1.RaftEnvelope
-	4,  // 1: genswitch.v1.RaftBatch.messages:type_name -> genswitch.v1.RaftMessage
-	5,  // 2: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
-	7,  // 3: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
-	8,  // 4: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
-	1,  // 5: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
-	1,  // 6: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
-	6,  // 7: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	9,  // 8: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	11, // 9: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 10: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	9,  // 11: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 12: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	9,  // 13: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 14: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	9,  // 15: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	9,  // 16: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	3,  // 17: genswitch.v1.Raft.Send:input_type -> genswitch.v1.RaftBatch
-	10, // 18: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	12, // 19: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	1,  // 20: genswitch.v1.Raft.Send:output_type -> genswitch.v1.RaftEmpty
-	1,  // 21: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	13, // 22: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	4,  // 0: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
+	6,  // 1: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
+	7,  // 2: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
+	1,  // 3: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
+	1,  // 4: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
+	5,  // 5: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	8,  // 6: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	10, // 7: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 8: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	8,  // 9: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 10: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	8,  // 11: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 12: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	8,  // 13: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 14: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	9,  // 15: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	11, // 16: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	1,  // 17: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	12, // 18: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	17, // [17:19] is the sub-list for method output_type
+	15, // [15:17] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -1387,7 +1326,7 @@ func file_changelog_proto_init() {
 	if File_changelog_proto != nil {
 		return
 	}
-	file_changelog_proto_msgTypes[3].OneofWrappers = []any{
+	file_changelog_proto_msgTypes[2].OneofWrappers = []any{
 		(*RaftMessage_Protocol)(nil),
 		(*RaftMessage_Query)(nil),
 		(*RaftMessage_Reply)(nil),
@@ -1400,7 +1339,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

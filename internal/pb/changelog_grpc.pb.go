@@ -19,7 +19,6 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Raft_Send_FullMethodName            = "/genswitch.v1.Raft/Send"
 	Raft_InstallSnapshot_FullMethodName = "/genswitch.v1.Raft/InstallSnapshot"
 	Raft_CreateReplica_FullMethodName   = "/genswitch.v1.Raft/CreateReplica"
 )
@@ -28,10 +27,9 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// Raft carries all traffic between the change logs of two nodes.
+// Raft has the calls between the change logs of two nodes. Messages use a link of package transport
+// instead: a RaftEnvelope, and then any number of RaftMessage, of which any may be lost.
 type RaftClient interface {
-	// Send delivers messages of all groups. Any of them may be lost.
-	Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, RaftEmpty], error)
 	// InstallSnapshot streams one snapshot file to a member that is behind the leader's log.
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftEmpty], error)
 	// CreateReplica creates an empty replica, which the leader then adds as a learner.
@@ -46,22 +44,9 @@ func NewRaftClient(cc grpc.ClientConnInterface) RaftClient {
 	return &raftClient{cc}
 }
 
-func (c *raftClient) Send(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftBatch, RaftEmpty], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[0], Raft_Send_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[RaftBatch, RaftEmpty]{ClientStream: stream}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Raft_SendClient = grpc.ClientStreamingClient[RaftBatch, RaftEmpty]
-
 func (c *raftClient) InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftEmpty], error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[1], Raft_InstallSnapshot_FullMethodName, cOpts...)
+	stream, err := c.cc.NewStream(ctx, &Raft_ServiceDesc.Streams[0], Raft_InstallSnapshot_FullMethodName, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -86,10 +71,9 @@ func (c *raftClient) CreateReplica(ctx context.Context, in *RaftCreateReplicaReq
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
 //
-// Raft carries all traffic between the change logs of two nodes.
+// Raft has the calls between the change logs of two nodes. Messages use a link of package transport
+// instead: a RaftEnvelope, and then any number of RaftMessage, of which any may be lost.
 type RaftServer interface {
-	// Send delivers messages of all groups. Any of them may be lost.
-	Send(grpc.ClientStreamingServer[RaftBatch, RaftEmpty]) error
 	// InstallSnapshot streams one snapshot file to a member that is behind the leader's log.
 	InstallSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftEmpty]) error
 	// CreateReplica creates an empty replica, which the leader then adds as a learner.
@@ -104,9 +88,6 @@ type RaftServer interface {
 // pointer dereference when methods are called.
 type UnimplementedRaftServer struct{}
 
-func (UnimplementedRaftServer) Send(grpc.ClientStreamingServer[RaftBatch, RaftEmpty]) error {
-	return status.Error(codes.Unimplemented, "method Send not implemented")
-}
 func (UnimplementedRaftServer) InstallSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftEmpty]) error {
 	return status.Error(codes.Unimplemented, "method InstallSnapshot not implemented")
 }
@@ -133,13 +114,6 @@ func RegisterRaftServer(s grpc.ServiceRegistrar, srv RaftServer) {
 	}
 	s.RegisterService(&Raft_ServiceDesc, srv)
 }
-
-func _Raft_Send_Handler(srv interface{}, stream grpc.ServerStream) error {
-	return srv.(RaftServer).Send(&grpc.GenericServerStream[RaftBatch, RaftEmpty]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Raft_SendServer = grpc.ClientStreamingServer[RaftBatch, RaftEmpty]
 
 func _Raft_InstallSnapshot_Handler(srv interface{}, stream grpc.ServerStream) error {
 	return srv.(RaftServer).InstallSnapshot(&grpc.GenericServerStream[RaftSnapshotChunk, RaftEmpty]{ServerStream: stream})
@@ -179,11 +153,6 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 		},
 	},
 	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "Send",
-			Handler:       _Raft_Send_Handler,
-			ClientStreams: true,
-		},
 		{
 			StreamName:    "InstallSnapshot",
 			Handler:       _Raft_InstallSnapshot_Handler,

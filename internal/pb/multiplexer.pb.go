@@ -21,9 +21,10 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// A unary call of any gRPC service, sent through a link of package transport. Replies come in any order.
 type MultiplexedCall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique within the stream.
+	// Unique within the link.
 	Id uint64 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The full gRPC method name. An empty one cancels the call with this ID.
 	Method string `protobuf:"bytes,2,opt,name=method,proto3" json:"method,omitempty"`
@@ -175,9 +176,7 @@ const file_multiplexer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12/\n" +
 	"\x05error\x18\x03 \x01(\v2\x19.genswitch.v1.ErrorDetailR\x05error\x12#\n" +
-	"\rerror_message\x18\x04 \x01(\tR\ferrorMessage2\\\n" +
-	"\vMultiplexer\x12M\n" +
-	"\bExchange\x12\x1d.genswitch.v1.MultiplexedCall\x1a\x1e.genswitch.v1.MultiplexedReply(\x010\x01B,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
+	"\rerror_message\x18\x04 \x01(\tR\ferrorMessageB,Z*github.com/genswitch/genswitch/internal/pbb\x06proto3"
 
 var (
 	file_multiplexer_proto_rawDescOnce sync.Once
@@ -199,10 +198,8 @@ var file_multiplexer_proto_goTypes = []any{
 }
 var file_multiplexer_proto_depIdxs = []int32{
 	2, // 0: genswitch.v1.MultiplexedReply.error:type_name -> genswitch.v1.ErrorDetail
-	0, // 1: genswitch.v1.Multiplexer.Exchange:input_type -> genswitch.v1.MultiplexedCall
-	1, // 2: genswitch.v1.Multiplexer.Exchange:output_type -> genswitch.v1.MultiplexedReply
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -222,7 +219,7 @@ func file_multiplexer_proto_init() {
 			NumEnums:      0,
 			NumMessages:   2,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   0,
 		},
 		GoTypes:           file_multiplexer_proto_goTypes,
 		DependencyIndexes: file_multiplexer_proto_depIdxs,

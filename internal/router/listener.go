@@ -9,6 +9,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/transport"
 )
 
 const certificateReloadInterval = 10 * time.Second
@@ -35,14 +37,20 @@ func openListener(config Config) (net.Listener, error) {
 	if err != nil {
 		return nil, err
 	}
-	if config.CertificateFile == "" {
-		return net.Listen("tcp", address.String())
-	}
 	source := &certificateSource{certificateFile: config.CertificateFile, keyFile: config.KeyFile, logger: config.Logger}
-	if err := source.loadCertificate(); err != nil {
+	if config.CertificateFile != "" {
+		if err := source.loadCertificate(); err != nil {
+			return nil, err
+		}
+	}
+	listener, err := net.Listen("tcp", address.String())
+	if err != nil {
 		return nil, err
 	}
-	return tls.Listen("tcp", address.String(), &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: source.getCertificate})
+	if listener = transport.WrapListener(listener); config.CertificateFile == "" {
+		return listener, nil
+	}
+	return tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"http/1.1"}, GetCertificate: source.getCertificate}), nil
 }
 
 // certificateSource rereads its files, so that a renewed certificate needs no restart.

@@ -6,8 +6,8 @@ import (
 	"google.golang.org/grpc/mem"
 )
 
-// message is implemented by every type of package pb.
-type message interface {
+// Message is implemented by every type of package pb.
+type Message interface {
 	SizeVT() int
 	MarshalVT() ([]byte, error)
 	MarshalToSizedBufferVT([]byte) (int, error)
@@ -24,7 +24,7 @@ type codec struct{}
 func (codec) Name() string { return "proto" }
 
 func (codec) Marshal(value any) (mem.BufferSlice, error) {
-	typed, ok := value.(message)
+	typed, ok := value.(Message)
 	if !ok {
 		return nil, fmt.Errorf("message type %T has no MarshalVT method", value)
 	}
@@ -39,7 +39,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 func (codec) Unmarshal(data mem.BufferSlice, value any) error {
-	typed, ok := value.(message)
+	typed, ok := value.(Message)
 	if !ok {
 		return fmt.Errorf("message type %T has no UnmarshalVT method", value)
 	}

@@ -95,8 +95,9 @@ func (c *Credentials) DeriveSecret(purpose string) []byte {
 }
 
 // buildTLSConfig returns the configuration of both clients and servers.
-func (c *Credentials) buildTLSConfig() *tls.Config {
+func (c *Credentials) buildTLSConfig(protocols ...string) *tls.Config {
 	return &tls.Config{
+		NextProtos:   protocols,
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{c.certificate},
 		ServerName:   memberName,

@@ -12,163 +12,145 @@ import (
 )
 
 const (
-	// maxMultiplexedRequestBytes keeps a large request from delaying the others of its stream.
+	// callProtocol has pb.MultiplexedCall in one direction and pb.MultiplexedReply in the other.
+	callProtocol = "genswitch-calls/1"
+	// maxMultiplexedRequestBytes keeps a large request from delaying the others of its link.
 	maxMultiplexedRequestBytes = 128 << 10
-	// idleStreamTimeout ends an unused stream, which would otherwise keep its connection busy with keepalives.
-	idleStreamTimeout = 5 * time.Second
 )
 
-var errStreamIdle = apierror.New(apierror.Unavailable, "the stream was closed for being idle")
-
-// multiplexedConnection sends unary calls through pb.Multiplexer.
+// multiplexedConnection sends unary calls through a Link.
 type multiplexedConnection struct {
 	*grpc.ClientConn
+	pool    *Pool
+	address string
 
-	// mutex guards stream, and the fields that callStream marks.
-	mutex  sync.Mutex
-	stream *callStream // nil unless one is being opened or is open
+	mutex   sync.Mutex
+	current *callLink // nil before the first call
 }
 
-// callStream is one gRPC stream and the calls that wait for a reply on it.
-type callStream struct {
-	// sendToken holds the stream while it is open and nobody is sending.
-	sendToken chan pb.Multiplexer_ExchangeClient
-	// ctx ends with the stream. Its cause is the error of all waiting calls.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+// callLink is one link and the calls that wait for a reply on it.
+type callLink struct {
+	*Link
 
-	// Guarded by multiplexedConnection.mutex.
-	lastID  uint64
+	mutex  sync.Mutex
+	lastID uint64
+	// waiting is nil once the link has ended.
 	waiting map[uint64]chan *pb.MultiplexedReply
 }
 
-// Invoke implements grpc.ClientConnInterface. It ignores metadata, and the one call that is writing
-// to a peer that has stopped reading can outlast its ctx, until the keepalive ends the connection.
+// Invoke implements grpc.ClientConnInterface. It ignores metadata.
 func (c *multiplexedConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
-	typedRequest, isTyped := request.(message)
+	typedRequest, isTyped := request.(Message)
 	if !isTyped || typedRequest.SizeVT() > maxMultiplexedRequestBytes {
 		return c.ClientConn.Invoke(ctx, method, request, response, options...)
 	}
+	err := ctx.Err()
+	if err != nil {
+		return err
+	}
 	call := &pb.MultiplexedCall{Method: method}
-	var err error
 	if call.Request, err = typedRequest.MarshalVT(); err != nil {
 		return err
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.TimeoutNanoseconds = int64(max(time.Until(deadline), 1))
 	}
-	stream, replies := c.registerCall(call)
-	if err := stream.sendCall(ctx, call); err != nil {
-		c.takeWaiter(stream, call.Id)
-		return err
+	link := c.getLink()
+	replies := link.registerCall(call)
+	if replies == nil || !link.QueueMessage(call) {
+		link.takeWaiter(call.Id)
+		return c.describeFailure(link)
 	}
+	link.Flush()
 	select {
 	case reply, isOpen := <-replies:
 		switch {
 		case !isOpen:
-			return context.Cause(stream.ctx)
+			return c.describeFailure(link)
 		case reply.Error != nil:
 			return &apierror.Error{Code: apierror.Code(reply.Error.Code), Detail: reply.ErrorMessage, LeaderNodeID: reply.Error.LeaderNodeId}
 		}
-		return response.(message).UnmarshalVT(reply.Response)
+		return response.(Message).UnmarshalVT(reply.Response)
 	case <-ctx.Done():
-		if c.takeWaiter(stream, call.Id) != nil {
-			// If the stream fails, the server cancels all its calls.
-			go func() { _ = stream.sendCall(stream.ctx, &pb.MultiplexedCall{Id: call.Id}) }()
+		if link.takeWaiter(call.Id) != nil && link.QueueMessage(&pb.MultiplexedCall{Id: call.Id}) {
+			link.Flush()
 		}
 		return ctx.Err()
 	}
 }
 
-// registerCall gives call an ID. The channel is closed if the stream ends without a reply.
-func (c *multiplexedConnection) registerCall(call *pb.MultiplexedCall) (*callStream, chan *pb.MultiplexedReply) {
-	replies := make(chan *pb.MultiplexedReply, 1)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.stream == nil {
-		c.stream = &callStream{sendToken: make(chan pb.Multiplexer_ExchangeClient, 1), waiting: map[uint64]chan *pb.MultiplexedReply{}}
-		c.stream.ctx, c.stream.cancel = context.WithCancelCause(context.Background())
-		go c.runStream(c.stream)
-		go c.closeWhenIdle(c.stream)
+func (c *multiplexedConnection) describeFailure(link *callLink) error {
+	if cause := context.Cause(link.ctx); cause != nil {
+		return apierror.New(apierror.Unavailable, "the connection to %s ended: %v", c.address, cause)
 	}
-	c.stream.lastID++
-	call.Id, c.stream.waiting[c.stream.lastID] = c.stream.lastID, replies
-	return c.stream, replies
+	return apierror.New(apierror.Unavailable, "%s has not read the last %d bytes of requests", c.address, maxQueuedBytes)
 }
 
-// takeWaiter returns nil if the call no longer waits.
-func (c *multiplexedConnection) takeWaiter(stream *callStream, id uint64) chan *pb.MultiplexedReply {
+// getLink replaces a link that has ended.
+func (c *multiplexedConnection) getLink() *callLink {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	replies := stream.waiting[id]
-	delete(stream.waiting, id)
+	if c.current == nil || c.current.ctx.Err() != nil {
+		link := &callLink{waiting: map[uint64]chan *pb.MultiplexedReply{}}
+		link.Link = c.pool.startLink(c.pool.ctx, c.address, callProtocol, link.deliverReplies, link.newIdlenessCheck())
+		context.AfterFunc(link.ctx, link.failCalls)
+		c.current = link
+	}
+	return c.current
+}
+
+// registerCall gives call an ID. The channel is closed if the link ends without a reply, and nil if it has ended.
+func (l *callLink) registerCall(call *pb.MultiplexedCall) chan *pb.MultiplexedReply {
+	replies := make(chan *pb.MultiplexedReply, 1)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.waiting == nil {
+		return nil
+	}
+	l.lastID++
+	call.Id, l.waiting[l.lastID] = l.lastID, replies
 	return replies
 }
 
-func (s *callStream) sendCall(ctx context.Context, call *pb.MultiplexedCall) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	var client pb.Multiplexer_ExchangeClient
-	select {
-	case client = <-s.sendToken:
-	default:
-		select {
-		case client = <-s.sendToken:
-		case <-s.ctx.Done():
-			return context.Cause(s.ctx)
-		case <-ctx.Done():
-			return ctx.Err()
+// takeWaiter returns nil if the call no longer waits.
+func (l *callLink) takeWaiter(id uint64) chan *pb.MultiplexedReply {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	replies := l.waiting[id]
+	delete(l.waiting, id)
+	return replies
+}
+
+func (l *callLink) deliverReplies(messages [][]byte) error {
+	for _, encoded := range messages {
+		reply := &pb.MultiplexedReply{}
+		if err := reply.UnmarshalVT(encoded); err != nil {
+			return err
+		}
+		if replies := l.takeWaiter(reply.Id); replies != nil {
+			replies <- reply
 		}
 	}
-	// A failure ends the stream, and the receiving side learns its cause.
-	_ = client.Send(call)
-	s.sendToken <- client
 	return nil
 }
 
-// runStream opens the stream, delivers its replies, and fails the remaining calls when it ends.
-func (c *multiplexedConnection) runStream(stream *callStream) {
-	client, err := pb.NewMultiplexerClient(c.ClientConn).Exchange(stream.ctx)
-	if err == nil {
-		stream.sendToken <- client
-	}
-	for err == nil {
-		var reply *pb.MultiplexedReply
-		if reply, err = client.Recv(); err == nil {
-			if replies := c.takeWaiter(stream, reply.Id); replies != nil {
-				replies <- reply
-			}
-		}
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.endStreamLocked(stream, apierror.New(apierror.Unavailable, "%s", apierror.Convert(err).Detail))
-}
-
-func (c *multiplexedConnection) endStreamLocked(stream *callStream, cause error) {
-	if c.stream == stream {
-		c.stream = nil
-	}
-	stream.cancel(cause)
-	for _, replies := range stream.waiting {
+func (l *callLink) failCalls() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, replies := range l.waiting {
 		close(replies)
 	}
-	clear(stream.waiting)
+	l.waiting = nil
 }
 
-func (c *multiplexedConnection) closeWhenIdle(stream *callStream) {
-	for previousID := uint64(0); ; {
-		select {
-		case <-time.After(idleStreamTimeout):
-		case <-stream.ctx.Done():
-			return
-		}
-		c.mutex.Lock()
-		if stream.lastID == previousID && len(stream.waiting) == 0 {
-			c.endStreamLocked(stream, errStreamIdle)
-		}
-		previousID = stream.lastID
-		c.mutex.Unlock()
+// newIdlenessCheck returns a function that reports whether no call waits or has started since it last ran.
+func (l *callLink) newIdlenessCheck() func() bool {
+	var previousID uint64
+	return func() bool {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		isIdle := l.lastID == previousID && len(l.waiting) == 0
+		previousID = l.lastID
+		return isIdle
 	}
 }

@@ -13,9 +13,9 @@ import (
 )
 
 const (
-	// maxIdleWorkers is the number of goroutines that a stream keeps, with their grown stacks.
+	// maxIdleWorkers is the number of goroutines that a link keeps, with their grown stacks.
 	maxIdleWorkers = 8
-	// maxResponseBytes leaves room for the envelope, since an oversized message would end the stream.
+	// maxResponseBytes leaves room for the envelope, since an oversized message would end the link.
 	maxResponseBytes = MaxMessageBytes - 1024
 )
 
@@ -25,9 +25,8 @@ type unaryMethod struct {
 	handler grpc.MethodHandler
 }
 
-// multiplexer implements pb.MultiplexerServer. methods does not change once the server serves.
+// multiplexer serves callProtocol. methods does not change once the server serves.
 type multiplexer struct {
-	pb.UnimplementedMultiplexerServer
 	methods     map[string]unaryMethod
 	interceptor grpc.UnaryServerInterceptor
 }
@@ -38,44 +37,46 @@ type runningCall struct {
 	ctx context.Context
 }
 
-// exchange is the server's side of one stream.
+// exchange is the server's side of one link.
 type exchange struct {
 	*multiplexer
-	stream    pb.Multiplexer_ExchangeServer
-	sendMutex sync.Mutex
+	link *Link
 
 	// calls hands a call to an idle worker.
 	calls     chan runningCall
 	idleCount atomic.Int32
+	workers   sync.WaitGroup
 
 	mutex   sync.Mutex
 	cancels map[uint64]context.CancelFunc
 }
 
-// Exchange implements pb.MultiplexerServer. It returns after all its handlers have.
-func (m *multiplexer) Exchange(stream pb.Multiplexer_ExchangeServer) error {
-	e := &exchange{multiplexer: m, stream: stream, calls: make(chan runningCall), cancels: map[uint64]context.CancelFunc{}}
-	var workers sync.WaitGroup
-	defer workers.Wait()
-	defer close(e.calls)
-	ctx, cancelAll := context.WithCancel(stream.Context())
-	defer cancelAll()
-	for {
-		call, err := stream.Recv()
-		if err != nil {
+// serveLink returns after all its handlers have. The end of the link cancels them.
+func (m *multiplexer) serveLink(link *Link) {
+	e := &exchange{multiplexer: m, link: link, calls: make(chan runningCall), cancels: map[uint64]context.CancelFunc{}}
+	link.ReceiveFrames(e.startCalls)
+	close(e.calls)
+	e.workers.Wait()
+}
+
+func (e *exchange) startCalls(messages [][]byte) error {
+	for _, encoded := range messages {
+		call := &pb.MultiplexedCall{}
+		if err := call.UnmarshalVT(encoded); err != nil {
 			return err
 		}
 		if call.Method == "" {
 			e.cancelCall(call.Id)
 			continue
 		}
-		running := e.registerCall(ctx, call)
+		running := e.registerCall(e.link.ctx, call)
 		select {
 		case e.calls <- running:
 		default:
-			workers.Go(func() { e.runWorker(running) })
+			e.workers.Go(func() { e.runWorker(running) })
 		}
 	}
+	return nil
 }
 
 func (e *exchange) registerCall(ctx context.Context, call *pb.MultiplexedCall) runningCall {
@@ -119,10 +120,10 @@ func (e *exchange) answerCall(call runningCall) {
 		reply.Error, reply.ErrorMessage = &pb.ErrorDetail{Code: string(converted.Code), LeaderNodeId: converted.LeaderNodeID}, converted.Detail
 	}
 	e.cancelCall(call.Id)
-	e.sendMutex.Lock()
-	defer e.sendMutex.Unlock()
-	// A failure ends the stream, which Exchange reports.
-	_ = e.stream.Send(reply)
+	if !e.link.QueueMessage(reply) {
+		e.link.Close() // The client does not read, and must not wait for this reply.
+	}
+	e.link.Flush()
 }
 
 func (m *multiplexer) runHandler(call runningCall) ([]byte, error) {
@@ -130,11 +131,11 @@ func (m *multiplexer) runHandler(call runningCall) ([]byte, error) {
 	if !found {
 		return nil, apierror.New(apierror.Unavailable, "the server has no unary method %q", call.Method)
 	}
-	response, err := method.handler(method.service, call.ctx, func(request any) error { return request.(message).UnmarshalVT(call.Request) }, m.interceptor)
+	response, err := method.handler(method.service, call.ctx, func(request any) error { return request.(Message).UnmarshalVT(call.Request) }, m.interceptor)
 	if err != nil {
 		return nil, err
 	}
-	encoded, err := response.(message).MarshalVT()
+	encoded, err := response.(Message).MarshalVT()
 	if len(encoded) > maxResponseBytes {
 		return nil, apierror.New(apierror.Unavailable, "the response of %s has %d bytes, the limit is %d", call.Method, len(encoded), maxResponseBytes)
 	}

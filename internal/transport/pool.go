@@ -37,7 +37,12 @@ type connectionKey struct {
 
 // Pool holds one lazily established connection for each address and kind of traffic.
 type Pool struct {
-	options []grpc.DialOption
+	credentials      *Credentials
+	options          []grpc.DialOption
+	keepaliveTimeout time.Duration
+	// ctx ends at Close, and with it the links of multiplexed calls.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*multiplexedConnection // nil once closed
@@ -45,7 +50,9 @@ type Pool struct {
 
 // NewPool returns a pool that connects only to holders of credentials.
 func NewPool(credentials *Credentials) *Pool {
+	ctx, cancel := context.WithCancelCause(context.Background())
 	return &Pool{
+		credentials: credentials, keepaliveTimeout: keepaliveTimeout, ctx: ctx, cancel: cancel,
 		connections: map[connectionKey]*multiplexedConnection{},
 		options: []grpc.DialOption{
 			grpc.WithTransportCredentials(grpccredentials.NewTLS(credentials.buildTLSConfig())),
@@ -64,11 +71,11 @@ func NewPool(credentials *Credentials) *Pool {
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	connection, err := (&net.Dialer{Control: setRetransmissionTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	return fault.WrapConnection(address, connection), nil
+	return wrapSocket(fault.WrapConnection(address, connection)), nil
 }
 
 // Dial returns the interactive connection to address. It does not block.
@@ -85,8 +92,7 @@ func (p *Pool) DialTraffic(address string, traffic Traffic) (grpc.ClientConnInte
 	return connection.ClientConn, nil
 }
 
-// DialMultiplexed is DialTraffic for frequent unary calls, which then share one stream. The caller
-// must not depend on a call returning as soon as its context ends.
+// DialMultiplexed is DialTraffic for frequent unary calls, which then share one Link.
 func (p *Pool) DialMultiplexed(address string, traffic Traffic) (grpc.ClientConnInterface, error) {
 	connection, err := p.getConnection(address, traffic)
 	if err != nil {
@@ -117,12 +123,13 @@ func (p *Pool) getConnection(address string, traffic Traffic) (*multiplexedConne
 	if err != nil {
 		return nil, err
 	}
-	p.connections[key] = &multiplexedConnection{ClientConn: client}
+	p.connections[key] = &multiplexedConnection{ClientConn: client, pool: p, address: address}
 	return p.connections[key], nil
 }
 
 // Close closes all connections and fails their calls.
 func (p *Pool) Close() {
+	p.cancel(errPoolClosed)
 	p.mutex.Lock()
 	connections := p.connections
 	p.connections = nil

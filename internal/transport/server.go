@@ -10,11 +10,9 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/pb"
 )
 
 // MaxMessageBytes bounds one request or reply.
@@ -49,6 +47,19 @@ func Listen(address string) (net.Listener, error) {
 type Server struct {
 	*grpc.Server
 	multiplexer *multiplexer
+	links       *linkAcceptor
+}
+
+// RegisterLinkService makes the server run serve for each link of protocol. The link ends when serve returns.
+func (s *Server) RegisterLinkService(protocol string, serve func(*Link)) {
+	s.links.services[protocol] = serve
+}
+
+// Stop closes all connections and waits for running handlers.
+func (s *Server) Stop() {
+	s.links.closeLinks()
+	s.Server.Stop()
+	s.links.running.Wait()
 }
 
 // RegisterService implements grpc.ServiceRegistrar.
@@ -72,11 +83,13 @@ func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnarySer
 }
 
 // NewServer returns a server that accepts only holders of credentials. A handler's panic fails its
-// request, not the process. Stop waits for running handlers.
+// request, not the process.
 func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *Server {
 	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors)}
+	links := newLinkAcceptor(credentials)
+	links.services[callProtocol] = calls.serveLink
 	server := grpc.NewServer(
-		grpc.Creds(grpccredentials.NewTLS(credentials.buildTLSConfig())),
+		grpc.Creds(links),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.InitialWindowSize(streamWindowBytes),
@@ -91,8 +104,7 @@ func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterce
 			return handler(server, stream)
 		}),
 	)
-	pb.RegisterMultiplexerServer(server, calls)
-	return &Server{server, calls}
+	return &Server{server, calls, links}
 }
 
 // RecoverPanic, when deferred by a goroutine of a handler, turns a panic into *err.

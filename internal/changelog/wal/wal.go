@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -20,6 +21,8 @@ type Config struct {
 	SegmentBytes int64
 	// OnSync runs after each fsync, before the callbacks of the appends that it covers.
 	OnSync func(Position) error
+	// OnBatchEnd runs after those callbacks.
+	OnBatchEnd func()
 	// OnError receives the error after which the log accepts no more appends. A full disk is not
 	// an error: appends wait until it has space.
 	OnError func(error)
@@ -100,13 +103,25 @@ func (l *Log) Append(records []Record, onDurable func([]Location)) {
 	}
 }
 
-// WaitForCapacity blocks while the queue is full. Callers that can apply backpressure use it.
-func (l *Log) WaitForCapacity() {
+// WaitForCapacity blocks while the queue is full, and returns false if it still is after timeout.
+// Callers that can apply backpressure use it.
+func (l *Log) WaitForCapacity(timeout time.Duration) bool {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
-	for l.queuedBytes > maxQueuedBytes && !l.isStopped {
+	if l.queuedBytes <= maxQueuedBytes {
+		return true
+	}
+	isExpired := false
+	defer time.AfterFunc(timeout, func() {
+		l.queueMutex.Lock()
+		defer l.queueMutex.Unlock()
+		isExpired = true
+		l.hasCapacity.Broadcast()
+	}).Stop()
+	for l.queuedBytes > maxQueuedBytes && !l.isStopped && !isExpired {
 		l.hasCapacity.Wait()
 	}
+	return l.queuedBytes <= maxQueuedBytes
 }
 
 // findSegment requires segmentsMutex.

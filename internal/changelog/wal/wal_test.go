@@ -30,8 +30,9 @@ func tryOpenLog(filesystem vfs.FS, segmentBytes int64) (opened *testLog, err err
 	opened = &testLog{failures: make(chan error, 1)}
 	opened.Log, err = Open(Config{
 		FS: filesystem, Directory: testDirectory, SegmentBytes: segmentBytes,
-		OnSync:  func(position Position) error { opened.position.Store(&position); return nil },
-		OnError: func(err error) { opened.failures <- err },
+		OnBatchEnd: func() {},
+		OnSync:     func(position Position) error { opened.position.Store(&position); return nil },
+		OnError:    func(err error) { opened.failures <- err },
 	}, func(_ Location, payload []byte) error {
 		opened.payloads = append(opened.payloads, bytes.Clone(payload))
 		return nil

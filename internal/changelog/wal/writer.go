@@ -145,6 +145,7 @@ func (l *Log) writeBatch(batch []appendRequest) error {
 	for _, request := range batch {
 		request.onDurable(request.locations)
 	}
+	l.config.OnBatchEnd()
 	if l.writer.chargedBytes < l.config.SegmentBytes {
 		return nil
 	}

@@ -1,0 +1,282 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	maxQueuedBytes = 128 << 20
+	// queuedOverheadBytes approximates the memory of a queued message beyond its encoding.
+	queuedOverheadBytes = 256
+	// targetFrameBytes bounds a frame, except for its last message.
+	targetFrameBytes = 1 << 20
+	maxFrameBytes    = targetFrameBytes + MaxMessageBytes
+	// maxInlineWriteBytes is the most that a caller of Flush encrypts and writes itself.
+	maxInlineWriteBytes = 64 << 10
+	lengthBytes         = 4
+)
+
+var (
+	errLinkClosed   = errors.New("the link was closed")
+	errInvalidFrame = errors.New("a message length exceeds its frame")
+)
+
+// Link carries frequent small messages in both directions of one TLS connection. The sender's own
+// goroutine encrypts and writes, and the reading goroutine handles what it reads: each handoff
+// between goroutines would cost as much as the system call. journal/messaging.md has the figures.
+//
+// A frame is a little-endian uint32 length and that many bytes of messages, each with the same kind
+// of length. An empty frame is a keepalive, which the accepting side returns.
+type Link struct {
+	// ctx ends with the link, and its cause is the reason.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+	// The connections are set before the first holder of isWriting releases it.
+	connection *tls.Conn
+	ciphertext *ciphertextBuffer
+	frameCount atomic.Uint64 // Counts received frames.
+
+	mutex          sync.Mutex
+	queue          []queuedMessage
+	queuedBytes    int
+	needsKeepalive bool
+	// isWriting gives one goroutine the right to write. It is also set until the link is connected,
+	// and after a failed write.
+	isWriting bool
+}
+
+type queuedMessage struct {
+	message Message
+	size    int
+}
+
+// FrameHandler receives the encoded messages of one frame, which are valid until it returns. An error
+// ends the link.
+type FrameHandler func(messages [][]byte) error
+
+func newLink(ctx context.Context) *Link {
+	l := &Link{isWriting: true}
+	l.ctx, l.cancel = context.WithCancelCause(ctx)
+	return l
+}
+
+// attachConnection takes a connection whose handshake is complete, and sends what is queued.
+func (l *Link) attachConnection(connection *tls.Conn) {
+	l.connection, l.ciphertext = connection, connection.NetConn().(*ciphertextBuffer)
+	l.ciphertext.isBuffering = true
+	context.AfterFunc(l.ctx, func() { _ = l.ciphertext.Close() })
+	go l.writeQueue(nil)
+}
+
+// GetContext returns a context that ends with the link, with the reason as its cause.
+func (l *Link) GetContext() context.Context { return l.ctx }
+
+// Close ends the link and discards its queue.
+func (l *Link) Close() { l.cancel(errLinkClosed) }
+
+// QueueMessage adds a message for the next Flush, and returns false if the queue is full or the link
+// has ended. The message must not change afterwards.
+func (l *Link) QueueMessage(message Message) bool {
+	size := message.SizeVT()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.queuedBytes >= maxQueuedBytes || l.ctx.Err() != nil {
+		return false
+	}
+	l.queue, l.queuedBytes = append(l.queue, queuedMessage{message, size}), l.queuedBytes+size+queuedOverheadBytes
+	return true
+}
+
+// Flush sends the queued messages. It never waits for the network or for another sender: a
+// goroutine writes whatever is large or does not fit into the socket's buffer.
+func (l *Link) Flush() {
+	l.mutex.Lock()
+	if l.isWriting || !l.hasOutputLocked() {
+		l.mutex.Unlock()
+		return
+	}
+	l.isWriting = true
+	target, isSocket := l.ciphertext.Conn.(*socket)
+	if !isSocket || l.queuedBytes > maxInlineWriteBytes {
+		l.mutex.Unlock()
+		go l.writeQueue(nil)
+		return
+	}
+	frame := l.takeFrameLocked()
+	l.mutex.Unlock()
+	encrypted := l.encryptFrame(frame)
+	if count := target.tryWrite(*encrypted); count < len(*encrypted) {
+		*encrypted = slices.Delete(*encrypted, 0, count)
+		go l.writeQueue(encrypted)
+		return
+	}
+	releaseBuffer(encrypted)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isWriting = l.hasOutputLocked(); l.isWriting {
+		go l.writeQueue(nil)
+	}
+}
+
+func (l *Link) sendKeepalive() {
+	l.mutex.Lock()
+	l.needsKeepalive = true
+	l.mutex.Unlock()
+	l.Flush()
+}
+
+func (l *Link) hasOutputLocked() bool { return len(l.queue) > 0 || l.needsKeepalive }
+
+// writeQueue requires isWriting. It writes encrypted, if not nil, and then frames until none is left.
+func (l *Link) writeQueue(encrypted *[]byte) {
+	for {
+		if encrypted != nil {
+			if _, err := l.ciphertext.Conn.Write(*encrypted); err != nil {
+				l.cancel(err)
+				return
+			}
+			releaseBuffer(encrypted)
+		}
+		l.mutex.Lock()
+		if l.isWriting = l.hasOutputLocked(); !l.isWriting {
+			l.mutex.Unlock()
+			return
+		}
+		frame := l.takeFrameLocked()
+		l.mutex.Unlock()
+		encrypted = l.encryptFrame(frame)
+	}
+}
+
+func (l *Link) takeFrameLocked() (frame []queuedMessage) {
+	if l.needsKeepalive {
+		l.needsKeepalive = false
+		return nil
+	}
+	count, frameBytes := 0, 0
+	for ; count < len(l.queue) && frameBytes < targetFrameBytes; count++ {
+		frameBytes += l.queue[count].size + queuedOverheadBytes
+	}
+	if l.queuedBytes -= frameBytes; count == len(l.queue) {
+		frame, l.queue = l.queue, nil
+		return frame
+	}
+	frame, l.queue = l.queue[:count], l.queue[count:]
+	return frame
+}
+
+// encryptFrame ends the link if it fails.
+func (l *Link) encryptFrame(frame []queuedMessage) *[]byte {
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	data := binary.LittleEndian.AppendUint32(*buffer, 0)
+	var err error
+	for i := 0; i < len(frame) && err == nil; i++ {
+		size := frame[i].size
+		data = binary.LittleEndian.AppendUint32(data, uint32(size))
+		data = slices.Grow(data, size)[:len(data)+size]
+		_, err = frame[i].message.MarshalToSizedBufferVT(data[len(data)-size:])
+	}
+	clear(frame)
+	binary.LittleEndian.PutUint32(data, uint32(len(data)-lengthBytes))
+	if *buffer = data; err == nil {
+		_, err = l.connection.Write(data)
+	}
+	if err != nil {
+		l.cancel(err)
+	}
+	return l.ciphertext.takeBytes()
+}
+
+// ReceiveFrames passes the frames of an accepted link to handle, until the link ends.
+func (l *Link) ReceiveFrames(handle FrameHandler) { l.readFrames(handle, l.sendKeepalive) }
+
+func (l *Link) readFrames(handle FrameHandler, onKeepalive func()) {
+	var header [lengthBytes]byte
+	for l.ctx.Err() == nil {
+		_, err := io.ReadFull(l.connection, header[:])
+		if length := int(binary.LittleEndian.Uint32(header[:])); err == nil && length == 0 {
+			onKeepalive()
+		} else if err == nil {
+			err = l.readFrame(length, handle)
+		}
+		if l.frameCount.Add(1); err != nil {
+			l.cancel(err)
+		}
+	}
+}
+
+func (l *Link) readFrame(length int, handle FrameHandler) error {
+	if length > maxFrameBytes {
+		return fmt.Errorf("a frame has %d bytes, the limit is %d", length, maxFrameBytes)
+	}
+	buffer := acquireBuffer()
+	defer releaseBuffer(buffer)
+	*buffer = slices.Grow(*buffer, length)[:length]
+	if _, err := io.ReadFull(l.connection, *buffer); err != nil {
+		return err
+	}
+	var messages [][]byte
+	for data := *buffer; len(data) > 0; {
+		if len(data) < lengthBytes || int(binary.LittleEndian.Uint32(data)) > len(data)-lengthBytes {
+			return errInvalidFrame
+		}
+		end := lengthBytes + int(binary.LittleEndian.Uint32(data))
+		messages, data = append(messages, data[lengthBytes:end]), data[end:]
+	}
+	return handle(messages)
+}
+
+// ciphertextBuffer lies between TLS and the socket. Once isBuffering, it collects what TLS writes, so
+// that encryption never blocks and all records of a frame share a system call.
+type ciphertextBuffer struct {
+	net.Conn
+	isBuffering bool
+
+	// mutex is needed because the reading goroutine writes TLS alerts.
+	mutex sync.Mutex
+	data  *[]byte
+}
+
+func (b *ciphertextBuffer) Write(data []byte) (int, error) {
+	if !b.isBuffering {
+		return b.Conn.Write(data)
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.data == nil {
+		b.data = acquireBuffer()
+	}
+	*b.data = append(*b.data, data...)
+	return len(data), nil
+}
+
+func (b *ciphertextBuffer) takeBytes() (data *[]byte) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if data, b.data = b.data, nil; data == nil {
+		return acquireBuffer()
+	}
+	return data
+}
+
+// frameBuffers leaves an idle link without a buffer.
+var frameBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireBuffer() *[]byte { return frameBuffers.Get().(*[]byte) }
+
+func releaseBuffer(buffer *[]byte) {
+	if cap(*buffer) <= 4*targetFrameBytes {
+		*buffer = (*buffer)[:0]
+		frameBuffers.Put(buffer)
+	}
+}

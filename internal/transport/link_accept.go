@@ -1,0 +1,74 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"maps"
+	"net"
+	"slices"
+	"sync"
+
+	grpccredentials "google.golang.org/grpc/credentials"
+)
+
+const grpcProtocol = "h2"
+
+// linkAcceptor is the TLS handshake of a gRPC server. It takes over the connections that negotiate a
+// registered protocol, so links need no port of their own.
+type linkAcceptor struct {
+	grpccredentials.TransportCredentials
+	// services does not change once the server serves.
+	services  map[string]func(*Link)
+	getConfig func() *tls.Config
+
+	// mutex orders the start of a service before the end of ctx.
+	mutex   sync.Mutex
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+}
+
+func newLinkAcceptor(credentials *Credentials) *linkAcceptor {
+	a := &linkAcceptor{TransportCredentials: grpccredentials.NewTLS(credentials.buildTLSConfig()), services: map[string]func(*Link){}}
+	a.ctx, a.cancel = context.WithCancel(context.Background())
+	a.getConfig = sync.OnceValue(func() *tls.Config {
+		return credentials.buildTLSConfig(append(slices.Collect(maps.Keys(a.services)), grpcProtocol)...)
+	})
+	return a
+}
+
+// ServerHandshake implements grpccredentials.TransportCredentials.
+func (a *linkAcceptor) ServerHandshake(plain net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
+	connection := tls.Server(&ciphertextBuffer{Conn: wrapSocket(plain)}, a.getConfig())
+	if err := connection.HandshakeContext(a.ctx); err != nil {
+		return nil, nil, errors.Join(err, plain.Close())
+	}
+	state := connection.ConnectionState()
+	serve, isLink := a.services[state.NegotiatedProtocol]
+	if !isLink {
+		common := grpccredentials.CommonAuthInfo{SecurityLevel: grpccredentials.PrivacyAndIntegrity}
+		return connection, grpccredentials.TLSInfo{State: state, CommonAuthInfo: common}, nil
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if err := a.ctx.Err(); err != nil {
+		return nil, nil, errors.Join(err, plain.Close())
+	}
+	link := newLink(a.ctx)
+	link.attachConnection(connection)
+	a.running.Go(func() {
+		defer link.Close()
+		var panicError error // RecoverPanic logs it.
+		defer RecoverPanic(state.NegotiatedProtocol, &panicError)
+		serve(link)
+	})
+	return nil, nil, grpccredentials.ErrConnDispatched
+}
+
+// closeLinks ends all links, and refuses new ones.
+func (a *linkAcceptor) closeLinks() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.cancel()
+}
