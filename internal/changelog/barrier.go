@@ -118,10 +118,10 @@ func (g *Group) requestReadIndex() {
 // answerReadIndex answers a follower's request at once if the two of them are a majority, and
 // reports whether it did. The request carries the term that the follower had after its round began,
 // so it proves what a heartbeat response would: no later term had a leader by then. This takes two
-// messages in place of six. A quiescent group uses heartbeats, which reset its election timeouts.
+// messages in place of six.
 func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage) bool {
 	voters := g.state.Membership.GetVoters()
-	if !g.isLeader() || g.isQuiescent || request.LogTerm != g.state.Term || sender == g.memberID || len(voters)/2+1 > 2 ||
+	if !g.isLeader() || request.LogTerm != g.state.Term || sender == g.memberID || len(voters)/2+1 > 2 ||
 		!slices.Contains(voters, uint64(sender)) || !slices.Contains(voters, uint64(g.memberID)) ||
 		g.log.getTerm(g.state.CommitIndex) != g.state.Term {
 		return false

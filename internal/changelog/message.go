@@ -69,7 +69,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	body := convertFromRaftMessage(message)
 	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()
 	body.TickDelayMilliseconds = uint32(g.host.getTickDelay().Milliseconds())
-	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil {
+	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil && !g.needsHeartbeat() {
 		// See answerReadIndex. Raft does not use this field of the request.
 		body.LogTerm = g.node.BasicStatus().GetTerm()
 	}

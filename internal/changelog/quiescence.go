@@ -15,7 +15,7 @@ import (
 
 // An idle group is quiescent: its replicas receive no ticks, so they send nothing and no timeout
 // advances. Raft's safety does not depend on ticks, and a read barrier still confirms the leader with
-// a round of heartbeats, so quiescence affects only when a failure is noticed. These events end it:
+// messages, so quiescence affects only when a failure is noticed. These events end it:
 // a proposal, a barrier without an answer, a new placement, a broken link to a member's node, and a
 // silent leader in another group. journal/coordination.md has the alternatives.
 
@@ -149,6 +149,10 @@ func (g *Group) needsTick() bool {
 	}
 	return g.isLeader() && (slices.ContainsFunc(g.state.Membership.Voters, isAwake) || slices.ContainsFunc(g.state.Membership.Learners, isAwake))
 }
+
+// needsHeartbeat is true for a quiescent follower that has ticked while it waited for a barrier. Its
+// next barrier asks for heartbeats, since nothing else would reset its election timeout.
+func (g *Group) needsHeartbeat() bool { return g.isQuiescent && g.tick > g.leaderContactTick }
 
 // updateQuiescence runs at every tick.
 func (g *Group) updateQuiescence() {
