@@ -71,7 +71,7 @@ func NewPool(credentials *Credentials) *Pool {
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Control: setRetransmissionTimeout}).DialContext(ctx, "tcp", address)
+	connection, err := (&net.Dialer{Timeout: connectTimeout, Control: setRetransmissionTimeout}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

@@ -25,7 +25,10 @@ const (
 	// connections; package dispatch avoids a silent peer much sooner.
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
-	handshakeTimeout  = 3 * time.Second
+	connectTimeout    = 3 * time.Second
+	// handshakeTimeout is as long as a silent peer is tolerated later. A busy process that fails
+	// its handshakes only gets more of them.
+	handshakeTimeout = keepaliveInterval + keepaliveTimeout
 	// A client sends keepalives only during calls, and closes a connection after idleConnectionTimeout
 	// without one. So a server need not probe sooner, and hundreds of idle routers cost it nothing.
 	idleConnectionTimeout = 2 * time.Minute
