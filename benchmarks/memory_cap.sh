@@ -1,0 +1,44 @@
+#!/bin/sh
+# Runs `genswitch bench` with the cluster in a memory cgroup. When the traffic starts, the cgroup is
+# limited to the cluster's anonymous memory, plus a sixth of its files, plus 300 MB. Requires root.
+set -eu
+
+if [ $# -lt 2 ]; then
+	echo "usage: $0 BINARY rebuild [OPTIONS]" >&2
+	exit 2
+fi
+binary=$(realpath "$1")
+shift
+if [ -e /sys/fs/cgroup/memory/memory.limit_in_bytes ]; then
+	cgroup=/sys/fs/cgroup/memory/genswitch-$$ limit_file=memory.limit_in_bytes anonymous_counter=total_rss
+else
+	cgroup=/sys/fs/cgroup/genswitch-$$ limit_file=memory.max anonymous_counter=anon
+fi
+directory=$(mktemp -d)
+mkdir "$cgroup"
+trap 'rm -rf "$directory"; rmdir "$cgroup"' EXIT
+if [ ! -e "$cgroup/$limit_file" ]; then
+	echo "$cgroup has no $limit_file: expected a cgroup with the memory controller" >&2
+	exit 1
+fi
+
+# The load generator stays outside the cgroup.
+printf '#!/bin/sh\necho $$ > %s/cgroup.procs && exec %s "$@"\n' "$cgroup" "$binary" > "$directory/genswitch"
+chmod +x "$directory/genswitch"
+
+apply_limit() {
+	anonymous_bytes=$(awk -v name=$anonymous_counter '$1 == name { print $2 }' "$cgroup/memory.stat")
+	file_bytes=$(du -sb "$directory"/genswitch-*/cluster 2> /dev/null | cut -f1)
+	limit_bytes=$((anonymous_bytes + file_bytes / 6 + 300000000))
+	# Version 1 refuses a limit until it has reclaimed the excess.
+	until echo $limit_bytes > "$cgroup/$limit_file"; do sleep 0.1; done
+	echo "Memory limit: $((limit_bytes / 1000000)) MB, for $((anonymous_bytes / 1000000)) MB of anonymous memory and $((file_bytes / 1000000)) MB of files"
+}
+
+mkfifo "$directory/progress"
+while IFS= read -r line; do
+	printf '%s\n' "$line"
+	case $line in *"Starting traffic"*) apply_limit ;; esac
+done < "$directory/progress" >&2 &
+"$binary" bench "$@" --binary "$directory/genswitch" --temp-dir "$directory" 2> "$directory/progress"
+wait
