@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -49,6 +50,9 @@ func (c *clusterComparison) newCommand() *cobra.Command {
 	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", true, "use the parallel garbage collector instead of G1 (peer)")
 	flags.IntVar(&r.rehearsalDocumentCount, "rehearsal-documents", 10_000, "corpus size of the discarded runs that warm the JVMs (peer)")
 	flags.DurationVar(&r.rehearsalDuration, "rehearsal", 20*time.Second, "time under traffic in each of those runs (peer)")
+	flags.DurationVar(&c.peerWarmUpDuration, "peer-warm-up", c.peerWarmUpDuration, "time under the measured traffic before the measurement (peer)")
+	flags.BoolVar(&index.UsesRequestCache, "request-cache", false, "cache the results of searches (peer)")
+	flags.StringToStringVar(&index.ExtraSettings, "index-setting", index.ExtraSettings, "further `NAME=VALUE` settings of every index (peer)")
 	flags.IntVar(&index.ShardCount, "shards", index.ShardCount, "primary shards of each index (peer)")
 	flags.IntVar(&index.SliceCount, "slices", index.SliceCount, "slices of the reindex (peer)")
 	flags.BoolVar(&index.IsSorted, "sorted", index.IsSorted, "sort segments by organization (peer)")
@@ -75,7 +79,8 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 	if peer.Installation, err = r.getInstallation(); err != nil {
 		return "", err
 	}
-	if peer.CPUs, err = bench.ReserveCores(config.Profile.CoreCount); err != nil {
+	var otherCPUs []int
+	if peer.CPUs, otherCPUs, err = bench.ReserveCores(config.Profile.CoreCount); err != nil {
 		return "", err
 	}
 	if len(peer.CPUs) == 0 || config.Profile.NodeCount < r.index.CopyCount {
@@ -91,8 +96,12 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 		return "", err
 	}
 	defer func() { err = errors.Join(err, cluster.Destroy()) }()
-	// The clients of one core leave CPU time to the JIT compilers. Under the full load, a cold JVM
-	// starves them and never catches up.
+	if len(otherCPUs) > 0 {
+		if err := cluster.MoveCompilerThreads(otherCPUs); err != nil {
+			return "", err
+		}
+	}
+	// A cold JVM cannot keep up with the edits of the full load, so the rehearsals have those of one core.
 	rehearsal := config
 	rehearsal.CorpusPath, rehearsal.Seed = "", config.Seed+1
 	rehearsal.Profile.DocumentCount, rehearsal.Profile.CoreCount = r.rehearsalDocumentCount, 1
@@ -104,6 +113,7 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 		}
 		slog.Info("rehearsed", "figures", figures)
 	}
+	config.Profile.WarmUpDuration = cmp.Or(r.peerWarmUpDuration, config.Profile.WarmUpDuration)
 	return r.measureThroughGateway(ctx, cluster, r.measure, config)
 }
 

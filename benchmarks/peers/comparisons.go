@@ -22,6 +22,8 @@ type clusterComparison struct {
 	measure       measureFunc
 	// rehearsals warm the peer's JVMs. Their figures are discarded.
 	rehearsals []measureFunc
+	// peerWarmUpDuration, if not 0, replaces the profile's for the peer.
+	peerWarmUpDuration time.Duration
 }
 
 func listClusterComparisons() []*clusterComparison {
@@ -41,9 +43,10 @@ func listClusterComparisons() []*clusterComparison {
 		{name: "queries", summary: "Highest query rate at a p99 of 150 ms, with live edits", measure: measureQueries, profile: queries,
 			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 12, IsSorted: true, HasTermVectors: true,
 				UsesSegmentReplication: true, MergesAfterReindex: true},
-			rehearsals: []measureFunc{measureQueries}},
+			rehearsals: []measureFunc{measureQueries}, peerWarmUpDuration: 2 * time.Minute},
 		{name: "writes", summary: "Bulk MB/s and durable single edits a second, with two indexes", measure: measureWrites, profile: writes,
-			index: opensearch.IndexConfig{ShardCount: 12, CopyCount: 3, SliceCount: 1}, rehearsals: []measureFunc{measureWrites}},
+			index: opensearch.IndexConfig{ShardCount: 12, CopyCount: 3, SliceCount: 1}, rehearsals: []measureFunc{measureWrites},
+			peerWarmUpDuration: 2 * time.Minute},
 	}
 }
 

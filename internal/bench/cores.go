@@ -45,11 +45,11 @@ func (a coreAssignment) pinLoadGenerator() error {
 
 // ReserveCores returns the CPUs that a local cluster of coreCount cores would get, and permanently
 // restricts the calling process to the others.
-func ReserveCores(coreCount int) ([]int, error) {
+func ReserveCores(coreCount int) (clusterCPUs, otherCPUs []int, err error) {
 	cpus, err := listUsableCPUs()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	cores := assignCores(cpus, coreCount)
-	return cores.clusterCPUs, cores.pinLoadGenerator()
+	return cores.clusterCPUs, cores.generatorCPUs, cores.pinLoadGenerator()
 }

@@ -114,12 +114,8 @@ func (c *Cluster) startNode(node int, fail context.CancelCauseFunc) error {
 			return err
 		}
 	}
-	var cpus []string
-	for _, cpu := range c.config.CPUs {
-		cpus = append(cpus, strconv.Itoa(cpu))
-	}
 	// Each of these programs replaces itself with the next, so the process becomes the JVM.
-	command := exec.Command("setpriv", append(arguments, "taskset", "--cpu-list", strings.Join(cpus, ","),
+	command := exec.Command("setpriv", append(arguments, "taskset", "--cpu-list", formatCPUList(c.config.CPUs),
 		filepath.Join(c.config.Installation.GetHome(), "bin", "opensearch"))...)
 	command.Dir = directory
 	command.Env = []string{"PATH=" + os.Getenv("PATH"), "OPENSEARCH_JAVA_HOME=" + c.config.Installation.GetJavaHome(),
@@ -159,6 +155,8 @@ func (c *Cluster) writeConfiguration(node int, directory string) error {
 	}
 	options = fmt.Appendf(options, "\n-Xms%dg\n-Xmx%[1]dg\n-XX:+AlwaysPreTouch\n-XX:+UseTransparentHugePages\n-XX:ActiveProcessorCount=%d\n",
 		c.config.HeapGiB, c.config.ProcessorCount)
+	// MoveCompilerThreads needs them to exist from the start.
+	options = append(options, "-XX:-UseDynamicNumberOfCompilerThreads\n"...)
 
 	configDirectory, temporaryDirectory := filepath.Join(directory, "config"), filepath.Join(directory, "tmp")
 	err = errors.Join(
@@ -195,6 +193,9 @@ cluster.routing.rebalance.enable: none
 indices.recovery.max_bytes_per_sec: 0
 indices.recovery.max_concurrent_file_chunks: 5
 indices.memory.index_buffer_size: 30%%
+task_resource_tracking.enabled: false
+search_backpressure.mode: disabled
+search.concurrent_segment_search.mode: none
 `, filepath.Base(c.directory), names[node], directory, c.config.getHTTPPort(node), c.config.getTransportPort(node),
 		strings.Join(addresses, ", "), strings.Join(names, ", "))
 }

@@ -35,6 +35,10 @@ type IndexConfig struct {
 	MergesAfterReindex bool
 	// UsesPlainAnalysis leaves only the tokenizer, lowercasing and the stemmer in the second index.
 	UsesPlainAnalysis bool
+	// UsesRequestCache caches the result of every search until the next refresh.
+	UsesRequestCache bool
+	// ExtraSettings are added to those of every index.
+	ExtraSettings map[string]string
 }
 
 // buildAnalyzer returns the counterpart of the initial scheme's analyzer or of the benchmark scheme's.
@@ -85,6 +89,9 @@ func (c *IndexConfig) buildDefinition(isInitial bool) object {
 	}
 	if c.UsesSegmentReplication {
 		settings["replication.type"] = "SEGMENT"
+	}
+	for name, value := range c.ExtraSettings {
+		settings[name] = value
 	}
 	keyword, body := object{"type": "keyword", "doc_values": false}, object{"type": "text"}
 	if c.HasTermVectors {

@@ -19,12 +19,14 @@ const (
 	maxHighlightedPhrases = 16
 )
 
-// buildHighlight uses the default, unified highlighter only without term vectors: its search for
-// sentence boundaries costs several times as much as the rest of a query.
+// buildHighlight uses the default, unified highlighter only without term vectors, and then for a
+// snippet of one word: its search for sentence boundaries costs several times the rest of a query.
 func (c *IndexConfig) buildHighlight() object {
 	body := object{"number_of_fragments": 1, "fragment_size": snippetLength}
 	if c.HasTermVectors {
 		body["type"], body["phrase_limit"] = "fvh", maxHighlightedPhrases
+	} else {
+		body["boundary_scanner"] = "word"
 	}
 	return object{"fields": object{"body": body}}
 }
@@ -97,6 +99,9 @@ func (g *Gateway) handleSearch(request *http.Request) (any, error) {
 	response := client.SearchResponse{Generation: cmp.Or(search.Generation, g.getRoute().Active)}
 	var found searchResponse
 	path := "/" + cmp.Or(search.Generation, aliasName) + "/_search?preference=_local&routing=" + url.QueryEscape(org)
+	if g.config.UsesRequestCache {
+		path += "&request_cache=true"
+	}
 	err = g.rest.call(request.Context(), http.MethodPost, path, object{
 		"from": offset, "size": search.Limit, "track_total_hits": false, "_source": []string{"title", "version"},
 		"query":     buildQuery(org, &search, g.state.listPrincipals(org, search.User)),
