@@ -137,8 +137,9 @@ type Config struct {
 	// Progress receives a line of text for each step and about every two seconds.
 	Progress io.Writer
 
-	// spareNodeCount is set by the benchmark itself.
-	spareNodeCount int
+	// These are set by the benchmark itself.
+	spareNodeCount    int
+	orgDocumentCounts []int
 }
 
 func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }

@@ -113,6 +113,7 @@ func (e *environment) describeCorpus() (history.Corpus, error) {
 	profile := e.config.Profile
 	config := &corpus.Config{Seed: e.config.Seed, DocumentCount: profile.DocumentCount, OrgCount: profile.OrgCount, MeanBytes: e.config.MeanDocumentBytes}
 	config.Style, config.MaxBytes = e.config.TextStyle, min(max(corpus.DefaultMaxBytes, 4*config.MeanBytes), maxBodyBytes)
+	config.OrgDocumentCounts = e.config.orgDocumentCounts
 	if profile.HasShortDocuments {
 		// The title and the workload's markers add about 55 bytes to the body.
 		config.MeanBytes, config.SizeSigma, config.MinBytes, config.MaxBytes = 70, 0.5, 20, 120

@@ -64,8 +64,8 @@ type servingRun struct {
 	coreCount int
 }
 
-// runServing calls measure with a started cluster, checks the history and fills in result. Like
-// RunRebuild, it permanently restricts the calling process to the load generator's cores.
+// runServing calls measure with a started cluster, checks the history unless measure has, and fills
+// in result. Like RunRebuild, it permanently restricts the calling process to the load generator's cores.
 func runServing(ctx context.Context, config Config, result *ServingResult, measure func(context.Context, *servingRun) error) error {
 	cores, err := config.planCores()
 	if err != nil {
@@ -83,7 +83,9 @@ func runServing(ctx context.Context, config Config, result *ServingResult, measu
 		if run.monitor != nil && run.monitor.err != nil {
 			return fmt.Errorf("measure CPU time: %w", run.monitor.err)
 		}
-		result.Report, err = e.checkHistory(ctx)
+		if result.Report == nil {
+			result.Report, err = e.checkHistory(ctx)
+		}
 		return err
 	})
 }

@@ -38,12 +38,20 @@ func TestWriteBenchmarkReadsItsWritesBack(t *testing.T) {
 func TestLatencyBenchmarkFillsEveryCell(t *testing.T) {
 	var result bench.LatencyResult
 	runServingBenchmark(t, "latencies --queries=3", &result)
-	if len(result.Cells) == 0 || len(result.Cells)%15 != 0 {
-		t.Errorf("%d cells, expected 15 for each organization", len(result.Cells))
+	if len(result.Cells) != 40 {
+		t.Errorf("%d cells, expected 20 for each of 2 organizations", len(result.Cells))
 	}
+	// The second organization has no public documents.
+	privateHitCount := 0.0
 	for _, cell := range result.Cells {
+		if cell.DocumentCount == 60 && cell.Searcher == "agent in 50 groups" {
+			privateHitCount += cell.MeanHitCount
+		}
 		if cell.Latency.Count != 3 || cell.Latency.P50 <= 0 {
 			t.Errorf("cell %+v, expected 3 latencies", cell)
 		}
+	}
+	if privateHitCount == 0 {
+		t.Error("the agent in 50 groups found nothing, expected its memberships to grant access")
 	}
 }

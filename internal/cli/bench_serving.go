@@ -54,13 +54,17 @@ func newBenchLatenciesCommand() *cobra.Command {
 		Short: "Tabulate query latency and CPU time by organization size, searcher and query shape",
 		Long: `Start a cluster, load a corpus, cut over to a second generation and run the live load. Then measure
 each cell of the table with two closed-loop clients, on the otherwise idle cluster and without the
-result cache.`,
+result cache. --documents is the size of the largest organization. Each further one has a tenth of
+the documents of the one before, down to 100 or fewer.`,
 	}
 	var f benchFlags
 	var queryCount int
 	f.attachRun(command, "serving", func(ctx context.Context) (benchResult, error) {
 		if err := checkPositiveFlags(command, "queries"); err != nil {
 			return nil, err
+		}
+		if command.Flags().Changed("organizations") {
+			return nil, newUsageError("--organizations does not apply: --documents sets the sizes of all organizations")
 		}
 		return bench.RunLatencies(ctx, f.config, queryCount)
 	})

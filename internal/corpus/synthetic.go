@@ -25,6 +25,9 @@ type Config struct {
 	// OrgCount is reduced to DocumentCount if it is greater. The size of the organization of rank
 	// r is proportional to 1/r, so the largest holds 17% of 200 organizations and 9% of 40,000.
 	OrgCount int
+	// OrgDocumentCounts, if set, lists the organizations' sizes, largest first. It replaces
+	// DocumentCount and OrgCount.
+	OrgDocumentCounts []int `json:",omitempty"`
 	// MeanBytes and SizeSigma are the mean and the shape of the log-normal body size, which is
 	// then clamped to between MinBytes and MaxBytes.
 	MeanBytes int
@@ -44,37 +47,40 @@ type syntheticSource struct {
 // NewSynthetic returns a Source that generates each document on demand, so its memory does not
 // depend on config.DocumentCount.
 func NewSynthetic(config Config) Source {
-	config.OrgCount = min(cmp.Or(config.OrgCount, DefaultOrgCount), config.DocumentCount)
 	config.MeanBytes = cmp.Or(config.MeanBytes, DefaultMeanBytes)
 	config.SizeSigma = cmp.Or(config.SizeSigma, DefaultSizeSigma)
 	config.MinBytes = cmp.Or(config.MinBytes, DefaultMinBytes)
 	config.MaxBytes = cmp.Or(config.MaxBytes, DefaultMaxBytes)
-	return &syntheticSource{config: config, orgs: buildZipfOrgs(config.OrgCount, config.DocumentCount)}
+	documentCounts := config.OrgDocumentCounts
+	if len(documentCounts) == 0 {
+		documentCounts = computeZipfSizes(min(cmp.Or(config.OrgCount, DefaultOrgCount), config.DocumentCount), config.DocumentCount)
+	}
+	orgs := make([]Org, len(documentCounts))
+	config.DocumentCount = 0
+	for i, count := range documentCounts {
+		orgs[i] = Org{Name: fmt.Sprintf("org-%05d", i), FirstDocument: config.DocumentCount, DocumentCount: count}
+		config.DocumentCount += count
+	}
+	return &syntheticSource{config: config, orgs: orgs}
 }
 
-// buildZipfOrgs gives each organization one document and divides the others in proportion to
+// computeZipfSizes gives each organization one document and divides the others in proportion to
 // 1/rank. The remainder goes to the first ranks, which keeps the sizes non-increasing.
-func buildZipfOrgs(orgCount, documentCount int) []Org {
+func computeZipfSizes(orgCount, documentCount int) []int {
 	harmonicSum := 0.0
 	for rank := 1; rank <= orgCount; rank++ {
 		harmonicSum += 1 / float64(rank)
 	}
-	orgs := make([]Org, orgCount)
+	sizes := make([]int, orgCount)
 	remainder := documentCount
-	for i := range orgs {
-		orgs[i].Name = fmt.Sprintf("org-%05d", i)
-		orgs[i].DocumentCount = 1 + int(float64(documentCount-orgCount)/(harmonicSum*float64(i+1)))
-		remainder -= orgs[i].DocumentCount
+	for i := range sizes {
+		sizes[i] = 1 + int(float64(documentCount-orgCount)/(harmonicSum*float64(i+1)))
+		remainder -= sizes[i]
 	}
-	nextDocument := 0
-	for i := range orgs {
-		if i < remainder {
-			orgs[i].DocumentCount++
-		}
-		orgs[i].FirstDocument = nextDocument
-		nextDocument += orgs[i].DocumentCount
+	for i := range min(remainder, orgCount) {
+		sizes[i]++
 	}
-	return orgs
+	return sizes
 }
 
 func (s *syntheticSource) GetDocumentCount() int { return s.config.DocumentCount }

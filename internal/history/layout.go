@@ -113,6 +113,22 @@ func (o *OrgLayout) BuildMemberships() []MembershipSlot {
 	return slots
 }
 
+// ListGroups returns count groups: "staff", "employees", whole departments with their teams, and, if
+// the organization has too few, groups that no ACL names. A member of all of them is in no other.
+func (o *OrgLayout) ListGroups(count int) []string {
+	groups := []string{staffGroup, employeesGroup}
+	for team := range o.teamCount {
+		if team%teamsPerDepartment == 0 {
+			groups = append(groups, getDepartmentName(team/teamsPerDepartment))
+		}
+		groups = append(groups, getTeamName(team))
+	}
+	for len(groups) < count {
+		groups = append(groups, "list-"+strconv.Itoa(len(groups)))
+	}
+	return groups[:count]
+}
+
 // ACLPlan is one version of a document's ACL, before it is spelled out.
 type ACLPlan struct {
 	version int64
