@@ -34,7 +34,7 @@ func (d *Dispatcher) assignTargets(targets []Target) ([]assignment, error) {
 		if err != nil {
 			return nil, err
 		}
-		node := d.chooseFirstNode(replicas, targets[index].NodeID, assignments)
+		node := d.chooseFirstNode(replicas, targets[index], assignments)
 		if open := findOpenAssignment(assignments, node.ID); open != nil {
 			open.indexes = append(open.indexes, index)
 		} else {
@@ -44,11 +44,12 @@ func (d *Dispatcher) assignTargets(targets []Target) ([]assignment, error) {
 	return assignments, nil
 }
 
-func (d *Dispatcher) chooseFirstNode(replicas []clustermap.Node, preferredID clustermap.NodeID, assignments []assignment) clustermap.Node {
-	if index := slices.IndexFunc(replicas, func(node clustermap.Node) bool { return node.ID == preferredID }); index >= 0 && !d.getPeer(preferredID).suspected.Load() {
+func (d *Dispatcher) chooseFirstNode(replicas []clustermap.Node, target Target, assignments []assignment) clustermap.Node {
+	if index := slices.IndexFunc(replicas, func(node clustermap.Node) bool { return node.ID == target.NodeID }); index >= 0 && !d.getPeer(target.NodeID).suspected.Load() {
 		return replicas[index]
 	}
-	best, _ := d.chooseNode(replicas, nil, nil)
+	// A leader's read barrier takes four messages, and a follower's two.
+	best, _ := d.chooseNode(replicas, nil, nil, d.findLeaderAmong(target.PartitionID, replicas).ID)
 	if len(assignments) == 0 {
 		return best
 	}
