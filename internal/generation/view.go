@@ -55,6 +55,17 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 	}
 }
 
+// PinViewFrom is PinView for a caller that accepts any catalog from minRevision on, unless that is 0.
+// It need not wait for the indexing of later changes.
+func (g *Generation) PinViewFrom(ctx context.Context, orgName string, minRevision keyspace.Timestamp, maxWait time.Duration) (View, error) {
+	if org := g.catalog.GetOrg(orgName); org != nil && minRevision != 0 {
+		if published := g.getTracker(org).published.Load(); published.exactView != nil && published.exactView.Revision >= minRevision {
+			return View{Catalog: published.exactView, Index: published.index}, nil
+		}
+	}
+	return g.PinView(ctx, orgName, maxWait)
+}
+
 func (t *tracker) pinStaleView() (View, error) {
 	t.mutex.Lock()
 	index, backlog := t.published.Load().index, t.subscription.GetBacklog()

@@ -1471,8 +1471,10 @@ type PartitionRead struct {
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// If not 0, a replica that has applied this log index answers without a read barrier.
 	MinAppliedIndex uint64 `protobuf:"varint,2,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If not 0, the revision of the answer that gave min_applied_index. Any view from there on will do.
+	MinRevision   uint64 `protobuf:"fixed64,3,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionRead) Reset() {
@@ -1515,6 +1517,13 @@ func (x *PartitionRead) GetPartitionId() uint32 {
 func (x *PartitionRead) GetMinAppliedIndex() uint64 {
 	if x != nil {
 		return x.MinAppliedIndex
+	}
+	return 0
+}
+
+func (x *PartitionRead) GetMinRevision() uint64 {
+	if x != nil {
+		return x.MinRevision
 	}
 	return 0
 }
@@ -2953,10 +2962,11 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\x06R\vaclRevision\x12 \n" +
 	"\fhas_no_match\x18\v \x01(\bR\n" +
 	"hasNoMatch\x12\x14\n" +
-	"\x05total\x182 \x01(\x04R\x05total\"^\n" +
+	"\x05total\x182 \x01(\x04R\x05total\"\x81\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12*\n" +
-	"\x11min_applied_index\x18\x02 \x01(\x04R\x0fminAppliedIndex\"\x8b\x01\n" +
+	"\x11min_applied_index\x18\x02 \x01(\x04R\x0fminAppliedIndex\x12!\n" +
+	"\fmin_revision\x18\x03 \x01(\x06R\vminRevision\"\x8b\x01\n" +
 	"\x17SearchPartitionsRequest\x123\n" +
 	"\x06search\x18\x01 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x12;\n" +
 	"\n" +

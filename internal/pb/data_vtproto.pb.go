@@ -431,6 +431,7 @@ func (m *PartitionRead) CloneVT() *PartitionRead {
 	r := new(PartitionRead)
 	r.PartitionId = m.PartitionId
 	r.MinAppliedIndex = m.MinAppliedIndex
+	r.MinRevision = m.MinRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1488,6 +1489,9 @@ func (this *PartitionRead) EqualVT(that *PartitionRead) bool {
 		return false
 	}
 	if this.MinAppliedIndex != that.MinAppliedIndex {
+		return false
+	}
+	if this.MinRevision != that.MinRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3421,6 +3425,12 @@ func (m *PartitionRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinRevision != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinRevision))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.MinAppliedIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAppliedIndex))
 		i--
@@ -5083,6 +5093,9 @@ func (m *PartitionRead) SizeVT() (n int) {
 	}
 	if m.MinAppliedIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAppliedIndex))
+	}
+	if m.MinRevision != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8681,6 +8694,16 @@ func (m *PartitionRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinRevision", wireType)
+			}
+			m.MinRevision = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MinRevision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

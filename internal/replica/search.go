@@ -37,7 +37,7 @@ func (s *Service) searchPartition(ctx context.Context, read *pb.PartitionRead, r
 			return nil, err
 		}
 		r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(request.Org) })
-		view, err := g.PinView(ctx, request.Org, max(maxFreshnessWait, splitFreshnessWait-time.Since(current.splitTime)))
+		view, err := g.PinViewFrom(ctx, request.Org, keyspace.Timestamp(read.MinRevision), max(maxFreshnessWait, splitFreshnessWait-time.Since(current.splitTime)))
 		if errors.Is(err, generation.ErrCatchingUp) {
 			return nil, apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", g.GetSettings().Name, r.id)
 		} else if err != nil {

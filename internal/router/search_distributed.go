@@ -127,7 +127,7 @@ func (d *distributedSearch) resolveUser(ctx context.Context) (*pb.Principals, er
 func (d *distributedSearch) searchParts(ctx context.Context, parts []*searchPart, request *pb.SearchRequest) error {
 	targets, reads := listTargets(parts), make([]pb.PartitionRead, len(parts))
 	for i, part := range parts {
-		reads[i].PartitionId, reads[i].MinAppliedIndex = uint32(part.partition.ID), part.minAppliedIndex
+		reads[i].PartitionId, reads[i].MinAppliedIndex, reads[i].MinRevision = uint32(part.partition.ID), part.minAppliedIndex, part.reply.GetRevision()
 	}
 	isFresh := func(answer *pb.PartitionAnswer) bool { return !answer.GetResponse().GetStale() }
 	answers, err := dispatch.CallReplicas(ctx, d.server.dispatcher, targets, isFresh,

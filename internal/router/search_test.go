@@ -177,7 +177,9 @@ func TestNewMembershipsNeverMeetOldACLs(t *testing.T) {
 	}
 	m.onRead = func(read *pb.PartitionRead) uint64 {
 		if countCall(); read.MinAppliedIndex == 0 {
-			barrierCount++
+			if barrierCount++; read.MinRevision != 0 {
+				t.Errorf("a read behind a barrier accepts the old revision %d", read.MinRevision)
+			}
 		}
 		readIndex = cmp.Or(read.MinAppliedIndex, committedIndex)
 		return readIndex
