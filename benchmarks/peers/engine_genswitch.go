@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -22,6 +23,8 @@ const (
 		"chunker": {"type": "document"}, "scorer": {"type": "bm25"}}`
 	batchTextBytes = 16 << 20
 	hitLimit       = 10
+	// queryWarmUpTime precedes the measurement of each type, as on the Lucene side.
+	queryWarmUpTime = 5 * time.Second
 )
 
 // batch holds consecutive documents of one organization.
@@ -72,11 +75,7 @@ func (r *engineRun) measureGenswitch(ctx context.Context) (string, error) {
 		return fmt.Sprintf("mb_per_cpu_second=%.1f size_ratio=%.3f",
 			float64(textBytes)/bytesPerMegabyte/cpuTime.Seconds(), float64(file.GetSize())/float64(textBytes)), nil
 	}
-	views, err := buildViews(entries)
-	if err != nil {
-		return "", err
-	}
-	return r.measureQueries(ctx, scheme, views)
+	return r.measureQueries(ctx, scheme, buildIndexes(entries))
 }
 
 // readBatches leaves out the titles, as the Lucene side does.
@@ -115,8 +114,8 @@ func buildSegments(scheme *analysis.Scheme, batches []*batch) []segment.Entry {
 	return entries
 }
 
-// buildViews returns a view of each organization, after the merges that a node would run.
-func buildViews(entries []segment.Entry) (map[string]*search.View, error) {
+// buildIndexes returns the index of each organization.
+func buildIndexes(entries []segment.Entry) map[string]*search.Index {
 	indexes, nextOrdinals := map[string]*search.Index{}, map[string]search.Ordinal{}
 	for _, entry := range entries {
 		if indexes[entry.Org] == nil {
@@ -129,17 +128,20 @@ func buildViews(entries []segment.Entry) (map[string]*search.View, error) {
 		}
 		indexes[entry.Org].Add(entry.Segment, ordinals)
 	}
-	views := map[string]*search.View{}
-	for org, index := range indexes {
+	return indexes
+}
+
+// runMerges runs the merges that a node would.
+func runMerges(indexes map[string]*search.Index) error {
+	for _, index := range indexes {
 		for merge := index.PlanMerge(); merge != nil; merge = index.PlanMerge() {
 			if err := merge.Run(); err != nil {
-				return nil, err
+				return err
 			}
 			index.FinishMerge(merge)
 		}
-		views[org] = index.GetView()
 	}
-	return views, nil
+	return nil
 }
 
 func executeQuery(ctx context.Context, scheme *analysis.Scheme, view *search.View, q engineQuery) (hitCount int, err error) {
@@ -156,15 +158,14 @@ func executeQuery(ctx context.Context, scheme *analysis.Scheme, view *search.Vie
 	return len(hits), err
 }
 
-func (r *engineRun) measureQueries(ctx context.Context, scheme *analysis.Scheme, views map[string]*search.View) (string, error) {
-	runtime.GC()
+func (r *engineRun) measureQueries(ctx context.Context, scheme *analysis.Scheme, indexes map[string]*search.Index) (string, error) {
 	var figures []string
 	for _, queryType := range queryTypes {
 		queries := slices.DeleteFunc(slices.Clone(r.queries), func(q engineQuery) bool { return q.Type != queryType })
 		var queryCount, hitCount float64
 		runPass := func() error {
 			for _, query := range queries {
-				count, err := executeQuery(ctx, scheme, views[query.Org], query)
+				count, err := executeQuery(ctx, scheme, indexes[query.Org].GetView(), query)
 				if err != nil {
 					return err
 				}
@@ -172,10 +173,12 @@ func (r *engineRun) measureQueries(ctx context.Context, scheme *analysis.Scheme,
 			}
 			return nil
 		}
-		// The first pass verifies the segments and maps their pages.
-		if err := runPass(); err != nil {
-			return "", err
+		for start := time.Now(); time.Since(start) < queryWarmUpTime; {
+			if err := errors.Join(runPass(), runMerges(indexes)); err != nil {
+				return "", err
+			}
 		}
+		runtime.GC()
 		queryCount, hitCount = 0, 0
 		var cpuTime time.Duration
 		for cpuTime < minQueryCPUTime {

@@ -41,6 +41,13 @@ func (t *tracker) startMerges() {
 	}
 }
 
+// startMergesForQueries covers an organization that is searched but not edited, and so has no rounds.
+func (t *tracker) startMergesForQueries() {
+	if published := t.published.Load(); published.isComplete && published.index.ClaimMergeCheck() {
+		t.generation.submitJob(job{mergeJob, t.startMerges})
+	}
+}
+
 func (t *tracker) runMerge(merge *search.Merge) (succeeded bool) {
 	g := t.generation
 	var file *segment.File

@@ -32,6 +32,7 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 		return View{Catalog: catalog.GetEmptyView(), Index: emptyIndex}, nil
 	}
 	t, current := g.getTracker(org), org.GetView()
+	t.startMergesForQueries()
 	var timeout <-chan time.Time
 	for isExpired := false; ; {
 		published := t.published.Load()

@@ -88,11 +88,21 @@ func BenchmarkLargeOrg(b *testing.B) {
 			})
 		}
 	}
-	for _, name := range []string{"mix", "word", "and", "or", "phrase", "paragraph", "administrator", "agent", "end-user"} {
-		b.Run(name, func(b *testing.B) {
-			measureCPURate(b, "queries", 1, func(i int) { searches[name][i%len(searches[name])]() })
-			b.ReportMetric(float64(len(searches[name]))/float64(len(searches["mix"])), "share")
-			b.ReportMetric(float64(len(view.segments)), "segments")
-		})
+	measureSearches := func(b *testing.B) {
+		for _, name := range []string{"mix", "word", "and", "or", "phrase", "paragraph", "administrator", "agent", "end-user"} {
+			b.Run(name, func(b *testing.B) {
+				measureCPURate(b, "queries", 1, func(i int) { searches[name][i%len(searches[name])]() })
+				b.ReportMetric(float64(len(searches[name]))/float64(len(searches["mix"])), "share")
+				b.ReportMetric(float64(len(view.segments)), "segments")
+			})
+		}
 	}
+	b.Run("built", measureSearches)
+	// As if 30,000 queries of three terms had run, with the edits of the live load among them.
+	for range 3000 {
+		view.lookups.count.Add(30)
+		c.applyEdit(b, builder, indexes, random)
+	}
+	view = indexes[0].GetView()
+	b.Run("searched", measureSearches)
 }

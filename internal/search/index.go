@@ -47,10 +47,12 @@ func (s *snapshot) isLive(document uint32) bool {
 // member is the current state of one segment of an Index.
 type member struct {
 	snapshot
-	live      segment.Counts
-	total     segment.Counts
-	isMerging bool
-	isCorrupt bool
+	live  segment.Counts
+	total segment.Counts
+	// firstLookupCount is the index's count of lookups when the segment was added.
+	firstLookupCount uint64
+	isMerging        bool
+	isCorrupt        bool
 	// tableError is the first failure to read the document table. live is wrong from then on.
 	tableError error
 }
@@ -84,10 +86,13 @@ type Index struct {
 	slots     []*member // nil elements are free; every member has a live document
 	locations locationTable
 	view      *View // nil after a change
+	lookups   *lookupCounter
+	// unpaidLookupCount is the last count of lookups at which no merge had paid for itself.
+	unpaidLookupCount uint64
 }
 
 // NewIndex returns an empty index.
-func NewIndex() *Index { return &Index{} }
+func NewIndex() *Index { return &Index{lookups: new(lookupCounter)} }
 
 // Add inserts s, whose document i has ordinals[i], or is dead if that is NoOrdinal. Each document
 // replaces any earlier one with its ordinal. Add does not retain ordinals.
@@ -163,7 +168,7 @@ func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
 // segments.
 func (x *Index) GetView() *View {
 	if x.view == nil {
-		x.view = &View{segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)), locations: x.locations.packed}
+		x.view = &View{segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)), locations: x.locations.packed, lookups: x.lookups}
 		for _, m := range x.slots {
 			if m != nil {
 				x.view.segments = append(x.view.segments, m.snapshot)
@@ -204,6 +209,7 @@ func (x *Index) attachMember(m *member) {
 		index, x.slots = len(x.slots), append(x.slots, nil)
 	}
 	x.slots[index], m.slot, x.view = m, uint32(index+1), nil
+	m.firstLookupCount = x.lookups.count.Load()
 }
 
 // detachMember frees m's slot, if it has one. No location may refer to the slot afterwards.

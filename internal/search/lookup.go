@@ -31,6 +31,7 @@ func (l *Lookup) readSegments(read func() error) error {
 			for i := range terms {
 				terms[i] = l.query.terms[i].text
 			}
+			l.view.lookups.count.Add(uint64(len(terms)))
 			finder := termFinderPool.Get().(*segment.TermFinder)
 			l.locations = finder.FindTerms(make([]segment.Term, 0, len(l.view.sources)*len(terms)), l.view.sources, terms)
 			termFinderPool.Put(finder)

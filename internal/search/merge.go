@@ -83,7 +83,7 @@ func (x *Index) PlanMerge() *Merge {
 		}
 	}
 	if sparse == nil {
-		return nil
+		return x.planPaidMerge()
 	}
 	merge := &Merge{}
 	merge.addInput(sparse)

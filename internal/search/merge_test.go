@@ -82,3 +82,28 @@ func TestChangesDuringMerge(t *testing.T) {
 		})
 	}
 }
+
+func TestQueriesMakeMergesDue(t *testing.T) {
+	scheme := mustParseScheme(t, analysis.InitialSchemeJSON)
+	index, builder, random := NewIndex(), segment.NewBuilder(scheme), rand.New(rand.NewPCG(1, 1))
+	for ordinal := range Ordinal(3) {
+		addDocuments(index, builder, random, ordinal)
+	}
+	view, query := index.GetView(), ParseQuery(scheme, "vpn token", true)
+	searchView(t, view, query, Options{Limit: 1})
+	if view.ClaimMergeCheck() || index.PlanMerge() != nil {
+		t.Fatal("a merge is due after one query, expected none")
+	}
+	for range lookupsPerMergeCheck / 2 {
+		searchView(t, view, query, Options{Limit: 1})
+	}
+	if first, second := view.ClaimMergeCheck(), view.ClaimMergeCheck(); !first || second {
+		t.Fatalf("ClaimMergeCheck=%t, then %t, expected true only once", first, second)
+	}
+	runMerges(t, index)
+	addDocuments(index, builder, random, 3)
+	runMerges(t, index)
+	if count := len(index.GetView().segments); count != 2 {
+		t.Errorf("segmentCount=%d, expected 2: the merged one, and the new one that no query has read", count)
+	}
+}

@@ -14,6 +14,7 @@ type View struct {
 	counts   segment.Counts     // of live documents
 	// locations is shared with the Index, which goes on changing it.
 	locations packedLocations
+	lookups   *lookupCounter // shared with the Index too
 	// tableError, if set, means that counts is wrong.
 	tableError error
 }
