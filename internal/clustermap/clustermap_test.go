@@ -2,8 +2,10 @@ package clustermap
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -58,6 +60,32 @@ func TestDecodeRefusesInvalidMaps(t *testing.T) {
 		damage(encoded)
 		if _, err := Decode(encoded); err == nil {
 			t.Errorf("%s: the map was accepted", name)
+		}
+	}
+}
+
+func TestNextMapSharesIndexesUnlessItsLayoutChanged(t *testing.T) {
+	base, err := Decode(buildTestMap(1, "a", "b"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, change := range map[string]func(*pb.ClusterMap){
+		"route":     func(m *pb.ClusterMap) { m.Configuration = &pb.Configuration{Revision: 2} },
+		"address":   func(m *pb.ClusterMap) { m.Nodes[0].Address = "c" },
+		"control":   func(m *pb.ClusterMap) { m.Control.NodeIds = []uint64{2} },
+		"placement": func(m *pb.ClusterMap) { m.Partitions[1].Placement.NodeIds = []uint64{2} },
+	} {
+		changed := base.Encoded.CloneVT()
+		changed.Version++
+		change(changed)
+		applied, applyErr := ApplyDelta(base.Encoded, ComputeDelta(base.Encoded, changed))
+		expected, expectedErr := Decode(applied)
+		actual, actualErr := base.decodeNext(applied)
+		if err := errors.Join(applyErr, expectedErr, actualErr); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("%s: the map is %+v, expected %+v (error %v)", name, actual, expected, err)
+		}
+		if isShared := actual.Partitions[0] == base.Partitions[0]; isShared != (name == "route") {
+			t.Errorf("%s: sharing of the partitions is %t", name, isShared)
 		}
 	}
 }

@@ -101,6 +101,17 @@ func Decode(encoded *pb.ClusterMap) (*Map, error) {
 	return m, nil
 }
 
+// decodeNext is Decode for a later version of m. If only the plain fields differ, as after a change of
+// the route, the result shares the indexes of m. ApplyDelta keeps the addresses of unchanged elements.
+func (m *Map) decodeNext(encoded *pb.ClusterMap) (*Map, error) {
+	if m == nil || encoded.GetControl() != m.Encoded.Control || !slices.Equal(encoded.Nodes, m.Encoded.Nodes) || !slices.Equal(encoded.Partitions, m.Encoded.Partitions) {
+		return Decode(encoded)
+	}
+	next := *m
+	next.Version, next.Configuration, next.Encoded = encoded.Version, encoded.Configuration, encoded
+	return &next, nil
+}
+
 func (m *Map) addGroup(id keyspace.PartitionID, placement *pb.Placement) (*Partition, error) {
 	if len(placement.GetNodeIds()) == 0 || m.groupsByID[id] != nil {
 		return nil, fmt.Errorf("cluster map version %d: group %d is repeated or has no replica", m.Version, id)

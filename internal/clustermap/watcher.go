@@ -83,7 +83,7 @@ func (w *Watcher) WaitForMap(ctx context.Context, afterVersion uint64) (*Map, er
 // OfferMap adopts a committed map if it is newer than the current one. It refuses a map that is
 // invalid or belongs to another cluster.
 func (w *Watcher) OfferMap(encoded *pb.ClusterMap) error {
-	offered, err := Decode(encoded)
+	offered, err := w.GetMap().decodeNext(encoded)
 	if err != nil {
 		return err
 	}
