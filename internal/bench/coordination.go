@@ -16,8 +16,12 @@ import (
 	"github.com/genswitch/genswitch/internal/localcluster"
 )
 
-// switchCount is the number of gates and of rollbacks that are timed.
-const switchCount = 5
+const (
+	// switchCount is the number of gates and of rollbacks that are timed.
+	switchCount = 5
+	// settleDuration separates the calls, so that each finds the groups quiescent.
+	settleDuration = time.Second
+)
 
 // IdleUsage is what a set of processes uses without requests.
 type IdleUsage struct {
@@ -29,18 +33,31 @@ type IdleUsage struct {
 	AnonymousBytes uint64 `json:"anonymous_bytes"`
 }
 
+// CallCost is what all processes use from the start of one call until settleDuration after its end, on average.
+type CallCost struct {
+	CPUSeconds float64 `json:"cpu_seconds"`
+	// Bytes and Writes count all write system calls, to sockets and to files.
+	Bytes  float64 `json:"bytes"`
+	Writes float64 `json:"writes"`
+	// Seconds is the length of that period, in which the processes also have their idle usage.
+	Seconds float64 `json:"seconds"`
+}
+
 // CoordinationResult is the outcome of RunCoordination. Lists of durations are sorted.
 type CoordinationResult struct {
 	Profile Profile   `json:"profile"`
 	Nodes   IdleUsage `json:"idle_nodes"`
 	// Controller is the node that leads the control group. Nodes includes it.
-	Controller IdleUsage       `json:"idle_controller"`
-	Routers    IdleUsage       `json:"idle_routers"`
-	Status     time.Duration   `json:"status_ns"`
-	Build      time.Duration   `json:"build_ns"`
-	Gates      []time.Duration `json:"gates_ns"`
-	Cutovers   []time.Duration `json:"cutovers_ns"`
-	Rollbacks  []time.Duration `json:"rollbacks_ns"`
+	Controller   IdleUsage       `json:"idle_controller"`
+	Routers      IdleUsage       `json:"idle_routers"`
+	Status       time.Duration   `json:"status_ns"`
+	Build        time.Duration   `json:"build_ns"`
+	Gates        []time.Duration `json:"gates_ns"`
+	Cutovers     []time.Duration `json:"cutovers_ns"`
+	Rollbacks    []time.Duration `json:"rollbacks_ns"`
+	GateCost     CallCost        `json:"gate_cost"`
+	CutoverCost  CallCost        `json:"cutover_cost"`
+	RollbackCost CallCost        `json:"rollback_cost"`
 	// Failovers maps what happened to one idle node to the time until every partition took a record.
 	Failovers map[string]time.Duration `json:"failovers_ns"`
 }
@@ -90,27 +107,36 @@ func (r *CoordinationResult) measureSwitches(ctx context.Context, e *environment
 	}
 	e.progress.printStep("Building %s, and timing %d gates, cutovers and rollbacks", newGeneration, switchCount)
 	r.Build, err = measureDuration(func() error { return e.buildGeneration(ctx, newGeneration, nil) })
-	// Each call finds the groups quiescent.
-	addSample := func(samples *[]time.Duration, action func() error) {
-		if err == nil {
-			err = ctxtime.Sleep(ctx, time.Second)
+	if err == nil {
+		err = ctxtime.Sleep(ctx, settleDuration)
+	}
+	addSample := func(samples *[]time.Duration, cost *CallCost, action func() error) {
+		if err != nil {
+			return
 		}
-		if err == nil {
-			var duration time.Duration
-			duration, err = measureDuration(action)
-			*samples = slices.Sorted(slices.Values(append(*samples, duration)))
+		before, beforeErr := readCounters(e.cluster.GetProcesses())
+		duration, actionErr := measureDuration(action)
+		sleepErr := ctxtime.Sleep(ctx, settleDuration)
+		after, afterErr := readCounters(e.cluster.GetProcesses())
+		err = errors.Join(beforeErr, actionErr, sleepErr, afterErr)
+		*samples = slices.Sorted(slices.Values(append(*samples, duration)))
+		cost.Seconds += (duration + settleDuration).Seconds() / switchCount
+		for process, counters := range after {
+			cost.CPUSeconds += convertTicks(uint(counters.ticks-before[process].ticks)).Seconds() / switchCount
+			cost.Bytes += float64(counters.writtenBytes-before[process].writtenBytes) / switchCount
+			cost.Writes += float64(counters.writeCount-before[process].writeCount) / switchCount
 		}
 	}
 	for range switchCount {
-		addSample(&r.Gates, func() error {
+		addSample(&r.Gates, &r.GateCost, func() error {
 			verification, err := e.client.VerifyGeneration(ctx, newGeneration)
 			if err == nil && !verification.Passed {
 				err = fmt.Errorf("the gate failed: %+v", verification.Checks)
 			}
 			return err
 		})
-		addSample(&r.Cutovers, func() error { return e.workload.CutOver(ctx, newGeneration) })
-		addSample(&r.Rollbacks, func() error { return e.workload.RollBack(ctx, newGeneration) })
+		addSample(&r.Cutovers, &r.CutoverCost, func() error { return e.workload.CutOver(ctx, newGeneration) })
+		addSample(&r.Rollbacks, &r.RollbackCost, func() error { return e.workload.RollBack(ctx, newGeneration) })
 	}
 	return err
 }
@@ -204,10 +230,17 @@ func (r *CoordinationResult) WriteText(w io.Writer) error {
 		text += fmt.Sprintf("%s\t%.3f\t%.1f\t%.0f\t%s\n", []string{"All nodes", "The controller's node", "All routers"}[i],
 			usage.Cores, usage.BytesPerSecond/1000, usage.WritesPerSecond, formatMegabytes(usage.AnonymousBytes))
 	}
-	text += "\nCall\tMedian\tSlowest\n"
+	text += "\nCall\tMedian\tSlowest\tCPU above idle\tWritten\tWrites\n"
+	costs := []CallCost{r.GateCost, r.CutoverCost, r.RollbackCost}
 	for i, samples := range [][]time.Duration{r.Gates, r.Cutovers, r.Rollbacks, {r.Build}, {r.Status}} {
-		text += fmt.Sprintf("%s\t%s\t%s\n", []string{"Gate", "Cutover", "Rollback", "Create to ready", "Cluster status"}[i],
+		text += fmt.Sprintf("%s\t%s\t%s", []string{"Gate", "Cutover", "Rollback", "Create to ready", "Cluster status"}[i],
 			formatDuration(samples[len(samples)/2]), formatDuration(slices.Max(samples)))
+		if i < len(costs) {
+			cost := costs[i]
+			text += fmt.Sprintf("\t%.2f s\t%.1f MB\t%.0f", cost.CPUSeconds-cost.Seconds*(r.Nodes.Cores+r.Routers.Cores),
+				(cost.Bytes-cost.Seconds*(r.Nodes.BytesPerSecond+r.Routers.BytesPerSecond))/1e6, cost.Writes-cost.Seconds*(r.Nodes.WritesPerSecond+r.Routers.WritesPerSecond))
+		}
+		text += "\n"
 	}
 	text += "\nSignal to one node\tUntil all partitions have taken a record\n"
 	for _, name := range failoverNames {
