@@ -15,11 +15,13 @@ import (
 // FirstMapVersion is the version of a new cluster's map, and of all its placements.
 const FirstMapVersion = 1
 
+// maxPartitionCount is the largest count for which BenchmarkController finds a round of the gate well within maxGateLag.
+const maxPartitionCount = 100_000
+
 const (
 	defaultReplicaCount      = 3
 	defaultPartitionsPerNode = 4
 	maxControlSize           = 5
-	maxPartitionCount        = 1 << 14
 	firstGenerationID        = 1
 	firstGenerationName      = "g1"
 )

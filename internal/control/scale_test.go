@@ -80,14 +80,14 @@ func (n *simulatedNode) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Ge
 }
 
 // startSimulatedCluster returns a running controller, with the generation g2 ready.
-func startSimulatedCluster(b *testing.B, nodeCount int) *Service {
+func startSimulatedCluster(b *testing.B, nodeCount, partitionCount int) *Service {
 	requireNoError := func(err error) {
 		if err != nil {
 			b.Fatal(err)
 		}
 	}
 	credentials := transporttest.CreateCredentials(b)
-	cluster := &simulatedCluster{configurations: make([]atomic.Pointer[pb.Configuration], simulatedPartitionsPerNode*nodeCount+1)}
+	cluster := &simulatedCluster{configurations: make([]atomic.Pointer[pb.Configuration], partitionCount+1)}
 	nodes, infos := make([]*simulatedNode, nodeCount), make([]*pb.NodeInfo, nodeCount)
 	for i := range nodes {
 		nodes[i] = &simulatedNode{simulatedCluster: cluster, id: uint64(i + 1)}
@@ -97,7 +97,7 @@ func startSimulatedCluster(b *testing.B, nodeCount int) *Service {
 			pb.RegisterBatchServer(server, NewBatchServer(nodes[i]))
 		})}
 	}
-	first, err := BuildFirstMap(infos, Layout{PartitionCount: simulatedPartitionsPerNode * nodeCount})
+	first, err := BuildFirstMap(infos, Layout{PartitionCount: partitionCount})
 	requireNoError(err)
 	log := &fakeLog{}
 	config := Config{GetLog: func() Log { return log }, Pool: transport.NewPool(credentials), Logger: slog.New(slog.DiscardHandler)}
@@ -149,9 +149,9 @@ func runWithCPUTime(b *testing.B, name string, operation func(*testing.B) error)
 }
 
 func BenchmarkController(b *testing.B) {
-	for _, nodeCount := range []int{125, 250, 500, 1000} {
-		b.Run(fmt.Sprint("nodes=", nodeCount), func(b *testing.B) {
-			service := startSimulatedCluster(b, nodeCount)
+	for _, size := range []struct{ nodeCount, partitionCount int }{{125, 2000}, {250, 4000}, {500, 8000}, {1000, 16000}, {1000, maxPartitionCount}} {
+		b.Run(fmt.Sprint("nodes=", size.nodeCount, ",partitions=", size.partitionCount), func(b *testing.B) {
+			service := startSimulatedCluster(b, size.nodeCount, size.partitionCount)
 			c := service.current.Load()
 			runWithCPUTime(b, "gate", func(b *testing.B) error {
 				result, err := service.VerifyGeneration(b.Context(), &pb.VerifyGenerationRequest{Name: "g2"})
