@@ -39,8 +39,8 @@ type Host struct {
 	writeCount atomic.Uint64
 	// isStopping is set by HandOverLeadership.
 	isStopping atomic.Bool
-	// tickDelay is a time.Duration; see recordTickDelay.
-	tickDelay atomic.Int64
+	// tickDelay and totalDelay are of type time.Duration; see recordTickDelay.
+	tickDelay, totalDelay atomic.Int64
 	// lowestClass is the lowest Class for which the disk has space.
 	lowestClass atomic.Int32
 	// isBehindMark means that Open found a mark that the log does not contain.

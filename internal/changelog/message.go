@@ -20,6 +20,7 @@ type peerState struct {
 	isCatchingUp     bool
 	isQuiescent      bool
 	tickDelay        time.Duration
+	lastHeartbeat    sentHeartbeat
 	// lowestClass is the lowest class for which the peer's disk has space.
 	lowestClass Class
 	// absentCount is the number of consecutive reports that the peer's node does not have it.
@@ -57,11 +58,13 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return
 	case (g.proof != nil || g.isEmpty()) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
 		return // This replica may lack entries that it acknowledged, or the group's initial state.
+	case messageType == raftpb.MsgHeartbeat && len(message.GetContext()) == 0 && !g.recordHeartbeat(g.getPeer(recipient)):
+		return
 	case messageType == raftpb.MsgAppResp && !message.GetReject():
 		// An append that only advances the commit index gets the previous response again. A lost
-		// response is still repeated, in a later tick.
+		// response is still repeated, after retryTicks.
 		peer, acknowledged := g.getPeer(recipient), entryID{message.GetTerm(), message.GetIndex()}
-		if peer.acknowledged == acknowledged && peer.acknowledgementTick == g.tick {
+		if peer.acknowledged == acknowledged && g.tick-peer.acknowledgementTick < retryTicks {
 			return
 		}
 		peer.acknowledged, peer.acknowledgementTick = acknowledged, g.tick
@@ -106,7 +109,8 @@ func (h *Host) receiveMessage(message *pb.RaftMessage) {
 			case *pb.RaftMessage_Reply:
 				group.receiveStateReply(sender, body.Reply)
 			case *pb.RaftMessage_MemberAbsent:
-				group.getPeer(sender).absentCount++
+				peer := group.getPeer(sender)
+				peer.absentCount, peer.lastHeartbeat.isUnanswered = peer.absentCount+1, false
 			case *pb.RaftMessage_Wake:
 				group.wakeReplica()
 			}
@@ -145,6 +149,9 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 			g.leaderContactTick = g.tick
 		}
 	case raftpb.MsgApp:
+		if isCurrentTerm {
+			g.leaderContactTick = g.tick
+		}
 		if len(body.Entries) > 0 && g.isApplyBacklogFull() {
 			return
 		}

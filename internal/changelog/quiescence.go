@@ -23,9 +23,18 @@ const (
 	// idleTicks without a write or a wake-up let a leader quiesce its group. It is short, so that a
 	// record in every partition costs one round of heartbeats each, not several.
 	idleTicks = 1
-	// suspicionTicks of a leader's silence wake the other groups that its node leads.
-	suspicionTicks = 2 * retryTicks
+	// maxHeartbeatTicks separate the heartbeats that recordHeartbeat delays. If the number of heartbeats
+	// grew with the latency, they would sustain an overload.
+	maxHeartbeatTicks = 3 * heartbeatTicks
+	// suspicionTicks of a leader's silence wake the group's voters, and the other groups that its node leads.
+	suspicionTicks = 2 * maxHeartbeatTicks
 )
+
+// sentHeartbeat describes a leader's periodic heartbeat to one peer.
+type sentHeartbeat struct {
+	tick                       int64
+	wasQuiescent, isUnanswered bool
+}
 
 // tickSchedule holds the groups that need the next tick.
 type tickSchedule struct {
@@ -63,11 +72,15 @@ func (h *Host) suspectNode(nodeID NodeID) {
 // runTicks sets no timer while all groups are quiescent.
 func (h *Host) runTicks() {
 	for {
+		idleStart := time.Now()
 		select {
 		case <-h.schedule.hasWork:
 		case <-h.context.Done():
 		}
 		start := time.Now()
+		if start.Sub(idleStart) > h.convertToDuration(electionTicks) {
+			h.tickDelay.Store(0) // The last burst of work says nothing about this one.
+		}
 		if !h.waitForTicks(1) {
 			return
 		}
@@ -161,7 +174,7 @@ func (g *Group) updateQuiescence() {
 		return
 	}
 	silentTicks := g.tick - g.leaderContactTick
-	if silentTicks == 0 || silentTicks%retryTicks != 0 {
+	if silentTicks == 0 || silentTicks%suspicionTicks != 0 {
 		return
 	}
 	g.wakeReplica()
@@ -183,6 +196,19 @@ func (g *Group) canQuiesceGroup() bool {
 	return isIdle
 }
 
+// recordHeartbeat reports whether a heartbeat that no read barrier waits for is due. It is delayed if the
+// last one is unanswered, if the peer is quiescent already, or if the group has just woken and may
+// soon quiesce again.
+func (g *Group) recordHeartbeat(peer *peerState) (isDue bool) {
+	last := &peer.lastHeartbeat
+	isDelayed := last.isUnanswered || g.isQuiescent && peer.isQuiescent || !g.isQuiescent && last.wasQuiescent
+	if isDelayed && g.tick-last.tick < maxHeartbeatTicks {
+		return false
+	}
+	*last = sentHeartbeat{tick: g.tick, wasQuiescent: g.isQuiescent, isUnanswered: true}
+	return true
+}
+
 // followQuiescence runs before Raft sees the message. Reads leave a group quiescent.
 func (g *Group) followQuiescence(peer *peerState, body *pb.RaftProtocolMessage) {
 	switch raftpb.MessageType(body.Type) {
@@ -191,7 +217,12 @@ func (g *Group) followQuiescence(peer *peerState, body *pb.RaftProtocolMessage) 
 		g.isQuiescent = body.IsQuiescent && body.Term == g.state.Term && body.Commit == g.state.LastIndex &&
 			g.proof == nil && g.isInitialized() && g.placement.mayContainNode(g.host.config.NodeID)
 	case raftpb.MsgHeartbeatResp:
-		peer.isQuiescent = body.IsQuiescent
+		peer.isQuiescent, peer.lastHeartbeat.isUnanswered = body.IsQuiescent, false
+	case raftpb.MsgApp:
+		// The heartbeat that quiesced this replica can overtake an append that only has the commit index.
+		if len(body.Entries) > 0 || body.Term != g.state.Term || body.Index > g.state.LastIndex {
+			g.wakeReplica()
+		}
 	case raftpb.MsgReadIndex, raftpb.MsgReadIndexResp:
 	default:
 		g.wakeReplica()

@@ -4,6 +4,10 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/pb"
 )
 
 // sumTicks returns the ticks that all running replicas have received, and whether any needs another.
@@ -114,4 +118,36 @@ func TestHandoverMovesEveryLeadershipAndKeepsItAway(t *testing.T) {
 	c.requireValues(1, c.appendValues(1, 1, 0), 0)
 	time.Sleep(observationPeriod)
 	c.waitUntilLedByOthers(0)
+}
+
+func TestHeartbeatsAreDelayedUnlessPeerNeedsThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		isQuiescent, isPeerQuiescent, wasQuiescent, isUnanswered bool
+		expectedTick                                             int64
+	}{
+		"awake":             {expectedTick: heartbeatTicks},
+		"quiescing":         {isQuiescent: true, wasQuiescent: true, expectedTick: heartbeatTicks},
+		"unanswered":        {isUnanswered: true, expectedTick: maxHeartbeatTicks},
+		"just woken":        {wasQuiescent: true, expectedTick: maxHeartbeatTicks},
+		"already quiescent": {isQuiescent: true, isPeerQuiescent: true, expectedTick: maxHeartbeatTicks},
+	} {
+		g := &Group{tick: heartbeatTicks, isQuiescent: test.isQuiescent}
+		peer := &peerState{isQuiescent: test.isPeerQuiescent, lastHeartbeat: sentHeartbeat{wasQuiescent: test.wasQuiescent, isUnanswered: test.isUnanswered}}
+		for g.tick < electionTicks && !g.recordHeartbeat(peer) {
+			g.tick += heartbeatTicks
+		}
+		if g.tick != test.expectedTick || !peer.lastHeartbeat.isUnanswered {
+			t.Errorf("%s: the heartbeat %+v was sent at tick %d, expected %d", name, peer.lastHeartbeat, g.tick, test.expectedTick)
+		}
+	}
+}
+
+func TestOvertakenCommitIndexLeavesFollowerQuiescent(t *testing.T) {
+	for expected, body := range map[bool]*pb.RaftProtocolMessage{true: {}, false: {Entries: []*pb.RaftEntry{{}}}} {
+		g := &Group{isQuiescent: true, state: &pb.RaftReplicaState{Term: 2, LastIndex: 5}}
+		body.Type, body.Term, body.Index = int32(raftpb.MsgApp), 2, 5
+		if g.followQuiescence(&peerState{}, body); g.isQuiescent != expected {
+			t.Errorf("after an append of %d entries, isQuiescent is %t", len(body.Entries), g.isQuiescent)
+		}
+	}
 }

@@ -13,12 +13,21 @@ const (
 	// The mean gives the last tick a weight of 1/tickDelayWindow. With maxTickDelay, one pause is not enough.
 	tickDelayWindow = 8
 	maxTickDelay    = 200 * time.Millisecond
+	// A node yields once the delays since it became slow add up to minTotalDelay. Transfers in a shorter
+	// burst of work, such as a record in every partition, would only lengthen it.
+	minTotalDelay = time.Second
 )
 
 // recordTickDelay must be called by one goroutine only.
 func (h *Host) recordTickDelay(delay time.Duration) {
+	delay = min(max(delay, 0), maxTickDelay)
 	mean := h.getTickDelay()
-	h.tickDelay.Store(int64(mean + (min(max(delay, 0), maxTickDelay)-mean)/tickDelayWindow))
+	mean += (delay - mean) / tickDelayWindow
+	if h.tickDelay.Store(int64(mean)); mean < slowTickDelay {
+		h.totalDelay.Store(0)
+	} else {
+		h.totalDelay.Add(int64(delay))
+	}
 }
 
 func (h *Host) getTickDelay() time.Duration { return time.Duration(h.tickDelay.Load()) }
@@ -31,12 +40,13 @@ func isMuchSlower(delay, otherDelay time.Duration) bool {
 // the preferred leader.
 func (g *Group) selectLeaderCandidates(voters []uint64) (candidates []uint64) {
 	ownDelay := g.host.getTickDelay()
+	isPersistent := time.Duration(g.host.totalDelay.Load()) >= minTotalDelay
 	for i, voter := range voters {
 		if memberID(voter) == g.memberID {
 			continue
 		}
 		// The factor of 2 keeps a node near the limit from losing and regaining its groups in turn.
-		if delay := g.getPeer(memberID(voter)).tickDelay; isMuchSlower(ownDelay, delay) || i == 0 && !isMuchSlower(2*delay, ownDelay) {
+		if delay := g.getPeer(memberID(voter)).tickDelay; isPersistent && isMuchSlower(ownDelay, delay) || i == 0 && !isMuchSlower(2*delay, ownDelay) {
 			candidates = append(candidates, voter)
 		}
 	}

@@ -1,6 +1,9 @@
 package changelog
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 	t.Parallel()
@@ -10,6 +13,7 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
 	c.waitUntil("the slow node has passed its leadership on", func() bool {
 		c.getHost(nodeA).tickDelay.Store(int64(maxTickDelay))
+		c.getHost(nodeA).totalDelay.Store(int64(minTotalDelay))
 		if group, _ := c.findReplica(nodeA, 1); group != nil {
 			group.update(group.wakeReplica)
 		}
@@ -17,4 +21,20 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 	})
 	c.waitUntil("the preferred leader leads again", func() bool { return c.getStatus(nodeA, 1).IsLeader })
 	c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
+}
+
+func TestOnlyPersistentDelayMakesLeaderYield(t *testing.T) {
+	g := &Group{host: &Host{}, memberID: 1, peers: map[memberID]*peerState{}}
+	for i, step := range []struct {
+		delay      time.Duration
+		tickCount  int
+		isYielding bool
+	}{{maxTickDelay, 4, false}, {0, 20, false}, {maxTickDelay, 4, false}, {maxTickDelay, 4, true}, {0, 20, false}} {
+		for range step.tickCount {
+			g.host.recordTickDelay(step.delay)
+		}
+		if candidates := g.selectLeaderCandidates([]uint64{1, 2}); len(candidates) > 0 != step.isYielding {
+			t.Errorf("step %d: candidates are %v at a mean delay of %s", i, candidates, g.host.getTickDelay())
+		}
+	}
 }

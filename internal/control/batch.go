@@ -14,12 +14,14 @@ import (
 )
 
 const (
-	// appendBatchTimeout is how long a node lets a slow partition hold back the others' results.
-	appendBatchTimeout = 500 * time.Millisecond
-	// The controller waits longer by appendBatchSlack, and by its own share of time for each partition.
-	// If its own delay made it give up, it would repeat every append alone and be slower still.
-	appendBatchSlack        = 200 * time.Millisecond
-	appendSlackPerPartition = 250 * time.Microsecond
+	// A node lets a slow partition hold back the others' results for appendBatchTimeout, and longer by
+	// appendTimePerPartition, up to maxAppendBatchTimeout. Giving up early repeats every append alone,
+	// which makes a busy cluster slower still.
+	appendBatchTimeout     = 500 * time.Millisecond
+	appendTimePerPartition = 250 * time.Microsecond
+	maxAppendBatchTimeout  = 2 * time.Second
+	// appendBatchSlack is the time that a node leaves for its reply.
+	appendBatchSlack = 200 * time.Millisecond
 )
 
 // batchServer runs the controller's calls for all replicas of one node.
@@ -32,7 +34,11 @@ type batchServer struct {
 func NewBatchServer(data pb.DataServer) pb.BatchServer { return batchServer{data: data} }
 
 func (s batchServer) AppendBatch(ctx context.Context, request *pb.AppendBatchRequest) (*pb.AppendBatchResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, appendBatchTimeout)
+	timeout := maxAppendBatchTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)-appendBatchSlack)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	var mutex sync.Mutex
 	response := &pb.AppendBatchResponse{Responses: map[uint32]*pb.AppendResponse{}}
@@ -76,7 +82,7 @@ func (c *controller) appendRecords(ctx context.Context, partitions []*clustermap
 		address := c.Dispatcher.FindProbableLeader(partition).Address
 		batches[address] = append(batches[address], partition)
 	}
-	timeout := appendBatchTimeout + appendBatchSlack + appendSlackPerPartition*time.Duration(len(partitions))
+	timeout := appendBatchTimeout + appendBatchSlack + appendTimePerPartition*time.Duration(len(partitions))
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	for address, batch := range batches {
