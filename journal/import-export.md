@@ -25,6 +25,25 @@ a register between cursors, and an erasure stays in order with its organization'
 shorter; and a bulk load into one organization can still outrun its shard. The fix for that is a scan in key order from a pinned snapshot, which needs a new
 RPC that follows splits. It is not built.
 
+### When it cannot catch up
+
+On three shared vCPUs, one organization of 20 MB was rewritten 59 times while the export wrote to a destination limited to 12 MB/s. One run each:
+
+| Version | Result |
+| --- | --- |
+| Before | It ended 3 s after the load did: 54 s, 639 MB. |
+| With a catch-up timeout, here of 10 s | It failed after 12.8 s and 146 MB, and named the organization. |
+
+Without the limit on the destination, the earlier version caught up with a rewrite of 83 MB in 9.5 s, during the load.
+
+| Option | Verdict |
+| --- | --- |
+| Stop at the position of the start | Loses every document that is rewritten before it is read. |
+| Scan in key order without a snapshot | Bounded, but pairs an old ACL with newer memberships, so a restore could grant access that never existed. |
+| Scan a pinned snapshot | The only one that always succeeds. It must hold back the sweep of texts on one replica for the whole export, and start again when that replica moves or restarts. Not built. |
+| Fail if the lag grows | A false alarm on an idle cluster whose past was written faster than it is read. |
+| Time only what follows the feed's initial end | Chosen. The stretch before it can only shrink, and writes at a share `s` of the reading rate need `s/(1-s)` times as long again. The feed's new field `latest` names that end, so no clocks are compared. |
+
 ## Import
 
 - The command does not limit an import: it took 3.3 CPU-seconds of a 7.1 s load, and sent the same backup in 2.2 s when every line was a duplicate.
@@ -39,7 +58,10 @@ RPC that follows splits. It is not built.
 125 generated variants of one CSV and one NDJSON sample ran through import and export. They found two silent misreads, both fixed: a space after each delimiter
 entered titles, and a `Total` row became a document. An empty NDJSON file succeeded, `7.0` was refused as a version, and the last line of an error pointed at
 the file of refused lines without naming a cause. What remains is deliberate: attribute names keep their case, a JSON string of digits stays a string, and
-unknown columns, CR line endings and formatted numbers are errors that name the fix.
+unknown columns and formatted numbers are errors that name the fix.
+
+A second run, of 169 variants of a CSV, a TSV and an NDJSON sample, found no new misread. CR line endings were still refused, although Excel saves them. They are now read
+if the first line has one, which leaves a CR inside a quoted cell of any other file unchanged.
 
 A test of every truncation of a backup found that one cut inside its header passed as one refused line.
 

@@ -25,7 +25,7 @@ const (
 
 var (
 	errInvalidUTF8   = errors.New("the text is not valid UTF-8; save the file as UTF-8, or pass its encoding, such as --encoding windows-1252")
-	errBareCR        = errors.New("lines end with CR alone; save the file with LF or CRLF line endings")
+	errBareCR        = errors.New("the line has a CR without LF; save the file with one kind of line ending")
 	errMissingOrg    = errors.New("org is missing; add it, or pass --org")
 	errRecordTooLong = fmt.Errorf("the record exceeds %d bytes; check the line endings and, in CSV, the closing quotes", maxRecordBytes)
 )
@@ -92,7 +92,11 @@ func (o *SourceOptions) openText(input io.Reader) (*bufio.Reader, io.Closer, err
 		decoder = o.Encoding.NewDecoder()
 	}
 	decoded := transform.NewReader(bufio.NewReaderSize(decompressor, readBufferBytes), unicode.BOMOverride(decoder))
-	return bufio.NewReaderSize(decoded, readBufferBytes), decompressor, nil
+	text := bufio.NewReaderSize(decoded, readBufferBytes)
+	if hasCRLineEndings(text) {
+		text = bufio.NewReaderSize(crReplacer{text}, readBufferBytes)
+	}
+	return text, decompressor, nil
 }
 
 // resolveOrg returns the organization of a record whose own one is org, or empty.

@@ -39,6 +39,7 @@ func TestSavedFormsOfCSVGiveTheSameLines(t *testing.T) {
 	for _, input := range []string{
 		cleanCSV,
 		"\ufeff" + strings.ReplaceAll(cleanCSV, "\n", "\r\n"),
+		strings.ReplaceAll(cleanCSV, "\n", "\r"),
 		encodeText(t, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), strings.ReplaceAll(cleanCSV, ",", "\t")),
 		"sep=;\n" + strings.ReplaceAll(cleanCSV, ",", ";"),
 		strings.ReplaceAll(cleanCSV, ",", ", "),
@@ -97,10 +98,10 @@ func TestUnreadableFilesEndTheImport(t *testing.T) {
 		"name,title\n1,a":                 "--column NAME=id",
 		"id,Remarks\n1,a":                 `line 1: column "Remarks" is unknown`,
 		"id,title,Title\n1,a,b":           "columns 2 and 3",
-		"id,title\r1,a\r":                 "line 1: lines end with CR alone",
+		"Report\nid,title\r1,a\r":         "line 2: the line has a CR without LF",
 		"id,body\n1,\"a\nb\"\n2,\"c\n3,d": "line 4: the row",
 		"{\n\"id\": 1\n}":                 "jq -c",
-		"{\"id\":1}\r{\"id\":2}":          "line 1: lines end with CR alone",
+		"\n{\"id\":1}\r{\"id\":2}":        "line 2: the line has a CR without LF",
 		"\n":                              "the input is empty",
 	} {
 		options := newImportOptions(t, FormatCSV)
