@@ -1,6 +1,6 @@
 #!/bin/sh
-# Runs `genswitch bench` with the cluster in a memory cgroup. When the traffic starts, the cgroup is
-# limited to the cluster's anonymous memory, plus a sixth of its files, plus 300 MB. Requires root.
+# Runs `genswitch bench` with the cluster in a memory cgroup. Once the traffic starts, the cgroup's
+# limit follows the cluster's anonymous memory, plus a sixth of what its files then take. Requires root.
 set -eu
 
 if [ $# -lt 2 ]; then
@@ -26,19 +26,21 @@ fi
 printf '#!/bin/sh\necho $$ > %s/cgroup.procs && exec %s "$@"\n' "$cgroup" "$binary" > "$directory/genswitch"
 chmod +x "$directory/genswitch"
 
-apply_limit() {
-	anonymous_bytes=$(awk -v name=$anonymous_counter '$1 == name { print $2 }' "$cgroup/memory.stat")
+maintain_limit() {
 	file_bytes=$(du -sb "$directory"/genswitch-*/cluster 2> /dev/null | cut -f1)
-	limit_bytes=$((anonymous_bytes + file_bytes / 6 + 300000000))
-	# Version 1 refuses a limit until it has reclaimed the excess.
-	until echo $limit_bytes > "$cgroup/$limit_file"; do sleep 0.1; done
-	echo "Memory limit: $((limit_bytes / 1000000)) MB, for $((anonymous_bytes / 1000000)) MB of anonymous memory and $((file_bytes / 1000000)) MB of files"
+	echo "Page cache limit: $((file_bytes / 6000000)) MB, for $((file_bytes / 1000000)) MB of files"
+	while [ -d "$directory" ]; do
+		anonymous_bytes=$(awk -v name=$anonymous_counter '$1 == name { print $2 }' "$cgroup/memory.stat")
+		# Version 1 refuses a limit if it cannot reclaim the excess at once.
+		echo $((anonymous_bytes + file_bytes / 6)) > "$cgroup/$limit_file" || true
+		sleep 0.5
+	done 2> /dev/null
 }
 
 mkfifo "$directory/progress"
 while IFS= read -r line; do
 	printf '%s\n' "$line"
-	case $line in *"Starting traffic"*) apply_limit ;; esac
+	case $line in *"Starting traffic"*) maintain_limit & ;; esac
 done < "$directory/progress" >&2 &
 "$binary" bench "$@" --binary "$directory/genswitch" --temp-dir "$directory" 2> "$directory/progress"
 wait

@@ -50,7 +50,8 @@ func (d *Dispatcher) chooseFirstNode(replicas []clustermap.Node, target Target, 
 	}
 	// A leader's read barrier takes four messages, and a follower's two.
 	best, _ := d.chooseNode(replicas, nil, nil, d.findLeaderAmong(target.PartitionID, replicas).ID)
-	if len(assignments) == 0 {
+	best, isCaching := d.chooseCachingNode(target.PartitionID, replicas, best)
+	if isCaching || len(assignments) == 0 {
 		return best
 	}
 	maxLoad := math.Min(batchLoadFactor*d.getPeer(best.ID).estimateLoad()+batchLoadMargin, suspectedLoad)

@@ -30,6 +30,8 @@ type peer struct {
 	// reportedLoad holds the bits of the last Batch.NodeLoad, and reportTime its arrival since processStartTime.
 	reportedLoad atomic.Uint32
 	reportTime   atomic.Int64
+	// pagingUntil is when the last report of paging expires, since processStartTime.
+	pagingUntil atomic.Int64
 }
 
 var processStartTime = time.Now()

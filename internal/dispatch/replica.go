@@ -162,6 +162,9 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 		})
 		peer.runningCount.Add(-weight)
 		peer.recordLoad(result.reply.NodeLoad)
+		if len(result.reply.Replies) > 0 {
+			peer.recordPaging(result.reply.Replies[0])
+		}
 		select {
 		case results <- batchResult[Reply]{result, assigned.indexes}:
 		case <-ctx.Done():

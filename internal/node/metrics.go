@@ -34,6 +34,7 @@ var (
 	replicasGauge      = describeGauge("node_replicas", "Voting replicas that the map places on this node, that of the control group included.", "state")
 	unappliedGauge     = describeGauge("node_unapplied_entries", "Committed log entries that this node has not applied.")
 	diskGauge          = describeGauge("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
+	pagingGauge        = describeGauge("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
 	controlLeaderGauge = describeGauge("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
 )
 
@@ -140,6 +141,11 @@ func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, curren
 	}
 	emitCounts(sink, replicasGauge, counts)
 	sink.emitGauge(unappliedGauge, float64(unappliedCount))
+	var paging float64
+	if c.replicas.IsPaging() {
+		paging = 1
+	}
+	sink.emitGauge(pagingGauge, paging)
 	if status, err := c.replicas.GetStatus(ctx, &pb.GetStatusRequest{}); err == nil {
 		sink.emitGauge(diskGauge, float64(status.DiskBuildBytes))
 	}

@@ -1347,7 +1347,9 @@ type SearchResponse struct {
 	// With statistics_only: the statistics show that no document of the partition matches.
 	HasNoMatch bool `protobuf:"varint,11,opt,name=has_no_match,json=hasNoMatch,proto3" json:"has_no_match,omitempty"`
 	// With count_total, the number of readable matches that pass the filter, on all pages.
-	Total         uint64 `protobuf:"varint,50,opt,name=total,proto3" json:"total,omitempty"`
+	Total uint64 `protobuf:"varint,50,opt,name=total,proto3" json:"total,omitempty"`
+	// Whether the node's searches had recently read their indexes from the disk.
+	IsPaging      bool `protobuf:"varint,60,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1464,6 +1466,13 @@ func (x *SearchResponse) GetTotal() uint64 {
 		return x.Total
 	}
 	return 0
+}
+
+func (x *SearchResponse) GetIsPaging() bool {
+	if x != nil {
+		return x.IsPaging
+	}
+	return false
 }
 
 type PartitionRead struct {
@@ -2943,7 +2952,7 @@ const file_data_proto_rawDesc = "" +
 	"highlights\x12/\n" +
 	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\x12'\n" +
 	"\x0fwrite_timestamp\x18\t \x01(\x06R\x0ewriteTimestamp\x12\x19\n" +
-	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xcf\x03\n" +
+	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xec\x03\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2962,7 +2971,8 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\x06R\vaclRevision\x12 \n" +
 	"\fhas_no_match\x18\v \x01(\bR\n" +
 	"hasNoMatch\x12\x14\n" +
-	"\x05total\x182 \x01(\x04R\x05total\"\x81\x01\n" +
+	"\x05total\x182 \x01(\x04R\x05total\x12\x1b\n" +
+	"\tis_paging\x18< \x01(\bR\bisPaging\"\x81\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12*\n" +
 	"\x11min_applied_index\x18\x02 \x01(\x04R\x0fminAppliedIndex\x12!\n" +

@@ -406,6 +406,7 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.AclRevision = m.AclRevision
 	r.HasNoMatch = m.HasNoMatch
 	r.Total = m.Total
+	r.IsPaging = m.IsPaging
 	if rhs := m.Hits; rhs != nil {
 		tmpContainer := make([]*Hit, len(rhs))
 		for k, v := range rhs {
@@ -1467,6 +1468,9 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 		return false
 	}
 	if this.Total != that.Total {
+		return false
+	}
+	if this.IsPaging != that.IsPaging {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3289,6 +3293,18 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPaging {
+		i--
+		if m.IsPaging {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Total != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Total))
 		i--
@@ -5077,6 +5093,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 	}
 	if m.Total != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Total))
+	}
+	if m.IsPaging {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8605,6 +8624,26 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPaging", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPaging = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

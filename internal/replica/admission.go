@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/admission"
+	"github.com/genswitch/genswitch/internal/paging"
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
@@ -25,7 +26,7 @@ const (
 // requestLimiter keeps the work on a node short of the point at which every request queues for a
 // core or behind the log. Small permission changes pass no limiter.
 type requestLimiter struct {
-	queries, edits                     *admission.Limiter
+	queries, pagingQueries, edits      *admission.Limiter
 	bulk, largeEdits, largePermissions *admission.Limiter
 	window                             *admission.Window
 }
@@ -38,13 +39,17 @@ func newRequestLimiter(coreCount int64) *requestLimiter {
 			QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
 		})
 	}
-	l := &requestLimiter{
-		// Searches do not block, so one organization must leave a core for the network poller.
-		queries: admission.NewLimiter(admission.Config{
+	// Searches do not block, so one organization must leave a scheduler thread for the network poller.
+	newQueryLimiter := func(threadCount int64) *admission.Limiter {
+		return admission.NewLimiter(admission.Config{
 			Refusal: "the node has no capacity for further queries", MaxWait: maxQueryWait,
-			Capacity: admission.Usage{RequestCount: coreCount + max(1, coreCount/4)}, OrgRequestCount: coreCount * 3 / 4,
+			Capacity: admission.Usage{RequestCount: threadCount + max(1, threadCount/4)}, OrgRequestCount: threadCount * 3 / 4,
 			QueueCapacity: admission.Usage{RequestCount: 256 * coreCount},
-		}),
+		})
+	}
+	l := &requestLimiter{
+		queries:          newQueryLimiter(coreCount),
+		pagingQueries:    newQueryLimiter(coreCount * paging.ConcurrencyFactor),
 		edits:            newWriteLimiter("edits", maxEditWait),
 		largeEdits:       newWriteLimiter("large edits", maxLargeRecordWait),
 		largePermissions: newWriteLimiter("batches of permission changes", maxLargeRecordWait),
@@ -64,8 +69,12 @@ func newRequestLimiter(coreCount int64) *requestLimiter {
 }
 
 // acquireSlot admits one search, or fails with Overloaded.
-func (l *requestLimiter) acquireSlot(ctx context.Context, org string) (release func(), err error) {
-	ticket, err := l.queries.Acquire(ctx, org, 0)
+func (l *requestLimiter) acquireSlot(ctx context.Context, org string, isPaging bool) (release func(), err error) {
+	limiter := l.queries
+	if isPaging {
+		limiter = l.pagingQueries
+	}
+	ticket, err := limiter.Acquire(ctx, org, 0)
 	return ticket.Release, err
 }
 

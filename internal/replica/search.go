@@ -72,7 +72,8 @@ func (s *Service) searchView(ctx context.Context, current *state, g *generation.
 			return cached, nil
 		}
 	}
-	release, err := s.limiter.acquireSlot(ctx, request.Org)
+	isPaging := s.paging.IsPaging()
+	release, err := s.limiter.acquireSlot(ctx, request.Org, isPaging)
 	if err != nil {
 		return nil, err
 	}
@@ -86,6 +87,7 @@ func (s *Service) searchView(ctx context.Context, current *state, g *generation.
 			Revision: uint64(view.Catalog.Revision), AclRevision: uint64(view.Catalog.ACLRevision),
 		},
 	}
+	execution.response.IsPaging, execution.lookup.Prefetches = isPaging, isPaging
 	if err := execution.fillResponse(ctx); err != nil {
 		return nil, err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pacer"
+	"github.com/genswitch/genswitch/internal/paging"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/store"
 	"github.com/genswitch/genswitch/internal/transport"
@@ -57,6 +58,7 @@ type Service struct {
 	cache      *resultCache // nil if disabled
 	limiter    *requestLimiter
 	searchLoad searchLoad
+	paging     paging.Monitor
 
 	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
 	rangeMutex sync.Mutex
@@ -92,8 +94,12 @@ func Open(config Config) (*Service, error) {
 		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.runSweeper)
+	s.storeUsers.Go(func() { s.paging.Run(s.stop) })
 	return s, nil
 }
+
+// IsPaging reports whether searches have recently read their indexes from the disk.
+func (s *Service) IsPaging() bool { return s.paging.IsPaging() }
 
 func (s *Service) runSweeper() {
 	ticker := time.NewTicker(time.Second)

@@ -9,6 +9,10 @@ import (
 // Lookup is a query on a view. Its statistics and its searches share one dictionary lookup for each
 // term and segment. It is not safe for concurrent use.
 type Lookup struct {
+	// Prefetches, if set before the first use, requests the terms' pages from the disk concurrently.
+	// That only costs system calls if they are in memory.
+	Prefetches bool
+
 	view  *View
 	query *Query
 	// locations has an element for each segment and term, segment by segment. It is nil until first use.
@@ -32,6 +36,9 @@ func (l *Lookup) readSegments(read func() error) error {
 				terms[i] = l.query.terms[i].text
 			}
 			l.view.lookups.count.Add(uint64(len(terms)))
+			if l.Prefetches {
+				segment.PrefetchTerms(l.view.sources, terms)
+			}
 			finder := termFinderPool.Get().(*segment.TermFinder)
 			l.locations = finder.FindTerms(make([]segment.Term, 0, len(l.view.sources)*len(terms)), l.view.sources, terms)
 			termFinderPool.Put(finder)

@@ -3,7 +3,6 @@ package segment
 import (
 	"bytes"
 	"iter"
-	"sort"
 )
 
 // FindTermsWithPrefix yields, in order, the terms that start with prefix. Each is valid until the next.
@@ -13,10 +12,7 @@ func (s *Segment) FindTermsWithPrefix(prefix []byte) iter.Seq2[[]byte, Term] {
 		if d.blockCount == 0 {
 			return
 		}
-		sortPrefix := getSortPrefix(prefix)
-		lowerCount := sort.Search(d.blockCount, func(block int) bool { return getUint64(d.prefixes, block) >= sortPrefix })
-		terms := termIterator{dictionary: d, offset: int(getUint32(d.blockOffsets, d.findBlock(prefix, max(lowerCount-1, 0))))}
-		for terms.advance() {
+		for terms := d.iterateFrom(prefix); terms.advance(); {
 			if term := terms.getTerm(); bytes.HasPrefix(term, prefix) {
 				if !yield(term, terms.location) {
 					return

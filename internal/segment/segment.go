@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sync"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 )
@@ -57,6 +58,8 @@ type Segment struct {
 	verificationError    error // written once, under verification
 	keyHashCheck         sync.Once
 	hasMatchingKeyHashes bool // written once, under keyHashCheck
+	// indexPrefetchTime is the Unix time of the last prefetchIndexes, in nanoseconds.
+	indexPrefetchTime atomic.Int64
 }
 
 // CorruptionError reports that stored bytes are damaged.

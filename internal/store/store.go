@@ -113,6 +113,8 @@ func getCacheBytes() int64 {
 }
 
 func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
+	// GOMAXPROCS rises while the node is paging, when the disk has nothing to spare.
+	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
 		FS:                          pebbleFilesystem{config.FS, texts},
 		Logger:                      pebbleLogger{config.Logger},
@@ -125,7 +127,7 @@ func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
 		// A write stall would delay revocations too; admission control limits writes instead.
 		L0StopWritesThreshold:      1000,
 		MaxOpenFiles:               8192,
-		CompactionConcurrencyRange: func() (int, int) { return 1, max(1, runtime.GOMAXPROCS(0)/4) },
+		CompactionConcurrencyRange: func() (int, int) { return 1, compactionCount },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				config.OnCorruption(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
