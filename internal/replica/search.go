@@ -55,6 +55,10 @@ func (s *Service) searchPartition(ctx context.Context, read *pb.PartitionRead, r
 			}
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is rebuilding a corrupt segment", r.id)
 		}
+		// The view can be later than current. Memberships from there must not meet the ACLs of a replica at current.
+		if response.GetPrincipals().GetMembershipTimestamp() > uint64(current.clock) {
+			return &pb.PartitionAnswer{Response: response}, err
+		}
 		return &pb.PartitionAnswer{Response: response, AppliedIndex: current.appliedIndex}, err
 	})
 }

@@ -29,7 +29,7 @@ type searchPart struct {
 	reply  *pb.SearchResponse
 	nodeID clustermap.NodeID
 	// minAppliedIndex, if not 0, is from a read barrier that began after the current principals were
-	// resolved. Otherwise new memberships could meet an old ACL.
+	// resolved, or from the read that resolved them. Otherwise new memberships could meet an old ACL.
 	minAppliedIndex uint64
 }
 
