@@ -116,13 +116,27 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*tracker]*catalog.Vi
 	if isServing {
 		s.copyOrgs(ctx, units)
 	}
-	for previousBytes := s.runUnits(ctx, units); ctx.Err() == nil; {
-		units = planUnits(getViews(maps.Keys(views)), (*tracker).isMissing)
+	start := time.Now()
+	scannedBytes := s.runUnits(ctx, units)
+	catchUpStart := time.Now()
+	catchUpBytes := s.runCatchUpPasses(ctx, views, scannedBytes)
+	if ctx.Err() == nil {
+		g.indexer.Logger.Info("finished a scan", "partition", g.partition, "generation", g.GetSettings().Name, "bytes", scannedBytes,
+			"duration", catchUpStart.Sub(start).Round(time.Millisecond), "catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
+	}
+}
+
+// runCatchUpPasses indexes what changed during a pass of previousBytes, and returns the size of its own passes.
+func (s *bulkScan) runCatchUpPasses(ctx context.Context, views map[*tracker]*catalog.View, previousBytes int64) (totalBytes int64) {
+	for ctx.Err() == nil {
+		units := planUnits(getViews(maps.Keys(views)), (*tracker).isMissing)
 		if missingBytes := sumBytes(units); missingBytes < minCatchUpBytes || missingBytes >= previousBytes {
-			return
+			break
 		}
 		previousBytes = s.runUnits(ctx, units)
+		totalBytes += previousBytes
 	}
+	return totalBytes
 }
 
 // countUnscannedBytes estimates what the files on disk lack.

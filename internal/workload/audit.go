@@ -21,8 +21,10 @@ const (
 	// sampleReadCount is the number of GETs of documents that are drawn uniformly.
 	sampleReadCount = 1000
 
-	auditParallelism = 32
-	feedPageSize     = 500
+	// The audit keeps auditReadsPerRouter requests in flight, within these limits.
+	auditReadsPerRouter                      = 4
+	minAuditParallelism, maxAuditParallelism = 32, 128
+	feedPageSize                             = 500
 )
 
 // Audit reads the final state back, so that the checker can find lost writes. It reads whole
@@ -32,7 +34,7 @@ const (
 // With several generators, each does so for its own organizations.
 func (w *Workload) Audit(ctx context.Context) error {
 	readers, ctx := errgroup.WithContext(ctx)
-	readers.SetLimit(auditParallelism)
+	readers.SetLimit(min(max(auditReadsPerRouter*len(w.routers), minAuditParallelism), maxAuditParallelism))
 	readers.Go(func() error {
 		_, err := callFollowers[Empty](ctx, &w.followers, "Audit", Empty{})
 		return err
