@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	queryLatencyLimit       = 150 * time.Millisecond
+	queryLatencyLimit       = workload.QueryLatencyLimit
 	queryLatencyTarget      = 25 * time.Millisecond
 	revocationLatencyLimit  = time.Second
 	revocationLatencyTarget = 25 * time.Millisecond

@@ -84,8 +84,8 @@ func (e *environment) startReportedTraffic(traffic workload.Traffic) (stop func(
 	stopTraffic := e.workload.StartTraffic(traffic)
 	stopPrinting := callPeriodically(progressInterval, func() {
 		c := e.workload.GetCounters()
-		e.progress.printStatus(fmt.Sprintf("%d queries, %d edits, %d permission changes; %d stale, %d refused, %d failed",
-			c.Queries, c.Edits, c.PermissionChanges, c.Stale, c.Refused, c.Failed))
+		e.progress.printStatus(fmt.Sprintf("%d queries, %d edits, %d permission changes; %d stale, %d refused, %d failed, %d slow queries",
+			c.Queries, c.Edits, c.PermissionChanges, c.Stale, c.Refused, c.Failed, c.SlowQueries))
 	})
 	return func() {
 		stopTraffic()

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -149,13 +150,18 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 	for _, g := range dropped {
 		g.Close()
 	}
-	err := r.service.indexer.DeleteFiles(r.id, func(id generation.ID) bool { return isDropped(configuration, id) })
-	for _, g := range dropped {
-		err = errors.Join(err, g.ReleaseFiles())
-	}
-	if err != nil {
+	if err := r.deleteFiles(dropped, func(id generation.ID) bool { return isDropped(configuration, id) }); err != nil {
 		r.service.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
 	}
+}
+
+// deleteFiles deletes the generations that isDeleted selects, and unmaps closed, which frees their disk blocks.
+func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(generation.ID) bool) error {
+	err := r.service.indexer.DeleteFiles(r.id, isDeleted)
+	for _, g := range closed {
+		err = errors.Join(err, g.ReleaseFiles())
+	}
+	return err
 }
 
 func isDropped(configuration *pb.Configuration, id generation.ID) bool {
@@ -192,8 +198,12 @@ func (r *replica) Destroy() error {
 	defer r.service.removeReplica(r.id)
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
+	var generations []*generation.Generation
+	if current := r.state.Load(); current != nil {
+		generations = slices.Collect(maps.Values(current.generations))
+	}
 	r.unloadState()
-	if err := r.service.indexer.DeleteFiles(r.id, func(generation.ID) bool { return true }); err != nil {
+	if err := r.deleteFiles(generations, func(generation.ID) bool { return true }); err != nil {
 		return err
 	}
 	return r.service.store.DeletePartition(r.id)

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/corpus"
@@ -40,10 +41,15 @@ type Config struct {
 	Logger *slog.Logger
 }
 
+// QueryLatencyLimit is the promised p99 of queries.
+const QueryLatencyLimit = 150 * time.Millisecond
+
 // Counters are running totals of the scheduled traffic.
 type Counters struct {
 	Queries, Edits, PermissionChanges int64
 	Stale, Refused, Failed            int64
+	// SlowQueries took longer than QueryLatencyLimit from their scheduled time.
+	SlowQueries int64
 }
 
 // Workload is the client side of one run.
@@ -167,7 +173,7 @@ func (w *Workload) GetCounters() Counters {
 	for _, c := range others {
 		total = Counters{
 			total.Queries + c.Queries, total.Edits + c.Edits, total.PermissionChanges + c.PermissionChanges,
-			total.Stale + c.Stale, total.Refused + c.Refused, total.Failed + c.Failed,
+			total.Stale + c.Stale, total.Refused + c.Refused, total.Failed + c.Failed, total.SlowQueries + c.SlowQueries,
 		}
 	}
 	return total
@@ -182,6 +188,9 @@ func (w *Workload) countCall(total *int64, call *history.Call, isStale bool) {
 	defer w.mutex.Unlock()
 	*total++
 	w.addSampleLocked(total, call, isStale)
+	if total == &w.counters.Queries && call.End-call.Scheduled > QueryLatencyLimit {
+		w.counters.SlowQueries++
+	}
 	switch {
 	case isStale:
 		w.counters.Stale++
