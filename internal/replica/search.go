@@ -84,7 +84,7 @@ func (s *Service) searchView(ctx context.Context, current *state, g *generation.
 	defer release()
 	query := search.ParseQuery(g.Scheme, request.Query, request.MatchAny)
 	execution := searchExecution{
-		store: s.store.Reader, state: current, view: view, request: request,
+		store: s.store, state: current, view: view, request: request,
 		query: query, lookup: view.Index.NewLookup(query),
 		response: &pb.SearchResponse{
 			Range: current.keys.Encode(), GenerationId: settings.Id, GenerationName: settings.Name, Stale: view.IsStale,
@@ -135,7 +135,7 @@ func (s *state) selectGeneration(request *pb.SearchRequest) (*generation.Generat
 
 // searchExecution answers one request from one pinned view.
 type searchExecution struct {
-	store    store.Reader
+	store    *store.Store
 	state    *state
 	view     generation.View
 	request  *pb.SearchRequest

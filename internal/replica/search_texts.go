@@ -55,7 +55,7 @@ func (s *Service) fetchPartitionTexts(ctx context.Context, request *pb.FetchText
 				return nil, err
 			}
 		}
-		if err = fillTexts(ctx, s.store.Reader, request.Org, query, hits); errors.Is(err, store.ErrTextNotFound) {
+		if err = fillTexts(ctx, s.store, request.Org, query, hits); errors.Is(err, store.ErrTextNotFound) {
 			err = apierror.New(apierror.ReplicaNotReady, "partition %d: %v", r.id, err)
 		}
 		return &pb.FetchTextsResponse{Hits: hits}, err
@@ -78,7 +78,7 @@ func getTextKey(org string, text *pb.TextReference) store.TextKey {
 
 // fillTexts replaces the text reference of each hit by its title and, unless query is nil, its
 // snippet.
-func fillTexts(ctx context.Context, texts store.Reader, org string, query *search.Query, hits []*pb.Hit) error {
+func fillTexts(ctx context.Context, texts *store.Store, org string, query *search.Query, hits []*pb.Hit) error {
 	buffer := excerptPool.Get().(*[]byte)
 	defer func() {
 		if cap(*buffer) <= maxPooledExcerptBytes {
@@ -86,7 +86,7 @@ func fillTexts(ctx context.Context, texts store.Reader, org string, query *searc
 		}
 	}()
 	for _, hit := range hits {
-		err := texts.ReadText(getTextKey(org, hit.Text), func(_, text []byte) error { return fillText(hit, text, query, buffer) })
+		err := texts.ReadHitText(getTextKey(org, hit.Text), func(_, text []byte) error { return fillText(hit, text, query, buffer) })
 		if err = errors.Join(err, ctx.Err()); err != nil {
 			return err
 		}

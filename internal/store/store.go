@@ -56,10 +56,11 @@ type Config struct {
 // Store is safe for concurrent use. Each partition has at most one writer at a time.
 type Store struct {
 	Reader
-	db      *pebble.DB
-	config  Config
-	texts   *textfile.Set
-	garbage garbageQueue
+	db        *pebble.DB
+	config    Config
+	texts     *textfile.Set
+	garbage   garbageQueue
+	locations locationCache
 
 	// collectMutex is held during a collection.
 	collectMutex sync.Mutex
@@ -96,7 +97,7 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{db: db, config: config, texts: texts, stopBackground: cancel}
+	s := &Store{db: db, config: config, texts: texts, locations: newLocationCache(), stopBackground: cancel}
 	s.Reader = Reader{db, s}
 	if err := errors.Join(s.checkFormatVersion(), s.openSyncCounter(), s.loadGarbage()); err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())

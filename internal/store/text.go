@@ -87,7 +87,9 @@ func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error 
 		if isDiskFull {
 			err = batch.Set(key, append([]byte{inlineRecord}, texts.records.GetValue(i)...), nil)
 		} else {
-			err = setLocation(batch, key, texts.records.GetLocation(appended, i))
+			location := texts.records.GetLocation(appended, i)
+			s.locations.exchangeLocation(key, location)
+			err = setLocation(batch, key, location)
 		}
 		if err != nil {
 			return err
@@ -117,6 +119,11 @@ func consumeRecord(record []byte, consume func(id, text []byte) error) error {
 // ReadText passes a document's ID and encoded text to consume, which must not retain them. A
 // Batch cannot read the texts that it has written before it is committed.
 func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error {
+	return r.readText(key, func(textfile.Location) {}, consume)
+}
+
+// readText passes the zero value to onLocation for an inline record.
+func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consume func(id, text []byte) error) error {
 	buffer := textfile.NewBuffer()
 	defer buffer.Release()
 	encodedKey := key.encode(tableTexts)
@@ -126,6 +133,8 @@ func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error
 			if err != nil {
 				return err
 			}
+			_, location, _ := decodeTextValue(value)
+			onLocation(location)
 			return consumeRecord(record, consume)
 		})
 		if err == nil && !found {
