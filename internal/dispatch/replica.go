@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/growstack"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/transport"
@@ -153,6 +154,7 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 	peer, weight := d.getPeer(assigned.node.ID), int64(len(assigned.indexes))
 	peer.runningCount.Add(weight)
 	go func() {
+		growstack.GrowStack()
 		result := runAttempt(ctx, d, assigned.node, transport.InteractiveTraffic, func(ctx context.Context, connection grpc.ClientConnInterface) (Batch[Reply], error) {
 			batch, err := call(ctx, pb.NewDataClient(connection), assigned.indexes)
 			if err == nil && len(batch.Replies) != len(assigned.indexes) {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/internal/growstack"
 	"github.com/genswitch/genswitch/internal/pb"
 	"github.com/genswitch/genswitch/internal/transport"
 )
@@ -43,7 +44,10 @@ func (s *Service) SearchPartitions(ctx context.Context, request *pb.SearchPartit
 	}
 	var searches errgroup.Group
 	for i := 1; i < len(answers); i++ {
-		searches.Go(func() error { return searchOne(i) })
+		searches.Go(func() error {
+			growstack.GrowStack()
+			return searchOne(i)
+		})
 	}
 	err := searchOne(0)
 	if otherErr := searches.Wait(); err == nil {

@@ -38,7 +38,8 @@ func (d *distributedSearch) scoreParts(ctx context.Context, parts []*searchPart,
 		return d.searchParts(ctx, others, request)
 	}
 	bounded := request.CloneVT()
-	bounded.MinScore = hits[rank-1].Score
+	// The sample is random, so the same request would seldom come again.
+	bounded.MinScore, bounded.BypassCache = hits[rank-1].Score, true
 	if err := d.searchParts(ctx, others, bounded); err != nil {
 		return err
 	}
