@@ -8,7 +8,7 @@ import (
 const (
 	// A band is the pending documents with the highest bounds. The first has as many as the page
 	// lacks, and each later one is bandGrowth times larger.
-	bandGrowth  = 4
+	bandGrowth  = 2
 	minBandSize = 8
 	bucketCount = 64
 	// Pending documents are evaluated each time that the scanned documents have grown by scanGrowth,

@@ -25,7 +25,7 @@ func (s *searcher) probeDocuments(threshold, scannedCount int) error {
 		}
 	}
 	for _, term := range s.probeOrder {
-		if term.role == probedRole && term.titleStep != 0 {
+		if term.titleStep != 0 && (term.role == probedRole || term.role == fullRole && s.accumulatedCount == 1) {
 			documents = s.probeTitles(term, documents, threshold)
 		}
 	}
@@ -58,12 +58,16 @@ func (t *termScorer) newChunkProbe() (probe chunkProbe) {
 	return probe
 }
 
+func (p chunkProbe) getBound(impact byte) uint32 {
+	return uint32(impact)*p.step + uint32(impact&segment.HasTitleFlag)*p.titleBound
+}
+
 // addImpacts returns the documents that are kept, with their new bounds.
 func (p chunkProbe) addImpacts(documents []boundedDocument, impacts []byte) []boundedDocument {
 	var count uint
 	for i, next := range documents {
-		impact := uint32(impacts[i])
-		next.bound += impact*p.step + impact&segment.HasTitleFlag*p.titleBound
+		impact := impacts[i]
+		next.bound += p.getBound(impact)
 		documents[count] = next
 		count += isAtLeast(int(next.bound), p.minBound) & isAtLeast(int(impact), p.minImpact)
 	}

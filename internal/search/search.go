@@ -111,6 +111,7 @@ type searcher struct {
 	plannedThreshold        int
 	window                  window
 	bounded                 []boundedDocument    // in document order, with a capacity of two windows
+	collected               []boundedDocument    // of one term in one window
 	probedImpacts           [2 * windowSize]byte // parallel to bounded
 
 	pending, band                     []pendingDocument // in the order of segments and documents

@@ -6,6 +6,9 @@ import "github.com/genswitch/genswitch/internal/analysis"
 // text that a snippet has to analyze.
 const checkpointInterval = 32
 
+// chunksPerSparseRun is the number of chunks for each position from which they are not all visited.
+const chunksPerSparseRun = 4
+
 // Columns of a chunk table, in stored order.
 const (
 	chunkStartColumn = iota
@@ -193,9 +196,6 @@ func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency 
 		positions = positions[1:]
 	}
 	stride, size, lastChunk := l.table.chunkStride, l.maxChunkLength, uint32(l.chunkCount-1)
-	l.frequencyDeltas = resize(l.frequencyDeltas, l.chunkCount+1)
-	deltas := l.frequencyDeltas
-	clear(deltas)
 	// In one loop, each load would wait for the divisions that address the stores before it.
 	l.runs = resize(l.runs, len(positions))
 	runs := l.runs[:len(positions)]
@@ -203,6 +203,12 @@ func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency 
 		offset := position - l.BodyStart
 		runs[i] = chunkRun{(max(offset+stride, size) - size) / stride, min(offset/stride, lastChunk) + 1}
 	}
+	if len(runs)*chunksPerSparseRun < l.chunkCount {
+		return l.countSparseRuns(runs)
+	}
+	l.frequencyDeltas = resize(l.frequencyDeltas, l.chunkCount+1)
+	deltas := l.frequencyDeltas
+	clear(deltas)
 	for _, run := range runs {
 		start, end := deltas[run.start], deltas[run.end]
 		deltas[run.start], deltas[run.end] = start+1, end-1
@@ -215,6 +221,25 @@ func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency 
 		count += -frequency >> 31 // 1 unless frequency is 0
 	}
 	return frequencies[:count]
+}
+
+// countSparseRuns visits only the chunks of runs, whose starts and ends never decrease.
+func (l *Layout) countSparseRuns(runs []chunkRun) []ChunkFrequency {
+	frequencies, first := l.frequencies[:0], 0 // runs[first:] end after the current chunk
+	for last, run := range runs {
+		end := run.end
+		if last+1 < len(runs) {
+			end = min(end, runs[last+1].start)
+		}
+		for chunk := run.start; chunk < end; chunk++ {
+			for runs[first].end <= chunk {
+				first++
+			}
+			length := min(l.maxChunkLength, l.regularLength-chunk*l.table.chunkStride)
+			frequencies = append(frequencies, ChunkFrequency{chunk, length, uint32(last - first + 1)})
+		}
+	}
+	return frequencies
 }
 
 func (l *Layout) computeIrregularFrequencies(positions []uint32) []ChunkFrequency {
