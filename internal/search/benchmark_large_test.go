@@ -94,6 +94,7 @@ func BenchmarkLargeOrg(b *testing.B) {
 				measureCPURate(b, "queries", 1, func(i int) { searches[name][i%len(searches[name])]() })
 				b.ReportMetric(float64(len(searches[name]))/float64(len(searches["mix"])), "share")
 				b.ReportMetric(float64(len(view.segments)), "segments")
+				b.ReportMetric(float64(getIndexBytes(view))/float64(c.textBytes), "size/text")
 			})
 		}
 	}

@@ -103,6 +103,13 @@ func (c *benchmarkCorpus) applyEdit(b *testing.B, builder *segment.Builder, inde
 	return runMerges(b, indexes[org])
 }
 
+func getIndexBytes(view *View) (byteCount int) {
+	for s := range view.GetSegments() {
+		byteCount += s.GetSize()
+	}
+	return byteCount
+}
+
 // BenchmarkBuild includes analysis from a cold cache.
 func BenchmarkBuild(b *testing.B) {
 	c, scheme := prepareBenchmark(b)
@@ -114,9 +121,7 @@ func (c *benchmarkCorpus) measureBuild(b *testing.B, scheme *analysis.Scheme) {
 	measureCPURate(b, "MB", float64(c.textBytes)/1e6, func(int) { indexes = c.buildIndexes(segment.NewBuilder(scheme), batchBytes) })
 	indexBytes := 0
 	for _, index := range indexes {
-		for s := range index.GetView().GetSegments() {
-			indexBytes += s.GetSize()
-		}
+		indexBytes += getIndexBytes(index.GetView())
 	}
 	b.ReportMetric(float64(indexBytes)/float64(c.textBytes), "size/text")
 }

@@ -212,7 +212,7 @@ func (e *exhaustiveSearcher) computePrefixScore(document uint32) float64 {
 
 // startEvaluation makes a document of the current segment the evaluator's whole batch.
 func (e *exhaustiveSearcher) startEvaluation(document uint32) *evaluation {
-	e.evaluator.startBatch([]pendingDocument{{e.sourceIndex, document, math.Inf(1)}})
+	e.evaluator.startBatch([]pendingDocument{{sourceIndex: e.sourceIndex, document: document, bound: math.Inf(1)}})
 	return e.evaluator.remaining[0]
 }
 

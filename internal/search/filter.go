@@ -57,8 +57,9 @@ func (f *documentFilter) isSelective() bool {
 	return f.acceptedCount < minAcceptedPerRejected*(f.rejectedCount+1)
 }
 
-// selectAccepted removes the documents that Options.Accept rejects.
+// selectAccepted removes the documents that are dead or that Options.Accept rejects.
 func (f *documentFilter) selectAccepted(documents []*evaluation) []*evaluation {
+	documents = slices.DeleteFunc(documents, func(next *evaluation) bool { return !next.source.isLive(next.document) })
 	if f.options.Accept == nil {
 		return documents
 	}

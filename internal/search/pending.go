@@ -74,9 +74,7 @@ func (s *searcher) evaluateBand() error {
 
 func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 	e, threshold := &s.evaluator, s.collector.threshold
-	e.startBatch(slices.DeleteFunc(batch, func(next pendingDocument) bool {
-		return next.bound < threshold || !s.lookup.view.segments[next.sourceIndex].isLive(next.document)
-	}))
+	e.startBatch(slices.DeleteFunc(batch, func(next pendingDocument) bool { return next.bound < threshold }))
 	filtersFirst := s.filter.isSelective()
 	if filtersFirst {
 		e.remaining = s.filter.selectAccepted(e.remaining)

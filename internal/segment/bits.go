@@ -32,6 +32,9 @@ func computeWidth(values []uint32) uint {
 	return uint(bits.Len32(union))
 }
 
+// maskBelow returns -1 if value < target and otherwise 0, so that a binary search needs no branch.
+func maskBelow(value, target uint32) int { return int((int64(value) - int64(target)) >> 63) }
+
 // loadBits returns a word whose low maxRunBits bits start at bitOffset.
 func loadBits(data []byte, bitOffset uint) uint64 {
 	offset := bitOffset >> 3

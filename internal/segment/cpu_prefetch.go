@@ -82,7 +82,7 @@ func (m *Impacts) PrefetchChunks(p *Prefetcher, count int, getDocument func(inde
 	if c.impacts == nil {
 		return
 	}
-	if start, end := getDocument(0), getDocument(count-1); float32(2*count) >= float32(end-start)*c.blocksPerDocument {
+	if start, end := getDocument(0), getDocument(count-1); 2*count >= int(end-start)*c.blocksPerDocument>>32 {
 		m.AddChunks(p, start, end)
 		p.LoadAll()
 		return

@@ -5,7 +5,7 @@ import "math"
 // NoDocument is above every document number.
 const NoDocument = math.MaxUint32
 
-// seekStride is the number of postings or positions that a search passes in one step.
+// seekStride is the number of postings that a search passes in one step.
 const seekStride = 8
 
 // Cursor reads the postings of one term, one block at a time. It decodes a block's documents when
@@ -16,7 +16,7 @@ type Cursor struct {
 	data              []byte // from the skip table, or the only block, to the end of the segment
 	postingCount      int
 	blockCount        int
-	blocksPerDocument float32
+	blocksPerDocument int // times 2^32
 	counts            TermCounts
 
 	block                 int
@@ -47,11 +47,8 @@ func (p *Positions) Get(index int) uint32 { return p.array.get(index) }
 
 // FindIndex returns the first index, from the given one on, whose position is at least target, or Count.
 func (p *Positions) FindIndex(index int, target uint32) int {
-	for index+seekStride <= p.Count && p.Get(index+seekStride-1) < target {
-		index += seekStride
-	}
-	for index < p.Count && p.Get(index) < target {
-		index++
+	for count := p.Count - index; count > 0; count /= 2 {
+		index += (count - count/2) & maskBelow(p.Get(index+count/2), target)
 	}
 	return index
 }
@@ -68,7 +65,7 @@ func (c *Cursor) Reset(s *Segment, term Term) {
 	c.segment = s
 	c.postingCount, c.counts, c.data = s.readTermHeader(term)
 	c.blockCount = (c.postingCount + BlockSize - 1) / BlockSize
-	c.impacts, c.blocksPerDocument = nil, float32(c.blockCount)/float32(s.documents.count)
+	c.impacts, c.blocksPerDocument = nil, c.blockCount<<32/max(s.documents.count, 1)
 	if c.postingCount >= minStoredPostings {
 		size := getImpactsSize(c.postingCount, c.GetTitleCount(), s.documents.count)
 		c.impacts, c.data = c.data[:size], c.data[size:]
@@ -172,7 +169,7 @@ func (c *Cursor) LoadDocuments(block int) []uint32 {
 // estimateBlock returns the block of target if the postings are spread evenly.
 func (c *Cursor) estimateBlock(target uint32) int {
 	// Before the first block is loaded, block and blockLast describe one that ends at document 0.
-	return min(max(c.block+1+int(float32(int(target)-int(c.blockLast))*c.blocksPerDocument), 0), c.blockCount-1)
+	return min(max(c.block+1+(int(target)-int(c.blockLast))*c.blocksPerDocument>>32, 0), c.blockCount-1)
 }
 
 // FindBlock returns the first block whose last document is at least target, or else the last block.
@@ -189,9 +186,7 @@ func (c *Cursor) FindBlock(target uint32) int {
 		low, high = high+1, min(high+step, c.blockCount-1)
 	}
 	for count := high - low; count > 0; count /= 2 {
-		// The sign bit selects a half without a branch.
-		isBelow := int((int64(c.getSkipField(low+count/2, skipLastDocument)) - int64(target)) >> 63)
-		low += (count - count/2) & isBelow
+		low += (count - count/2) & maskBelow(c.getSkipField(low+count/2, skipLastDocument), target)
 	}
 	return low
 }

@@ -105,9 +105,7 @@ func (t TitleImpacts) FindIndex(index int, target uint32) int {
 		index += count + 1
 	}
 	for count = min(count, t.GetCount()-index); count > 0; count /= 2 {
-		// The sign bit selects a half without a branch.
-		isBelow := int((int64(getUint32(t, index+count/2)>>8) - int64(target)) >> 63)
-		index += (count - count/2) & isBelow
+		index += (count - count/2) & maskBelow(getUint32(t, index+count/2)>>8, target)
 	}
 	return index
 }
