@@ -16,6 +16,9 @@ import (
 // roundTimeoutTicks bounds how long callers wait for one round, and so the number of rounds.
 const roundTimeoutTicks = 6 * electionTicks
 
+// One in broadcastInterval of a leader's rounds asks all followers, to find the fastest again.
+const broadcastInterval = 8
+
 // readRound is one ReadIndex request, shared by all callers that arrived before it was first sent.
 type readRound struct {
 	creationTick int64
@@ -43,6 +46,10 @@ type readBarrier struct {
 	collecting, requested        *readRound
 	// confirmed holds the rounds that wait for their readIndex to be applied.
 	confirmed []*readRound
+	// lastResponder sent the last heartbeat response, and fastestFollower the last that confirmed a round.
+	lastResponder, fastestFollower memberID
+	// soleRecipient, if set, is the only member that gets the heartbeats of Raft's next output.
+	soleRecipient memberID
 }
 
 // WaitForReadBarrier returns nil once this replica has applied every entry that was committed before
@@ -109,10 +116,20 @@ func (g *Group) requestReadIndex() {
 	if round.requestLeader != g.leader || round.requestTerm != g.state.Term || g.tick-round.requestTick >= retryTicks {
 		if round.requestLeader != 0 {
 			g.wakeAllReplicas()
+		} else if b.roundCount%broadcastInterval != 0 && g.formsMajorityWith(b.fastestFollower) {
+			// If it does not answer, the next periodic heartbeat asks all followers.
+			b.soleRecipient = b.fastestFollower
 		}
 		round.requestLeader, round.requestTerm, round.requestTick = g.leader, g.state.Term, g.tick
 		g.node.ReadIndex(round.requestContext)
 	}
+}
+
+// formsMajorityWith reports whether this replica leads, and needs only follower for a majority.
+func (g *Group) formsMajorityWith(follower memberID) bool {
+	voters := g.state.Membership.GetVoters()
+	return g.isLeader() && follower != g.memberID && len(voters)/2+1 <= 2 &&
+		slices.Contains(voters, uint64(follower)) && slices.Contains(voters, uint64(g.memberID))
 }
 
 // answerReadIndex answers a follower's request at once if the two of them are a majority, and
@@ -120,10 +137,7 @@ func (g *Group) requestReadIndex() {
 // so it proves what a heartbeat response would: no later term had a leader by then. This takes two
 // messages in place of six.
 func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage) bool {
-	voters := g.state.Membership.GetVoters()
-	if !g.isLeader() || request.LogTerm != g.state.Term || sender == g.memberID || len(voters)/2+1 > 2 ||
-		!slices.Contains(voters, uint64(sender)) || !slices.Contains(voters, uint64(g.memberID)) ||
-		g.log.getTerm(g.state.CommitIndex) != g.state.Term {
+	if !g.formsMajorityWith(sender) || request.LogTerm != g.state.Term || g.log.getTerm(g.state.CommitIndex) != g.state.Term {
 		return false
 	}
 	response := convertToRaftMessage(g.memberID, sender, &pb.RaftProtocolMessage{
@@ -135,7 +149,7 @@ func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage
 
 func (b *readBarrier) confirmRound(readState raft.ReadState, appliedIndex uint64) {
 	if b.requested != nil && bytes.Equal(readState.RequestCtx, b.requested.requestContext) {
-		b.requested.readIndex = readState.Index
+		b.requested.readIndex, b.fastestFollower = readState.Index, b.lastResponder
 		b.confirmed, b.requested = append(b.confirmed, b.requested), nil
 		b.releaseRounds(appliedIndex)
 	}

@@ -60,6 +60,8 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return // This replica may lack entries that it acknowledged, or the group's initial state.
 	case messageType == raftpb.MsgHeartbeat && len(message.GetContext()) == 0 && !g.recordHeartbeat(g.getPeer(recipient)):
 		return
+	case messageType == raftpb.MsgHeartbeat && g.barrier.soleRecipient != 0 && recipient != g.barrier.soleRecipient:
+		return
 	case messageType == raftpb.MsgAppResp && !message.GetReject():
 		// An append that only advances the commit index gets the previous response again. A lost
 		// response is still repeated, after retryTicks.
@@ -165,6 +167,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		if g.tick < peer.throttleEndTick {
 			return
 		}
+		g.barrier.lastResponder = sender
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		if g.proof != nil && (entryID{body.LogTerm, body.Index}).isBefore(g.proof.requiredLog) {
 			return

@@ -42,6 +42,7 @@ func (g *Group) processReady() {
 				g.deliverMessage(message)
 			}
 		}
+		g.barrier.soleRecipient = 0
 		// Raft would send these before the candidate's term is durable. An unproven voter relies on the
 		// candidate to remember every term in which it may have voted.
 		g.deliverWhenDurable(voteRequests)
