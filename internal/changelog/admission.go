@@ -115,7 +115,7 @@ func (g *Group) isApplyBacklogFull() bool {
 
 // isCatchingUp means that this replica would be a poor voter or leader.
 func (g *Group) isCatchingUp() bool {
-	return g.proof != nil || g.isEmpty() || g.isRestoring() || g.isDiskStalled() || g.host.isStopping.Load() ||
+	return g.proof != nil || g.isEmpty() || g.isRestoring() || g.isDiskStalled() || g.host.isStopping.Load() || g.host.IsRecovering() ||
 		g.countCommittedBacklog() > editBacklogFactor*g.host.config.GroupBacklogBytes
 }
 

@@ -38,7 +38,8 @@ type Host struct {
 	// writeCount counts the log appends of all groups and the chunks of incoming snapshots.
 	writeCount atomic.Uint64
 	// isStopping is set by HandOverLeadership.
-	isStopping atomic.Bool
+	isStopping   atomic.Bool
+	isRecovering atomic.Bool
 	// tickDelay and totalDelay are of type time.Duration; see recordTickDelay.
 	tickDelay, totalDelay atomic.Int64
 	// lowestClass is the lowest Class for which the disk has space.
@@ -161,6 +162,13 @@ func (h *Host) GetGroups() []*Group {
 // GetGroupAddedSignal returns a channel for one receiver, which is ready if a replica has been opened
 // or created since the last receive.
 func (h *Host) GetGroupAddedSignal() <-chan struct{} { return h.groupAdded }
+
+// SetRecovering says whether the state machines are still busy with the work that follows a start.
+// Meanwhile the replicas vote and can be elected, but no leader transfers its group to them.
+func (h *Host) SetRecovering(isRecovering bool) { h.isRecovering.Store(isRecovering) }
+
+// IsRecovering returns the last value of SetRecovering.
+func (h *Host) IsRecovering() bool { return h.isRecovering.Load() }
 
 // Close stops all groups and waits for calls into their state machines, which it does not close.
 func (h *Host) Close() (err error) {

@@ -65,8 +65,8 @@ func (d *Dispatcher) getPeer(id clustermap.NodeID) *peer {
 	return known.(*peer)
 }
 
-// suspectNode makes node the last choice until it answers a probe, so that no client request pays
-// for finding out whether it is back.
+// suspectNode makes node the last choice until it answers a probe and has recovered, so that no client
+// request pays for finding out whether it is back.
 func (d *Dispatcher) suspectNode(node clustermap.Node) {
 	peer := d.getPeer(node.ID)
 	if peer.suspected.Swap(true) {
@@ -85,7 +85,7 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 				return
 			}
 			response, err := clustermap.DescribeNode(d.ctx, d.pool, current.Address, &pb.DescribeNodeRequest{})
-			if err == nil && clustermap.NodeID(response.Node.GetId()) == node.ID {
+			if err == nil && clustermap.NodeID(response.Node.GetId()) == node.ID && !response.IsRecovering {
 				return
 			}
 		}

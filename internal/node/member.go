@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -76,6 +77,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		return fmt.Errorf("open the change log: %w", err)
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
+	host.SetRecovering(true)
 	m.host.Store(host)
 
 	controlService := control.NewService(control.Config{
@@ -99,6 +101,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { stop(server.Serve(listener)) })
 	tasks.Go(func() { controlService.Run(ctx) })
+	tasks.Go(func() { p.finishRecovery(ctx, host, replicas) })
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })
 	p.Logger.Info("node is serving", "node_id", m.id.String(), "listen", p.Listen, "advertise", p.Advertise)
 	<-ctx.Done()
@@ -112,6 +115,19 @@ func (p *process) runMember(parent context.Context) (err error) {
 		return nil
 	}
 	return context.Cause(ctx)
+}
+
+// maxRecoveryDuration keeps one replica that cannot catch up from idling the node's others.
+const maxRecoveryDuration = 30 * time.Second
+
+// finishRecovery lets queries and leaderships return to a node once it has caught up after its start.
+func (p *process) finishRecovery(ctx context.Context, host *changelog.Host, replicas *replica.Service) {
+	ctx, cancel := context.WithTimeout(ctx, maxRecoveryDuration)
+	defer cancel()
+	start := time.Now()
+	err := replicas.WaitUntilRecovered(ctx)
+	host.SetRecovering(false)
+	p.Logger.Info("recovery ended", "duration", time.Since(start).Round(time.Millisecond), "is_complete", err == nil)
 }
 
 func (m *member) getGroup(id changelog.GroupID) *changelog.Group {

@@ -25,7 +25,7 @@ func (m *member) DescribeNode(_ context.Context, request *pb.DescribeNodeRequest
 			groups = append(groups, group)
 		}
 	}
-	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo()}
+	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering()}
 	for _, group := range groups {
 		response.Groups = append(response.Groups, describeGroup(group))
 	}

@@ -1190,9 +1190,11 @@ func (x *GroupInfo) GetReadCount() uint64 {
 }
 
 type DescribeNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Groups        []*GroupInfo           `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Groups []*GroupInfo           `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The node has started, and has not caught up yet. It answers, but another node would do so sooner.
+	IsRecovering  bool `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1241,13 @@ func (x *DescribeNodeResponse) GetGroups() []*GroupInfo {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *DescribeNodeResponse) GetIsRecovering() bool {
+	if x != nil {
+		return x.IsRecovering
+	}
+	return false
 }
 
 type BootstrapRequest struct {
@@ -3146,10 +3155,12 @@ const file_control_proto_rawDesc = "" +
 	"\bunproven\x18\b \x01(\bR\bunproven\x12(\n" +
 	"\x10awaited_node_ids\x18\t \x03(\x06R\x0eawaitedNodeIds\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x14 \x01(\x04R\treadCount\"s\n" +
+	"read_count\x18\x14 \x01(\x04R\treadCount\"\x98\x01\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
-	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\">\n" +
+	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
+	"\ris_recovering\x18\n" +
+	" \x01(\bR\fisRecovering\">\n" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +

@@ -423,6 +423,7 @@ func (m *DescribeNodeResponse) CloneVT() *DescribeNodeResponse {
 	}
 	r := new(DescribeNodeResponse)
 	r.Node = m.Node.CloneVT()
+	r.IsRecovering = m.IsRecovering
 	if rhs := m.Groups; rhs != nil {
 		tmpContainer := make([]*GroupInfo, len(rhs))
 		for k, v := range rhs {
@@ -1750,6 +1751,9 @@ func (this *DescribeNodeResponse) EqualVT(that *DescribeNodeResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.IsRecovering != that.IsRecovering {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3773,6 +3777,16 @@ func (m *DescribeNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecovering {
+		i--
+		if m.IsRecovering {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.Groups) > 0 {
 		for iNdEx := len(m.Groups) - 1; iNdEx >= 0; iNdEx-- {
@@ -5935,6 +5949,9 @@ func (m *DescribeNodeResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsRecovering {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9391,6 +9408,26 @@ func (m *DescribeNodeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovering", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovering = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
