@@ -56,6 +56,8 @@ type Group struct {
 	leaderContactTick int64
 	// Until earlyCampaignEndTick, the preferred leader does not wait for an election timeout.
 	earlyCampaignEndTick int64
+	// failoverTick, if not 0, is when this replica campaigns to succeed a stopped leader.
+	failoverTick int64
 
 	appliedIndex uint64
 	applyQueue   []applyTask
@@ -186,12 +188,12 @@ func (g *Group) advanceTick() {
 	g.campaignEarly()
 }
 
-// campaignEarly shortens the first election after a start. Pre-vote makes it harmless if the group
-// already has a leader.
+// campaignEarly shortens the first election after a start, and that after a leader has stopped.
+// Pre-vote makes it harmless if the group already has a leader.
 func (g *Group) campaignEarly() {
 	voters := g.state.Membership.GetVoters()
-	if g.tick < g.earlyCampaignEndTick && g.leader == 0 && g.role != raft.StateCandidate && g.proof == nil &&
-		len(voters) > 0 && memberID(voters[0]) == g.memberID {
+	isStarting := g.tick < g.earlyCampaignEndTick && len(voters) > 0 && memberID(voters[0]) == g.memberID
+	if (isStarting || g.isFailoverDue()) && g.leader == 0 && g.role != raft.StateCandidate && g.proof == nil {
 		_ = g.node.Campaign() // Raft ignores a campaign that it cannot start.
 	}
 }

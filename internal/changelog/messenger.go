@@ -120,6 +120,9 @@ func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
 		m.host.config.Logger.Debug("link ended", "node", key.nodeID, "error", err)
 		m.reportFailure(key.nodeID)
 		m.host.suspectNode(key.nodeID)
+		if isClosedByPeer(err) {
+			m.host.forgetLeadersOn(key.nodeID)
+		}
 		m.host.waitForTicks(1)
 		m.mutex.Lock()
 		defer m.mutex.Unlock()

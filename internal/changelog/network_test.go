@@ -3,9 +3,11 @@ package changelog
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"net"
 	"sync"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc"
@@ -178,7 +180,7 @@ func (l *faultyLink) takeFrame() (frame []transport.Message) {
 
 func (l *faultyLink) deliverFrames(network *testNetwork, path link, recipient *Host) error {
 	if recipient == nil {
-		return errLinkDown
+		return syscall.ECONNREFUSED
 	}
 	handleFrame := recipient.NewFrameHandler()
 	// delayed holds messages that follow a later frame.
@@ -189,7 +191,8 @@ func (l *faultyLink) deliverFrames(network *testNetwork, path link, recipient *H
 		case <-l.ctx.Done():
 			return nil
 		case <-recipient.context.Done():
-			return errLinkDown
+			// Followers notice some stops at once, and the others by their election timeouts.
+			return []error{io.EOF, errLinkDown}[rand.IntN(2)]
 		}
 		var disturbed [][]byte
 		isCut := network.isLinkCut(path)
