@@ -46,6 +46,7 @@ commit and machine that an entry names.
 | [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |
 | [Overload](overload.md) | What is refused, so that revocations are not? |
 | [Access](access.md) | How is a token revoked on stateless routers? |
+| [Deployment](deployment.md) | What of the container file and the systemd units has run? |
 | [Import and export](import-export.md) | How does an export end under load, and an import resume? |
 
 ## Testing and measuring

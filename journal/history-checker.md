@@ -73,6 +73,27 @@ The generator used 0.7 to 1.05 cores at the rates of the `standard` profile, aga
 | `skip-gate` | `gate` 1 |
 | `acknowledge-route-early` | `no_earlier_route` 1,458 |
 
+## Erasure, prefixes, sorting and totals
+
+| Feature | Check |
+| --- | --- |
+| Erasure | A tombstone above every version on each document, so the existing rules apply. Memberships get none: that would excuse a hit that passes a deny list because they were erased first. |
+| Prefix | The reference, and a probe for the prefix of one document's markers, which needs no still period. |
+| Sort | Every answer must be in the order of the attributes of the versions that it shows. The reference also finds a missing first hit. |
+| Total | In a still period, between the matches that were readable throughout and those that may have been. |
+
+The queries have their own random source, and the erasure is a schedule's last draw, so a seed keeps its faults and its other traffic. Regression seeds run without both,
+and so does the benchmark. Unit tests give a violating history for each check. Each of these edits of the server, made once and not kept, also failed chaos seed 5:
+
+| Edit | Violations |
+| --- | --- |
+| A prefix skips terms that are four or more bytes longer | `one_generation` 34 |
+| An ascending sort takes an array's greatest element | `one_generation` 13 |
+| The router reports the last partition's total | `one_generation` 11 |
+| An erasure is acknowledged and not applied | `no_deleted_document` 5,059, `no_lost_write` 631, `one_generation` 101 |
+
+My first edit for prefixes passed. It changed only what snippets highlight, which the checker does not record.
+
 ## What it found
 
 No wrong answer, but a collapse under CPU starvation. With the race detector on, and the cluster confined to two cores that other

@@ -76,3 +76,15 @@ Two schemes, 1.3 million rows of output. The three builds ran in turn, three tim
 
 Using it showed faults that no test had: a preset list wider than its dialog, a comparison that stayed on the page after its generation was dropped,
 `0/0` documents for `g1`, and misaligned CJK in tables.
+
+A second run from the console, in Chromium, used all 50,418 documents (347 MB), loaded with `genswitch import` in 27 s. Three nodes, two routers and the browser
+shared three vCPUs. After each switch, one query in each of 138 organizations showed which generation answered. The page logged no error.
+
+| Step | Time | Organizations on `g2` |
+| --- | --- | --- |
+| Rebuild and gate | 8.4 s | |
+| Compare, 643 queries | 1.4 s; overlap 60%, one newly empty | |
+| 10% | 0.33 s | 14 |
+| 100% | 0.30 s | 138 |
+| Rollback | 0.21 s | 0 |
+| Drop | 0.29 s | 0 |
