@@ -85,6 +85,9 @@ func TestFeedMissesNothing(t *testing.T) {
 			if page.Next < after || len(page.Changes) > limit {
 				t.Fatalf("seed %d: page has %d changes and next %s after %s", seed, len(page.Changes), page.Next, after)
 			}
+			if page.Latest < after {
+				t.Fatalf("seed %d: latest is %q, expected at least %s", seed, page.Latest, after)
+			}
 			after = page.Next
 			for id, version := range acknowledged {
 				if page.CaughtUp && seen[id] < version {
