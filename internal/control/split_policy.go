@@ -22,6 +22,9 @@ const (
 	sustainedLoadDuration = 30 * time.Second
 	// minSplitDocumentCount keeps a few large or busy documents from splitting without end.
 	minSplitDocumentCount = 64
+	// A node takes no further split in a round once its splits have maxRoundDocumentCount documents. The
+	// partitions of one organization reach a limit together, and would lengthen each other's pauses.
+	maxRoundDocumentCount = 100_000
 	// splitRetryDelay follows an automatic split, whatever its outcome, unless the range has changed.
 	splitRetryDelay = 10 * time.Second
 )
@@ -60,9 +63,12 @@ func (c *controller) runSplits(ctx context.Context) {
 func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitPartitionRequest) {
 	limits := s.clusterMap.Encoded.SplitLimits
 	p.recordLoads(s, now, float64(cmp.Or(limits.GetRequestsPerSecond(), defaultSplitRequestsPerSecond)))
+	splitDocumentCounts := map[clustermap.NodeID]uint64{}
+	isNodeOccupied := func(node clustermap.Node) bool { return splitDocumentCounts[node.ID] >= maxRoundDocumentCount }
 	for _, partition := range s.clusterMap.Partitions {
 		load, replicas := p[partition.ID], s.getReplicas(partition)
 		if len(requests) == maxConcurrentSplits || !isMajority(len(replicas), partition) || now.Sub(load.attemptTime) < splitRetryDelay ||
+			slices.ContainsFunc(partition.Replicas, isNodeOccupied) ||
 			slices.ContainsFunc(replicas, func(replica *pb.ReplicaStatus) bool { return isBuilding(replica, s.clusterMap.Configuration) }) {
 			continue
 		}
@@ -73,6 +79,9 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 			request := newSplitRequest(partition)
 			request.ByLoad, load.attemptTime = !isLarge, now
 			requests = append(requests, request)
+			for _, node := range partition.Replicas {
+				splitDocumentCounts[node.ID] += largest.DocumentCount
+			}
 		}
 	}
 	return requests

@@ -2,6 +2,7 @@ package control
 
 import (
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,26 @@ func TestSplitPolicy(t *testing.T) {
 		}
 		if splitSecond != test.expectedSecond {
 			t.Errorf("%s: the split is planned at second %d, expected %d", name, splitSecond, test.expectedSecond)
+		}
+	}
+}
+
+func TestLargeSplitsOfOneNodeTakeTurns(t *testing.T) {
+	first, err := BuildFirstMap([]*pb.NodeInfo{{Id: 1}, {Id: 2}}, Layout{PartitionCount: 4, ReplicaCount: 1})
+	requireSuccess(t, err)
+	current, nodes := decodeSplitMap(t, first), map[clustermap.NodeID]*pb.GetStatusResponse{1: {}, 2: {}}
+	for _, partition := range current.Partitions {
+		node := nodes[partition.Replicas[0].ID]
+		node.Replicas = append(node.Replicas, &pb.ReplicaStatus{PartitionId: uint32(partition.ID), Range: partition.Range.Encode(), DocumentCount: defaultSplitDocumentCount + 1})
+	}
+	policy := splitPolicy{}
+	for round, expectedIDs := range [][]uint32{{1, 2}, {3, 4}, nil} {
+		var ids []uint32
+		for _, request := range policy.planSplits(&survey{clustermap.NewSurvey(nodes), current}, time.Unix(int64(round), 0)) {
+			ids = append(ids, request.PartitionId)
+		}
+		if !slices.Equal(ids, expectedIDs) {
+			t.Errorf("round %d splits the partitions %v, expected %v", round, ids, expectedIDs)
 		}
 	}
 }
