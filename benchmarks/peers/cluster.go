@@ -46,7 +46,7 @@ func (c *clusterComparison) newCommand() *cobra.Command {
 
 	flags.IntVar(&r.peer.BasePort, "base-port", 23400, "first of two ports for each node (peer)")
 	flags.IntVar(&r.peer.HeapGiB, "heap-gib", 6, "heap of each node (peer)")
-	flags.IntVar(&r.peer.ProcessorCount, "processors", 12, "CPUs for which each node sizes its thread pools, at most --cores (peer)")
+	flags.IntVar(&r.peer.ProcessorCount, "processors", cmp.Or(c.peerProcessorCount, 12), "CPUs for which each node sizes its thread pools, at most --cores (peer)")
 	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", true, "use the parallel garbage collector instead of G1 (peer)")
 	flags.IntVar(&r.rehearsalDocumentCount, "rehearsal-documents", 10_000, "corpus size of the discarded runs that warm the JVMs (peer)")
 	flags.DurationVar(&r.rehearsalDuration, "rehearsal", 20*time.Second, "time under traffic in each of those runs (peer)")

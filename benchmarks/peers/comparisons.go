@@ -24,6 +24,8 @@ type clusterComparison struct {
 	rehearsals []measureFunc
 	// peerWarmUpDuration, if not 0, replaces the profile's for the peer.
 	peerWarmUpDuration time.Duration
+	// peerProcessorCount is the number of CPUs for which each of the peer's nodes sizes its thread pools.
+	peerProcessorCount int
 }
 
 func listClusterComparisons() []*clusterComparison {
@@ -43,10 +45,10 @@ func listClusterComparisons() []*clusterComparison {
 		{name: "queries", summary: "Highest query rate at a p99 of 150 ms, with live edits", measure: measureQueries, profile: queries,
 			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 12, IsSorted: true, HasTermVectors: true,
 				UsesSegmentReplication: true, MergesAfterReindex: true},
-			rehearsals: []measureFunc{measureQueries}, peerWarmUpDuration: 2 * time.Minute},
+			rehearsals: []measureFunc{measureQueries}, peerWarmUpDuration: 100 * time.Second, peerProcessorCount: 4},
 		{name: "writes", summary: "Bulk MB/s and durable single edits a second, with two indexes", measure: measureWrites, profile: writes,
-			index: opensearch.IndexConfig{ShardCount: 12, CopyCount: 3, SliceCount: 1}, rehearsals: []measureFunc{measureWrites},
-			peerWarmUpDuration: 2 * time.Minute},
+			index:      opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 1, ExtraSettings: map[string]string{"merge_on_flush.enabled": "false"}},
+			rehearsals: []measureFunc{measureWrites}, peerWarmUpDuration: 100 * time.Second, peerProcessorCount: 6},
 	}
 }
 
