@@ -66,3 +66,11 @@ func TestRegressionSeedWithManyMovesEndsInTime(t *testing.T) {
 	}
 	requirePassingRun(t, drawOriginalSchedule(6111, kinds))
 }
+
+// Seed 7006 erased an organization between two attempts of a write.
+func TestRegressionSeedWithErasureBreaksNoPromise(t *testing.T) {
+	if !*runsRegressionSeeds {
+		t.Skip("needs the flag -regressions")
+	}
+	requirePassingRun(t, DrawSchedule(7006, allKinds[:33]))
+}

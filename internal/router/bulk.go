@@ -30,14 +30,14 @@ type bulkItem struct {
 	text []byte
 	// operation is nil if the line is invalid.
 	operation *pb.Operation
-	// isMisrouted means that the last attempt met a split, and wasMisrouted that an earlier one did.
-	isMisrouted, wasMisrouted bool
+	// isMisrouted means that the last attempt met a split, and mayBeApplied that the outcome of one is unknown.
+	isMisrouted, mayBeApplied bool
 }
 
 func (i *bulkItem) setOutcome(result writeResultJSON, err error) {
 	i.Status, i.writeResultJSON, i.Code, i.Detail = http.StatusOK, result, "", ""
-	if i.isMisrouted = apierror.HasCode(err, apierror.WrongRange); i.wasMisrouted {
-		err = convertRefusalAfterSplit(err)
+	if i.isMisrouted = apierror.HasCode(err, apierror.WrongRange); i.mayBeApplied {
+		err = convertRefusalToUnavailable(err)
 	}
 	if err != nil {
 		status, public := classifyError(err)

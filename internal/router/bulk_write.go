@@ -70,7 +70,6 @@ func (s *server) writeItems(ctx context.Context, current *clustermap.Map, items 
 		pending = slices.DeleteFunc(pending, func(item *bulkItem) bool { return !item.isMisrouted })
 		var outdated []*clustermap.Partition
 		for _, item := range pending {
-			item.wasMisrouted = true
 			if partition := current.FindPartition(keyspace.GetOperationKey(item.operation)); !slices.Contains(outdated, partition) {
 				outdated = append(outdated, partition)
 			}
@@ -125,28 +124,31 @@ func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionI
 			operations = append(operations, operation)
 			byteCount += operation.SizeVT()
 		}
-		results, err := s.writeRecordWithBackoff(ctx, partition, class, operations)
+		outcome, err := s.writeRecordWithBackoff(ctx, partition, class, operations)
+		for _, item := range items[:len(operations)] {
+			item.mayBeApplied = item.mayBeApplied || outcome.hasUnknownAttempt
+		}
 		if err != nil {
 			failItems(items, err)
 			return items, err
 		}
-		for i, result := range results {
+		for i, result := range outcome.results {
 			items[i].setOutcome(formatWriteResult(partition, operations[i], result))
 			items[i].operation = nil
 		}
-		items = items[len(results):]
+		items = items[len(operations):]
 	}
 	return nil, nil
 }
 
-func (s *server) writeRecordWithBackoff(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) ([]*pb.WriteResult, error) {
+func (s *server) writeRecordWithBackoff(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) (recordOutcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	deadline := time.Now().Add(overloadRetryTimeout)
 	for delay := overloadRetryDelay; ; delay *= 2 {
-		results, err := s.writeRecord(ctx, partition, class, operations)
+		outcome, err := s.writeRecord(ctx, partition, class, operations)
 		if !apierror.HasCode(err, apierror.Overloaded) || delay > time.Until(deadline) || !ctxtime.TrySleep(ctx, delay) {
-			return results, err
+			return outcome, err
 		}
 	}
 }

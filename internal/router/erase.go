@@ -53,11 +53,11 @@ func (s *server) erasePartition(ctx context.Context, partition *clustermap.Parti
 	keys := keyspace.GetOrgRange(org)
 	keys.First.DocumentHash, keys.Last.DocumentHash = partition.Range.GetDocumentHashes(keys.First.OrgHash)
 	operation := &pb.Operation{Kind: kindEraseOrg, Org: org, Version: 1, Range: keys.Encode()}
-	results, err := s.writeRecord(ctx, partition.ID, pb.WriteClass_WRITE_CLASS_PERMISSION, []*pb.Operation{operation})
+	outcome, err := s.writeRecord(ctx, partition.ID, pb.WriteClass_WRITE_CLASS_PERMISSION, []*pb.Operation{operation})
 	if err != nil {
 		return writeResultJSON{}, err
 	}
-	return formatWriteResult(partition.ID, operation, results[0])
+	return formatWriteResult(partition.ID, operation, outcome.results[0])
 }
 
 // fetchErasure reports whether the home partition has erased org.

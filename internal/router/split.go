@@ -132,12 +132,3 @@ func followSplits[Result any](ctx context.Context, s *server, keys keyspace.Rang
 		}
 	}
 }
-
-// convertRefusalAfterSplit keeps a rerouted write from claiming that it was not applied: an attempt
-// whose outcome is unknown may have reached the parent before the split.
-func convertRefusalAfterSplit(err error) error {
-	if apierror.HasCode(err, apierror.Overloaded) {
-		return apierror.New(apierror.Unavailable, "the partition split, and the retry was refused: %s", apierror.Convert(err).Detail)
-	}
-	return err
-}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
@@ -145,34 +146,61 @@ func (s *server) writeWithQueryVersion(ctx context.Context, x *exchange, operati
 }
 
 func (s *server) writeOperation(ctx context.Context, class pb.WriteClass, operation *pb.Operation) (response, error) {
-	key, attemptCount := keyspace.GetOperationKey(operation), 0
+	key, mayBeApplied := keyspace.GetOperationKey(operation), false
 	result, err := followSplits(ctx, s, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (writeResultJSON, error) {
-		attemptCount++
 		partition := current.FindPartition(key).ID
-		results, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation})
-		if err != nil {
+		outcome, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation})
+		if mayBeApplied = mayBeApplied || outcome.hasUnknownAttempt; err != nil {
 			return writeResultJSON{}, err
 		}
-		return formatWriteResult(partition, operation, results[0])
+		return formatWriteResult(partition, operation, outcome.results[0])
 	})
-	if attemptCount > 1 {
-		err = convertRefusalAfterSplit(err)
+	if mayBeApplied {
+		err = convertRefusalToUnavailable(err)
 	}
 	return response{body: &result}, err
 }
 
-// writeRecord returns one result for each operation. After Overloaded, none was applied.
-func (s *server) writeRecord(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) ([]*pb.WriteResult, error) {
+// convertRefusalToUnavailable is for a write of which another attempt may have been applied. A 4xx would deny that.
+func convertRefusalToUnavailable(err error) error {
+	if apierror.HasCode(err, apierror.Overloaded) || apierror.HasCode(err, apierror.OrgErased) || apierror.HasCode(err, apierror.VersionConflict) {
+		return apierror.New(apierror.Unavailable, "an earlier attempt's outcome is unknown, and the retry was refused: %s", apierror.Convert(err).Detail)
+	}
+	return err
+}
+
+type recordOutcome struct {
+	// results has one element for each operation, unless there was an error.
+	results []*pb.WriteResult
+	// hasUnknownAttempt means that an attempt other than that of results may have been applied.
+	hasUnknownAttempt bool
+}
+
+// writeRecord sets hasUnknownAttempt also if it fails. After Overloaded, no operation was applied.
+func (s *server) writeRecord(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) (recordOutcome, error) {
 	request := &pb.WriteRequest{PartitionId: uint32(partition), Class: class, Operations: operations}
 	traffic := transport.InteractiveTraffic
 	if request.SizeVT() > maxInteractiveBytes {
 		traffic = transport.BulkTraffic
 	}
+	// An attempt that is counted only after CallLeader has returned has a canceled context, and sends nothing.
+	var unrefusedCount atomic.Int32
 	reply, err := dispatch.CallLeader(ctx, s.dispatcher, partition, traffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
-		return client.Write(ctx, request)
+		unrefusedCount.Add(1)
+		reply, err := client.Write(ctx, request)
+		if err != nil && slices.Contains(refusalCodes, apierror.Convert(err).Code) {
+			unrefusedCount.Add(-1)
+		}
+		return reply, err
 	})
 	if err == nil && len(reply.Results) != len(operations) {
 		err = apierror.New(apierror.Unavailable, "partition %d returned %d results, expected %d", partition, len(reply.Results), len(operations))
 	}
-	return reply.GetResults(), err
+	if err != nil {
+		return recordOutcome{hasUnknownAttempt: unrefusedCount.Load() > 0}, err
+	}
+	return recordOutcome{reply.Results, unrefusedCount.Load() > 1}, nil
 }
+
+// refusalCodes are the errors of a node after which an attempt is never applied.
+var refusalCodes = []apierror.Code{apierror.NotLeader, apierror.ReplicaNotReady, apierror.Overloaded, apierror.WrongRange}

@@ -31,6 +31,30 @@ func summarizeItems(items []client.BulkItem) string {
 	return strings.Join(parts, " ")
 }
 
+// The first attempt may have been applied before an erasure or a repair made the second one fail.
+func TestRetryAfterUnknownOutcomeIsNeverRefused(t *testing.T) {
+	node := &fakeNode{}
+	f := startFixture(t, node)
+	for outcome, refusalStatus := range map[pb.Outcome]int{pb.Outcome_OUTCOME_ORG_ERASED: 410, pb.Outcome_OUTCOME_VERSION_CONFLICT: 409} {
+		for firstCode, expectedStatus := range map[apierror.Code]int{apierror.Unavailable: 503, apierror.NotLeader: refusalStatus} {
+			attemptCount := 0
+			node.runLocked(func() {
+				node.onWrite = func(*pb.WriteRequest) (*pb.WriteResponse, error) {
+					if attemptCount++; attemptCount%2 == 1 {
+						return nil, apierror.New(firstCode, "first attempt")
+					}
+					return &pb.WriteResponse{Results: []*pb.WriteResult{{Outcome: outcome}}}, nil
+				}
+			})
+			f.expectProblem("PUT /v1/orgs/o/documents/d", strings.NewReader(`{"version":1}`), expectedStatus, "")
+			result, err := f.client.WriteBulkLines(t.Context(), []byte(`{"op":"put","org":"o","id":"d","version":1}`))
+			if requireNoError(t, err); result.Items[0].Status != expectedStatus {
+				t.Errorf("%s after %s: item = %+v, expected status %d", outcome, firstCode, result.Items[0], expectedStatus)
+			}
+		}
+	}
+}
+
 func TestBulkReportsEachLine(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
 		reply := acknowledgeWrite(request)
