@@ -48,8 +48,7 @@ func (d *Dispatcher) chooseFirstNode(replicas []clustermap.Node, target Target, 
 	if index := slices.IndexFunc(replicas, func(node clustermap.Node) bool { return node.ID == target.NodeID }); index >= 0 && !d.getPeer(target.NodeID).suspected.Load() {
 		return replicas[index]
 	}
-	// A leader's read barrier takes four messages, and a follower's two.
-	best, _ := d.chooseNode(replicas, nil, nil, d.findLeaderAmong(target.PartitionID, replicas).ID)
+	best, _ := d.chooseNode(replicas, nil, nil)
 	best, isCaching := d.chooseCachingNode(target.PartitionID, replicas, best)
 	if isCaching || len(assignments) == 0 {
 		return best

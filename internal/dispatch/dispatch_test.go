@@ -163,8 +163,8 @@ func TestReadAvoidsSilentNodesUntilTheyAnswerProbes(t *testing.T) {
 	if count := f.nodes[1].callCount.Load() + f.nodes[2].callCount.Load(); count > 20 {
 		t.Fatalf("the silent nodes got %d of 200 reads", count)
 	}
-	f.nodes[2].silent.Store(false)
-	for id := uint64(3); id != 2; {
+	f.nodes[1].silent.Store(false)
+	for id := uint64(3); id != 1; {
 		var err error
 		if id, err = f.callRead(); err != nil {
 			t.Fatal(err)

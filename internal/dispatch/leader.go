@@ -140,7 +140,7 @@ func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clu
 		found = !c.dispatcher.getPeer(node.ID).suspected.Load()
 	}
 	if !found && len(c.running) == 0 {
-		node, found = c.dispatcher.chooseNode(replicas, nil, c.failed, 0)
+		node, found = c.dispatcher.chooseNode(replicas, nil, c.failed)
 	}
 	if found {
 		c.startAttempt(ctx, node)
@@ -171,10 +171,6 @@ func (d *Dispatcher) recordLeader(id keyspace.PartitionID, leader clustermap.Nod
 
 // FindProbableLeader returns the last known leader of partition, or else the preferred one.
 func (d *Dispatcher) FindProbableLeader(partition *clustermap.Partition) clustermap.Node {
-	return d.findLeaderAmong(partition.ID, partition.Replicas)
-}
-
-func (d *Dispatcher) findLeaderAmong(id keyspace.PartitionID, replicas []clustermap.Node) clustermap.Node {
-	leader, _ := d.leaders.Load(id)
-	return replicas[max(0, slices.IndexFunc(replicas, func(node clustermap.Node) bool { return leader == node.ID }))]
+	leader, _ := d.leaders.Load(partition.ID)
+	return partition.Replicas[max(0, slices.IndexFunc(partition.Replicas, func(node clustermap.Node) bool { return leader == node.ID }))]
 }

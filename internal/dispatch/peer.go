@@ -92,18 +92,14 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 	}()
 }
 
-// chooseNode returns the least loaded of replicas that is in neither list. avoidedID, if not 0, loses ties.
-func (d *Dispatcher) chooseNode(replicas, running, failed []clustermap.Node, avoidedID clustermap.NodeID) (best clustermap.Node, found bool) {
+// chooseNode returns the least loaded of replicas that is in neither list.
+func (d *Dispatcher) chooseNode(replicas, running, failed []clustermap.Node) (best clustermap.Node, found bool) {
 	bestLoad := math.Inf(1)
 	for _, node := range replicas {
 		if slices.Contains(running, node) || slices.Contains(failed, node) {
 			continue
 		}
-		noise := loadNoise
-		if node.ID != avoidedID {
-			noise *= rand.Float64()
-		}
-		if load := d.getPeer(node.ID).estimateLoad() + noise; load < bestLoad {
+		if load := d.getPeer(node.ID).estimateLoad() + loadNoise*rand.Float64(); load < bestLoad {
 			best, bestLoad, found = node, load, true
 		}
 	}

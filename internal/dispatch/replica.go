@@ -181,7 +181,7 @@ func (c *readCall[Reply]) startNextAttempt(ctx context.Context, index int) error
 	if err != nil {
 		return err
 	}
-	if node, found := c.dispatcher.chooseNode(replicas, state.running, state.failed, 0); found {
+	if node, found := c.dispatcher.chooseNode(replicas, state.running, state.failed); found {
 		c.startAttempt(ctx, assignment{node, []int{index}}, time.Now())
 		return nil
 	}
@@ -228,7 +228,7 @@ func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clust
 	c.replies[index], c.targets[index].NodeID = reply, node.ID
 	if c.isPreferred != nil && !c.isPreferred(reply) {
 		if replicas, err := d.getReplicas(c.targets[index].PartitionID); err == nil {
-			if other, found := d.chooseNode(replicas, state.running, nil, 0); found && !d.getPeer(other.ID).suspected.Load() && d.spendHedgeCredit() {
+			if other, found := d.chooseNode(replicas, state.running, nil); found && !d.getPeer(other.ID).suspected.Load() && d.spendHedgeCredit() {
 				state.heldNode = node
 				c.startAttempt(ctx, assignment{other, []int{index}}, time.Now())
 				return

@@ -92,12 +92,6 @@ func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
 	if _, callCount := countTargets(targets); callCount != partitionCount/maxBatchTargetCount {
 		t.Errorf("callCount is %d, expected %d", callCount, partitionCount/maxBatchTargetCount)
 	}
-	f.recordLeader(1, 2)
-	for range 30 {
-		if counts, _ := countTargets(targets[:1]); counts[2] != 0 {
-			t.Fatal("the leader was chosen among idle replicas")
-		}
-	}
 	f.getPeer(1).runningCount.Store(10)
 	f.getPeer(2).runningCount.Store(10)
 	if counts, _ := countTargets(targets); counts[3] != partitionCount {
