@@ -246,14 +246,5 @@ func (c *Cursor) GetPositions() *Positions {
 	return &c.positions
 }
 
-// ComputeTermCounts returns the current posting's contribution to the term's document frequencies.
-// It overwrites layout.
-func (c *Cursor) ComputeTermCounts(layout *Layout) TermCounts {
-	posting := c.GetPosting()
-	counts := TermCounts{Titles: uint64(min(posting.TitleFrequency, 1)), Chunks: uint64(min(posting.BodyFrequency, 1))}
-	if posting.Peak != 0 {
-		layout.Reset(c.segment, c.documents[c.index])
-		counts.Chunks = uint64(len(layout.ComputeChunkFrequencies(c.GetPositions())))
-	}
-	return counts
-}
+// GetOccurrences returns the current posting with its positions.
+func (c *Cursor) GetOccurrences() Occurrences { return Occurrences{c.GetPosting(), *c.GetPositions()} }

@@ -96,7 +96,8 @@ func decodeSegment(s *Segment) error {
 			cursor.Reset(s, terms.location)
 			impacts.Load(&cursor, &s.saturations)
 			for document := cursor.Seek(0); document != NoDocument; document = cursor.Seek(document + 1) {
-				cursor.ComputeTermCounts(&layout)
+				occurrences := cursor.GetOccurrences()
+				occurrences.ComputeTermCounts(s, document, &layout)
 			}
 		}
 		return nil

@@ -69,7 +69,7 @@ func TestFindOccurrencesEqualsSeek(t *testing.T) {
 		for _, request := range requests {
 			var expected Occurrences
 			if cursor.Reset(request.Segment, request.Term); cursor.Seek(request.Document) == request.Document {
-				expected, foundCount = Occurrences{cursor.GetPosting(), *cursor.GetPositions()}, foundCount+1
+				expected, foundCount = cursor.GetOccurrences(), foundCount+1
 			}
 			if actual := request.Result; actual.Posting != expected.Posting || expected.Positions.Count > 0 && !slices.Equal(actual.Positions.unpack(nil), expected.Positions.unpack(nil)) {
 				t.Fatalf("term=%q, document=%d: posting=%+v, expected %+v and its positions", term, request.Document, actual.Posting, expected.Posting)

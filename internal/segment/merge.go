@@ -142,7 +142,8 @@ func (m *merger) copyPostings(source *mergeSource) {
 				if source.numbers[document] == NoDocument {
 					m.copyRun(source, runStart, i)
 					cursor.index, runStart = i, i+1
-					counts.Subtract(cursor.ComputeTermCounts(&m.layout))
+					occurrences := cursor.GetOccurrences()
+					counts.Subtract(occurrences.ComputeTermCounts(source.segment, document, &m.layout))
 				}
 			}
 		}

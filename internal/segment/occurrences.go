@@ -12,6 +12,17 @@ type Occurrences struct {
 	Positions Positions
 }
 
+// ComputeTermCounts returns the contribution of a document of s to the term's document frequencies. It
+// overwrites layout.
+func (o *Occurrences) ComputeTermCounts(s *Segment, document uint32, layout *Layout) TermCounts {
+	counts := TermCounts{Titles: uint64(min(o.TitleFrequency, 1)), Chunks: uint64(min(o.BodyFrequency, 1))}
+	if o.Peak != 0 {
+		layout.Reset(s, document)
+		counts.Chunks = uint64(len(layout.ComputeChunkFrequencies(&o.Positions)))
+	}
+	return counts
+}
+
 // OccurrenceRequest asks for the occurrences of a term of Segment in Document.
 type OccurrenceRequest struct {
 	Segment  *Segment
@@ -50,7 +61,7 @@ func (f *OccurrenceFinder) FindOccurrences(requests []OccurrenceRequest, prefetc
 			*request.Result = Occurrences{}
 			continue
 		}
-		*request.Result = Occurrences{c.GetPosting(), *c.GetPositions()}
+		*request.Result = c.GetOccurrences()
 		if array := &c.positions.array; len(requests) > 1 {
 			prefetcher.addRange(array.data, int(array.bitOffset>>3), min(c.positions.Count*int(array.width)/8+1, maxPrefetchedPositions))
 		}
