@@ -17,7 +17,7 @@ const (
 	// rarer term are computed when it is searched.
 	minStoredPostings = BlockSize + 1
 	// A term with stored impacts is dense if it is in one of denseShare documents or more.
-	denseShare = 6
+	denseShare = 4
 
 	impactHeaderSize = 8 // the highest saturations in a title and in a chunk
 	titleEntrySize   = 4
