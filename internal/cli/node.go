@@ -43,6 +43,7 @@ func newNodeCommand() *cobra.Command {
 				return newUsageError("--mark-dir %s must be outside --data-dir %s", markDirectory, dataDirectory)
 			}
 			return flags.runServer(command, func(environment serverEnvironment) error {
+				go limitHeapGrowth(command.Context())
 				return node.Run(command.Context(), node.Config{
 					DataDirectory: dataDirectory,
 					MarkDirectory: markDirectory,
