@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"maps"
@@ -19,7 +20,10 @@ const (
 	// Files under smallFileBytes are combined when there are more than maxSmallFileCount.
 	smallFileBytes    = 2 << 20
 	maxSmallFileCount = 8
-	// maxRewriteBytes limits what one pass copies out of mostly dead files.
+	// The larger files together may have one dead byte for every liveBytesPerDeadByte. That is also
+	// the most that is copied for each byte freed.
+	liveBytesPerDeadByte = 10
+	// maxRewriteBytes limits what one pass copies out of those files.
 	maxRewriteBytes = 128 << 20
 )
 
@@ -82,7 +86,7 @@ type ownedSegment struct {
 }
 
 // persistSegments writes all heap segments to one new file, together with the live segments of
-// files that are mostly dead or small. It then deletes the files that hold nothing live: whatever
+// the files that selectFiles picks. It then deletes the files that hold nothing live: whatever
 // replaced their segments is durable by then.
 func (g *Generation) persistSegments() error {
 	// A file is registered after its segments are attached, so files must be listed first.
@@ -114,24 +118,53 @@ func (g *Generation) persistSegments() error {
 	return nil
 }
 
-func (g *Generation) selectObsoleteFiles(files []*segment.File, byFile map[*segment.File][]ownedSegment) (obsolete []*segment.File) {
-	var small []*segment.File
-	rewriteBytes := 0
-	if g.indexer.isDiskFull.Load() {
-		rewriteBytes = maxRewriteBytes
-	}
-	for _, file := range files {
-		liveBytes := 0
+func (g *Generation) selectObsoleteFiles(files []*segment.File, byFile map[*segment.File][]ownedSegment) []*segment.File {
+	usages := make([]fileUsage, len(files))
+	for i, file := range files {
+		usages[i] = fileUsage{file: file, totalBytes: file.GetSize()}
 		for _, owned := range byFile[file] {
-			liveBytes += owned.segment.GetSize()
+			usages[i].liveBytes += owned.segment.GetSize()
 		}
-		switch size := file.GetSize(); {
-		case liveBytes == 0, size >= smallFileBytes && liveBytes < size/2 && rewriteBytes < maxRewriteBytes:
-			obsolete = append(obsolete, file)
-			rewriteBytes += liveBytes
-		case size < smallFileBytes:
-			small = append(small, file)
+	}
+	if g.indexer.isDiskFull.Load() {
+		return selectFiles(usages, 0)
+	}
+	return selectFiles(usages, maxRewriteBytes)
+}
+
+// fileUsage is the size of a file, and of its segments that an index still holds.
+type fileUsage struct {
+	file                  *segment.File
+	totalBytes, liveBytes int
+}
+
+func (u fileUsage) getLiveShare() float64 { return float64(u.liveBytes) / float64(u.totalBytes) }
+
+// selectFiles returns the files without a live segment, the small ones if they are too many, and
+// the emptiest large ones until the others have few dead bytes or rewriteBytes would be copied.
+func selectFiles(usages []fileUsage, rewriteBytes int) (obsolete []*segment.File) {
+	var small []*segment.File
+	var large []fileUsage
+	excessBytes := 0
+	for _, usage := range usages {
+		switch {
+		case usage.liveBytes == 0:
+			obsolete = append(obsolete, usage.file)
+		case usage.totalBytes < smallFileBytes:
+			small = append(small, usage.file)
+		default:
+			large = append(large, usage)
+			excessBytes += usage.totalBytes - usage.liveBytes - usage.liveBytes/liveBytesPerDeadByte
 		}
+	}
+	slices.SortFunc(large, func(a, b fileUsage) int { return cmp.Compare(a.getLiveShare(), b.getLiveShare()) })
+	for _, usage := range large {
+		if excessBytes <= 0 || rewriteBytes <= 0 {
+			break
+		}
+		obsolete = append(obsolete, usage.file)
+		excessBytes -= usage.totalBytes - usage.liveBytes
+		rewriteBytes -= usage.liveBytes
 	}
 	if len(small) > maxSmallFileCount {
 		return append(obsolete, small...)
