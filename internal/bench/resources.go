@@ -160,7 +160,8 @@ func (m *resourceMonitor) collectResources(loadCPU, rebuildCPU CPUUsage) (*Resou
 
 // addDiskUsage adds the size of each file under directory to its category in diskBytes.
 func addDiskUsage(diskBytes map[string]int64, directory string) error {
-	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+	// The separator makes WalkDir follow a directory that is a symbolic link.
+	return filepath.WalkDir(directory+string(filepath.Separator), func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
