@@ -9,6 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"runtime/debug"
+	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/genswitch/genswitch/internal/frame"
 	"github.com/genswitch/genswitch/internal/pb"
@@ -135,6 +138,16 @@ func (w *Worker) sendLastCommand(ctx context.Context, end *pb.BuilderCommand) (*
 		return nil, errors.New(reply.Error)
 	}
 	return &reply, ctx.Err()
+}
+
+// GetCPUTime returns the CPU time that the worker has used, or 0 where the system does not report it.
+func (w *Worker) GetCPUTime() time.Duration {
+	process, err := procfs.NewProc(w.process.Process.Pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := process.Stat() // It is zero after an error.
+	return time.Duration(status.CPUTime() * float64(time.Second))
 }
 
 func (w *Worker) killProcess() { _ = w.process.Process.Kill() } // It fails only if the process has ended.

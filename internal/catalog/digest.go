@@ -4,6 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/store"
 )
 
@@ -100,7 +101,9 @@ func (v *View) DigestACLs(yield func(Entry, Digest) bool) {
 
 // ComputeDigests summarizes what queries enforce, from the entries themselves.
 func (v *View) ComputeDigests() (digests Digests) {
+	var yielder pacer.Yielder
 	for entry, acl := range v.DigestACLs {
+		yielder.Yield()
 		digests.Documents += digestDocument(entry)
 		digests.ACLs += acl
 	}

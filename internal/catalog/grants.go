@@ -1,9 +1,11 @@
 package catalog
 
 import (
+	"runtime"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pacer"
 )
 
 const (
@@ -17,6 +19,10 @@ const (
 	minRecentGrants         = 512
 	abandonFactor           = 4
 )
+
+// grantBuildSlots leaves half of the processors to requests when many organizations get their first
+// query at once, as after a restart or a bulk load.
+var grantBuildSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 
 // grant says that a document's ACL allowed a principal at some time.
 type grant struct {
@@ -83,7 +89,9 @@ func (o *Org) getGrants() (*grantLists, []grant) {
 		index.isBuilding = true
 		view, coveredCount := o.getViewLocked(), len(index.recent)
 		go func() {
+			grantBuildSlots <- struct{}{}
 			lists := view.buildGrantLists()
+			<-grantBuildSlots
 			o.mutex.Lock()
 			defer o.mutex.Unlock()
 			*index = grantIndex{lists: lists, recent: slices.Clone(index.recent[coveredCount:])}
@@ -93,7 +101,9 @@ func (o *Org) getGrants() (*grantLists, []grant) {
 }
 
 func (v *View) visitGrants(visit func(grant)) {
+	var yielder pacer.Yielder
 	for ordinal := range Ordinal(v.documents.length) {
+		yielder.Yield()
 		_, encoded := v.documents.getSlot(uint32(ordinal))
 		allow, _, _ := payload(encoded).cutACL()
 		for id := range allow.listIDs {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/search"
 	"github.com/genswitch/genswitch/internal/segment"
 )
@@ -74,16 +75,17 @@ func (g *Generation) loadFiles() {
 func (g *Generation) loadFile(path string) error {
 	file, entries, err := segment.OpenFile(path)
 	if err == nil {
-		g.attachFile(file, entries)
+		g.attachFile(file, entries, nil)
 	}
 	return err
 }
 
-func (g *Generation) attachFile(file *segment.File, entries []segment.Entry) {
+// attachFile takes a nil yielder if requests wait for it.
+func (g *Generation) attachFile(file *segment.File, entries []segment.Entry, yielder *pacer.Yielder) {
 	var attached catalog.Size
 	for _, entry := range entries {
 		if org := g.catalog.GetOrg(entry.Org); org != nil {
-			attached.Add(g.getTracker(org).attachSegment(entry.Segment))
+			attached.Add(g.getTracker(org).attachSegment(entry.Segment, yielder))
 		}
 	}
 	g.registerFile(file)
@@ -100,13 +102,14 @@ func (g *Generation) registerFile(file *segment.File) {
 
 // attachSegment adds those documents of a segment that are current and not yet indexed. It does
 // nothing once the organization's rounds have started, because only they may change its documents.
-func (t *tracker) attachSegment(loaded *segment.Segment) (attached catalog.Size) {
+func (t *tracker) attachSegment(loaded *segment.Segment, yielder *pacer.Yielder) (attached catalog.Size) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.hasStartedRounds {
 		return attached
 	}
 	t.addMissingLocked(loaded, func(_ catalog.Ordinal, entry catalog.Entry) {
+		yielder.Yield()
 		attached.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
 	})
 	return attached

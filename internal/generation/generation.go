@@ -40,6 +40,7 @@ type Generation struct {
 	partition keyspace.PartitionID
 	peers     Peers
 	bulk      *bulkScan
+	openTime  time.Time
 	// context ends at Close.
 	context  context.Context
 	cancel   context.CancelFunc
@@ -88,8 +89,8 @@ func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, doc
 	}
 	g := &Generation{
 		Scheme: scheme, indexer: x, partition: partition, peers: peers, catalog: documents, schemeKey: string(settings.Scheme),
-		directory: x.getGenerationDirectory(partition, ID(settings.Id)),
-		trackers:  map[*catalog.Org]*tracker{}, busy: map[*tracker]struct{}{}, files: map[*segment.File]struct{}{},
+		directory: x.getGenerationDirectory(partition, ID(settings.Id)), openTime: time.Now(),
+		trackers: map[*catalog.Org]*tracker{}, busy: map[*tracker]struct{}{}, files: map[*segment.File]struct{}{},
 	}
 	g.context, g.cancel = context.WithCancel(context.Background())
 	g.bulk = newBulkScan(g)
@@ -163,6 +164,11 @@ func (g *Generation) getTrackers() []*tracker {
 // watermark is just before it.
 func (g *Generation) GetBacklog() (backlog catalog.Backlog) {
 	g.mutex.RLock()
+	if g.scan.pendingCount > 0 {
+		// Every organization is busy during a scan, and the controller asks many times a second.
+		g.mutex.RUnlock()
+		return catalog.Backlog{Timestamp: scanTimestamp, AppliedAt: g.openTime}
+	}
 	busy := slices.Collect(maps.Keys(g.busy))
 	g.mutex.RUnlock()
 	for _, t := range busy {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/segment"
 )
 
@@ -84,7 +85,7 @@ func (g *Generation) attachPendingFile(pending *pendingFile) ([]segment.Entry, e
 	if err != nil {
 		return nil, err
 	}
-	g.attachFile(file, entries)
+	g.attachFile(file, entries, &pacer.Yielder{})
 	return entries, nil
 }
 

@@ -107,7 +107,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*tracker]*catalog.Vi
 	}
 	var units []*unit
 	if g.countUnscannedBytes(views) >= threshold {
-		units = planUnits(views, func(*tracker, catalog.Ordinal, catalog.Entry) bool { return true })
+		units = s.planInBackground(views, func(*tracker, catalog.Ordinal, catalog.Entry) bool { return true })
 	}
 	s.publishUnits(units)
 	if len(units) == 0 {
@@ -129,7 +129,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*tracker]*catalog.Vi
 // runCatchUpPasses indexes what changed during a pass of previousBytes, and returns the size of its own passes.
 func (s *bulkScan) runCatchUpPasses(ctx context.Context, views map[*tracker]*catalog.View, previousBytes int64) (totalBytes int64) {
 	for ctx.Err() == nil {
-		units := planUnits(getViews(maps.Keys(views)), (*tracker).isMissing)
+		units := s.planInBackground(getViews(maps.Keys(views)), (*tracker).isMissing)
 		if missingBytes := sumBytes(units); missingBytes < minCatchUpBytes || missingBytes >= previousBytes {
 			break
 		}
@@ -137,6 +137,13 @@ func (s *bulkScan) runCatchUpPasses(ctx context.Context, views map[*tracker]*cat
 		totalBytes += previousBytes
 	}
 	return totalBytes
+}
+
+// planInBackground queues planUnits, which visits every document. All partitions of a node start
+// their scans together, and would otherwise take every processor.
+func (s *bulkScan) planInBackground(views map[*tracker]*catalog.View, isIncluded func(*tracker, catalog.Ordinal, catalog.Entry) bool) (units []*unit) {
+	s.generation.indexer.RunInBackground(func() { units = planUnits(views, isIncluded) })
+	return units
 }
 
 // countUnscannedBytes estimates what the files on disk lack.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/catalog"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/pb"
 )
 
@@ -57,10 +58,12 @@ func planUnits(views map[*tracker]*catalog.View, isIncluded func(*tracker, catal
 
 	var documents []plannedDocument
 	var shared *unit
+	var yielder pacer.Yielder
 	for _, t := range slices.SortedFunc(maps.Keys(views), func(a, b *tracker) int { return cmp.Compare(a.org.Hash, b.org.Hash) }) {
 		var orgBytes int64
 		documents = documents[:0]
 		for ordinal, entry := range views[t].GetEntries() {
+			yielder.Yield()
 			if isIncluded(t, ordinal, entry) {
 				documents, orgBytes = append(documents, plannedDocument{entry.DocumentHash, ordinal, uint32(getCost(entry))}), orgBytes+getCost(entry)
 			}
@@ -86,6 +89,7 @@ func planUnits(views map[*tracker]*catalog.View, isIncluded func(*tracker, catal
 		for _, document := range documents {
 			pieces[offset*int64(len(pieces))/orgBytes].addDocument(t, document.ordinal, int64(document.cost))
 			offset += int64(document.cost)
+			yielder.Yield()
 		}
 	}
 	// The smallest go last, so that all workers finish together.
@@ -113,7 +117,9 @@ func (t *tracker) isMissing(ordinal catalog.Ordinal, entry catalog.Entry) bool {
 // countMissingBytes returns the cost of the part's current documents that the index lacks.
 func (p unitPart) countMissingBytes() (count int64) {
 	view := p.tracker.org.GetView()
+	var yielder pacer.Yielder
 	for _, ordinal := range p.ordinals {
+		yielder.Yield()
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.tracker.isMissing(ordinal, entry) {
 			count += getCost(entry)
 		}

@@ -8,16 +8,23 @@ import (
 
 	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/catalog"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/segment"
 	"github.com/genswitch/genswitch/internal/store"
 )
 
 const (
 	// A worker under SCHED_IDLE gets almost no CPU on a saturated node. If none of the node's workers
-	// finishes within starvationTimeout plus a unit's size at starvationBytesPerSecond, that unit runs
-	// again at normal priority, on at most half of one core. That floor makes a build end on any node.
+	// finishes within starvationTimeout plus a unit's size at starvationBytesPerSecond, and the unit's
+	// worker got under 1/starvationCoreDivisor of a core meanwhile, that unit runs again at normal
+	// priority, on at most half of one core. That floor makes a build end on any node.
 	starvationTimeout        = time.Second
 	starvationBytesPerSecond = 8 << 20
+	starvationCoreDivisor    = 25
+
+	// pacedBytesPerDocument is the amount of text that costs as much to read, index and attach as one
+	// document does besides its text. Without it, short documents never reach the pacer's floor.
+	pacedBytesPerDocument = 1 << 10
 )
 
 var errStarved = errors.New("the build worker is starved")
@@ -87,8 +94,9 @@ func (w *workerSlot) buildUnit(g *Generation, built *unit, file *pendingFile) (e
 	ctx, cancel := context.WithCancelCause(g.context)
 	var pacedTime atomic.Int64
 	holdsFloorSlot := make(chan bool, 1)
+	getCPUTime := w.worker.GetCPUTime
 	go func() {
-		isStarved := w.scheduler.waitForStarvation(ctx, built, &pacedTime)
+		isStarved := w.scheduler.waitForStarvation(ctx, built, &pacedTime, getCPUTime)
 		cancel(errStarved)
 		holdsFloorSlot <- isStarved
 	}()
@@ -120,17 +128,18 @@ func (w *workerSlot) buildUnit(g *Generation, built *unit, file *pendingFile) (e
 }
 
 // waitForStarvation returns true, holding floorSlot, if a unit is overdue before ctx ends. A unit
-// that the pacer holds back is not starved.
-func (c *scanScheduler) waitForStarvation(ctx context.Context, built *unit, pacedTime *atomic.Int64) bool {
+// that the pacer holds back is not starved, nor is one whose text is slow to index.
+func (c *scanScheduler) waitForStarvation(ctx context.Context, built *unit, pacedTime *atomic.Int64, getCPUTime func() time.Duration) bool {
 	timeout := starvationTimeout + time.Duration(built.bytes)*time.Second/starvationBytesPerSecond
 	for isStarved := false; !isStarved; {
-		finishedCount := c.finishedCount.Load()
+		finishedCount, cpuTime := c.finishedCount.Load(), getCPUTime()
 		select {
 		case <-time.After(timeout):
 		case <-ctx.Done():
 			return false
 		}
-		isStarved = time.Duration(pacedTime.Swap(0)) < timeout/4 && c.finishedCount.Load() == finishedCount
+		isStarved = time.Duration(pacedTime.Swap(0)) < timeout/4 && c.finishedCount.Load() == finishedCount &&
+			getCPUTime()-cpuTime < timeout/starvationCoreDivisor
 	}
 	select {
 	case c.floorSlot <- struct{}{}:
@@ -145,9 +154,11 @@ func (c *scanScheduler) feedWorker(ctx context.Context, worker *builder.Worker, 
 	return worker.BuildFile(ctx, g.GetSettings().Scheme, file.temporaryPath, func(addText func(string, builder.Text) error) error {
 		views := make([]*catalog.View, len(built.parts))
 		var keys []store.TextKey
+		var yielder pacer.Yielder
 		for i, part := range built.parts {
 			views[i] = part.tracker.org.GetView()
 			for _, ordinal := range part.ordinals {
+				yielder.Yield()
 				if entry := views[i].GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
 					keys = append(keys, views[i].GetTextKey(entry))
 				}
@@ -164,7 +175,7 @@ func (c *scanScheduler) feedWorker(ctx context.Context, worker *builder.Worker, 
 				if err != nil {
 					return err
 				}
-				pacedTime.Add(int64(c.indexer.Pacer.WaitForBytes(ctx, int(getCost(entry)))))
+				pacedTime.Add(int64(c.indexer.Pacer.WaitForBytes(ctx, int(entry.TextBytes)+pacedBytesPerDocument)))
 			}
 		}
 		return nil

@@ -39,7 +39,7 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool) {
 	heapBytes := 0
 	for _, owned := range heapSegments {
-		g.scan.done.Add(owned.tracker.attachSegment(owned.segment))
+		g.scan.done.Add(owned.tracker.attachSegment(owned.segment, nil))
 		heapBytes += owned.segment.GetSize()
 	}
 	g.loadFiles()

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/generation"
 	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/search"
 	"github.com/genswitch/genswitch/internal/store"
 )
@@ -27,6 +28,7 @@ type audit struct {
 	permissionsDigest      catalog.Digest
 	documentCount          uint64
 	isCatalogDamaged       bool
+	yielder                pacer.Yielder
 }
 
 type mismatchList struct {
@@ -94,6 +96,7 @@ func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, e
 		getDigests(name)
 	}
 	err := a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
+		a.yielder.Yield()
 		a.permissionsDigest += getDigests(membership.Org).AddMembership(membership)
 	})
 	if err != nil {
@@ -102,6 +105,7 @@ func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, e
 	var orgName string
 	var digests *catalog.Digests
 	return stored, a.snapshot.ScanDocumentsInPlace(a.state.keys, func(document store.Document) error {
+		a.yielder.Yield()
 		if digests == nil || document.Org != orgName {
 			orgName, digests = document.Org, getDigests(document.Org)
 		}
@@ -152,6 +156,7 @@ func (a *audit) compareGeneration(g *generation.Generation, org *catalog.Org, vi
 	name := g.GetSettings().Name
 	seen := bitset.New(uint(view.GetOrdinalCount()))
 	for indexed := range g.GetIndex(org).GetDocuments() {
+		a.yielder.Yield()
 		timestamp := keyspace.Timestamp(indexed.TextTimestamp)
 		if timestamp > a.state.clock {
 			continue

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/genswitch/genswitch/internal/pacer"
 	"github.com/genswitch/genswitch/internal/store/textfile"
 )
 
@@ -35,7 +36,9 @@ func (r Reader) NewTextSequence(keys []TextKey) (*TextSequence, error) {
 		return nil, err
 	}
 	sequence := &TextSequence{reader: r, keys: keys, locations: make([]textfile.Location, len(keys))}
+	var yielder pacer.Yielder
 	for i := 0; i < len(keys) && err == nil; i++ {
+		yielder.Yield()
 		sequence.locations[i], err = seekLocation(iterator, keys[i].encode(tableTexts))
 	}
 	return sequence, errors.Join(err, iterator.Close())

@@ -1,0 +1,83 @@
+package pacer
+
+import (
+	"bytes"
+	"os"
+	"runtime"
+	"strconv"
+	"time"
+)
+
+const (
+	// A Yielder reads the clock at every callsPerClockRead-th call, and may sleep once in each sliceDuration.
+	callsPerClockRead = 128
+	sliceDuration     = 2 * time.Millisecond
+	// A loop that ends within initialRunDuration never sleeps, as in a build of long documents.
+	initialRunDuration = 10 * time.Millisecond
+	// It sleeps for delayFactor times the slice's run queue delay, and at most maxYieldSleep, so the loop
+	// ends on any machine.
+	delayFactor   = 2
+	maxYieldSleep = 10 * time.Millisecond
+)
+
+// Yielder makes a long loop in the node's process leave the cores to requests. The loop has the
+// priority of requests, so when its thread waits for a core, theirs do too. It then sleeps in
+// proportion to that wait. While any core is idle it never sleeps. The zero value is ready for use by
+// one goroutine, which must hold no lock that a request needs. journal/wide-profile.md has the measurements.
+type Yielder struct {
+	callCount int
+	start     threadSample
+}
+
+// threadSample is the state of the calling thread at one time.
+type threadSample struct {
+	time   time.Time
+	thread string
+	// delay is the total time that the thread has been runnable without a core.
+	delay time.Duration
+}
+
+// Yield must be called after each step of the loop, such as one document. A nil Yielder never sleeps.
+func (y *Yielder) Yield() {
+	if y == nil {
+		return
+	}
+	if y.callCount++; y.callCount%callsPerClockRead != 0 || time.Since(y.start.time) < sliceDuration {
+		return
+	}
+	if y.start.time.IsZero() {
+		y.start.time = time.Now().Add(initialRunDuration)
+		return
+	}
+	end := sampleThread()
+	if duration := computeSleep(y.start, end); duration > 0 {
+		time.Sleep(duration)
+		end = sampleThread()
+	}
+	y.start = end
+}
+
+func computeSleep(start, end threadSample) time.Duration {
+	if start.thread != end.thread {
+		return 0
+	}
+	if duration := min(delayFactor*(end.delay-start.delay), maxYieldSleep); duration >= minSleep {
+		return duration
+	}
+	return 0
+}
+
+// sampleThread returns a delay of 0 where the kernel does not report it.
+func sampleThread() threadSample {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	thread, _ := os.Readlink("/proc/thread-self")
+	sample := threadSample{time: time.Now(), thread: thread}
+	// The fields are the running time and the delay in nanoseconds, and the number of time slices.
+	content, _ := os.ReadFile("/proc/thread-self/schedstat")
+	if fields := bytes.Fields(content); len(fields) > 1 {
+		nanoseconds, _ := strconv.ParseInt(string(fields[1]), 10, 64)
+		sample.delay = time.Duration(nanoseconds)
+	}
+	return sample
+}
