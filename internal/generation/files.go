@@ -39,6 +39,23 @@ func (x *Indexer) DeleteFiles(partition keyspace.PartitionID, isDropped func(ID)
 	return err
 }
 
+// GetFileBytes returns the size of the files of all open generations.
+func (x *Indexer) GetFileBytes() (byteCount int64) {
+	for _, g := range x.getGenerations() {
+		g.mutex.RLock()
+		byteCount += g.getFileBytesLocked()
+		g.mutex.RUnlock()
+	}
+	return byteCount
+}
+
+func (g *Generation) getFileBytesLocked() (byteCount int64) {
+	for file := range g.files {
+		byteCount += int64(file.GetSize())
+	}
+	return byteCount
+}
+
 // ReleaseFiles unmaps the files of a closed generation. A request that still reads them fails, as it
 // does with a damaged segment.
 func (g *Generation) ReleaseFiles() (err error) {

@@ -194,12 +194,8 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 	if g.scan.pendingCount == 0 {
 		done = total
 	}
-	diskBytes := 0
-	for file := range g.files {
-		diskBytes += file.GetSize()
-	}
 	return &pb.GenerationStatus{
-		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(diskBytes),
+		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.getFileBytesLocked()),
 		DocumentsDone: uint64(min(done.DocumentCount, total.DocumentCount)), DocumentsTotal: uint64(total.DocumentCount),
 		BytesDone: uint64(min(done.TextBytes, total.TextBytes)), BytesTotal: uint64(total.TextBytes),
 	}

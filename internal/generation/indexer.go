@@ -113,14 +113,17 @@ func (x *Indexer) runMaintenance(ctx context.Context) {
 		x.stopIdleWorkers(builderIdleTimeout)
 		x.offers.dropOldOffers()
 		x.scheduler.wakeSlots()
-		x.mutex.Lock()
-		generations := slices.Collect(maps.Keys(x.generations))
-		x.mutex.Unlock()
-		for _, generation := range generations {
+		for _, generation := range x.getGenerations() {
 			generation.resumeJobs()
 			generation.startPersistIfDue()
 		}
 	}
+}
+
+func (x *Indexer) getGenerations() []*Generation {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return slices.Collect(maps.Keys(x.generations))
 }
 
 func (x *Indexer) stopIdleWorkers(timeout time.Duration) {

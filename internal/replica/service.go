@@ -112,6 +112,7 @@ func (s *Service) runSweeper() {
 			if err := s.sweepTexts(now.Add(-supersededTextRetention)); err != nil {
 				s.config.OnFatalError(err)
 			}
+			s.limitCachedTexts()
 		}
 	}
 }

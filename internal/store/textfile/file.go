@@ -29,8 +29,10 @@ type file struct {
 	size      atomic.Int64
 	// appends counts the calls of Set.Append whose locations are not published yet.
 	appends sync.WaitGroup
-	// syncedSize is guarded by Set.syncMutex.
-	syncedSize int64
+	// syncedSize is written under Set.syncMutex.
+	syncedSize atomic.Int64
+	// isEvicted belongs to Set.LimitCachedBytes.
+	isEvicted bool
 
 	// mutex is held for reading during I/O, and for writing to close handle and set it to nil.
 	mutex  sync.RWMutex
@@ -48,7 +50,8 @@ func openFile(filesystem vfs.FS, path string, number Number) (*file, error) {
 	if err != nil {
 		return nil, errors.Join(err, handle.Close())
 	}
-	f := &file{number: number, path: path, createdAt: info.ModTime(), handle: handle, syncedSize: info.Size()}
+	f := &file{number: number, path: path, createdAt: info.ModTime(), handle: handle}
+	f.syncedSize.Store(info.Size())
 	f.size.Store(info.Size())
 	if header := make([]byte, len(fileHeader)); info.Size() > int64(len(header)) {
 		if err = f.readAt(header, 0); err == nil && strings.HasPrefix(string(header), magic) && string(header) != fileHeader {

@@ -56,7 +56,7 @@ type Set struct {
 
 	// hasAppended is set by an append and cleared by StartWriteback.
 	hasAppended atomic.Bool
-	// syncMutex guards syncError and each file's syncedSize.
+	// syncMutex guards syncError.
 	syncMutex sync.Mutex
 	syncError error
 }
@@ -170,7 +170,7 @@ func (s *Set) Sync() error {
 	defer s.syncMutex.Unlock()
 	var hasNewFile bool
 	s.visitUnsyncedFiles(func(f *file, handle vfs.File, size int64) error {
-		hasNewFile, f.syncedSize = hasNewFile || f.syncedSize == 0, size
+		hasNewFile = f.syncedSize.Swap(size) == 0 || hasNewFile
 		return handle.SyncData()
 	})
 	if hasNewFile && s.syncError == nil {
@@ -189,7 +189,7 @@ func (s *Set) StartWriteback() (unsyncedBytes int64, err error) {
 	s.syncMutex.Lock()
 	defer s.syncMutex.Unlock()
 	s.visitUnsyncedFiles(func(f *file, handle vfs.File, size int64) error {
-		unsyncedBytes += size - f.syncedSize
+		unsyncedBytes += size - f.syncedSize.Load()
 		_, err := handle.SyncTo(size)
 		return err
 	})
@@ -199,7 +199,7 @@ func (s *Set) StartWriteback() (unsyncedBytes int64, err error) {
 // visitUnsyncedFiles requires syncMutex, and records the first error in syncError.
 func (s *Set) visitUnsyncedFiles(visit func(f *file, handle vfs.File, size int64) error) {
 	for _, f := range s.getFiles() {
-		if size := f.size.Load(); size > f.syncedSize && s.syncError == nil {
+		if size := f.size.Load(); size > f.syncedSize.Load() && s.syncError == nil {
 			if err := f.useHandle(func(handle vfs.File) error { return visit(f, handle, size) }); err != nil && !errors.Is(err, ErrNoFile) {
 				s.syncError = fmt.Errorf("sync %s: %w", f.path, err)
 			}
