@@ -60,8 +60,7 @@ func (l *Lookup) CountMatches(ctx context.Context, options Options) (count int, 
 				if !e.isAccepted(document) {
 					return nil
 				}
-				e.startEvaluation(document)
-				isMatch, err := e.matchPhrases()
+				isMatch, err := e.matchPhrases(document)
 				if isMatch {
 					count++
 				}
@@ -127,18 +126,19 @@ func (e *exhaustiveSearcher) isAccepted(document uint32) bool {
 
 func (e *exhaustiveSearcher) offerDocument(document uint32) error {
 	next := rankedCandidate{candidate: candidate{source: e.source, document: document}}
-	evaluated := e.startEvaluation(document)
 	if e.options.GetSortKey != nil {
 		next.sortKey = e.options.GetSortKey(e.source.ordinals[document])
-	} else if e.cutoff != nil && len(e.probeOrder) > 0 && e.computeBound(evaluated) < e.cutoff.score*(1-boundTolerance) {
+	} else if e.cutoff != nil && len(e.probeOrder) > 0 && e.computeBound(document) < e.cutoff.score*(1-boundTolerance) {
 		return nil
+	} else if len(e.probeOrder) > 0 {
+		next.score = e.computeFullScore(e.startEvaluation(document))
 	} else {
-		next.score = e.computeFullScore(evaluated)
+		next.score = e.computePrefixScore(document)
 	}
 	if e.cutoff != nil && e.compareRanks(&next, e.cutoff) > 0 || e.isOnEarlierPage(&next) || !e.isAccepted(document) {
 		return nil
 	}
-	if isMatch, err := e.matchPhrases(); !isMatch {
+	if isMatch, err := e.matchPhrases(document); !isMatch {
 		return err
 	}
 	next.sortKey = bytes.Clone(next.sortKey)
@@ -190,7 +190,7 @@ func (e *exhaustiveSearcher) completeCandidates(source *snapshot) error {
 			continue
 		}
 		evaluated := e.startEvaluation(next.document)
-		if _, err := e.matchPhrases(); err != nil {
+		if err := e.evaluator.selectPhraseMatches(); err != nil {
 			return err
 		}
 		next.score = e.computeFullScore(evaluated)
@@ -216,20 +216,25 @@ func (e *exhaustiveSearcher) startEvaluation(document uint32) *evaluation {
 	return e.evaluator.remaining[0]
 }
 
-// matchPhrases applies the phrases and exclusions to the document that is being evaluated.
-func (e *exhaustiveSearcher) matchPhrases() (isMatch bool, err error) {
+// matchPhrases reports whether document contains every required phrase and no excluded one.
+func (e *exhaustiveSearcher) matchPhrases(document uint32) (isMatch bool, err error) {
+	if len(e.query.phrases)+len(e.query.exclusions) == 0 {
+		return true, nil
+	}
+	e.startEvaluation(document)
 	err = e.evaluator.selectPhraseMatches()
 	return err == nil && len(e.evaluator.remaining) > 0, err
 }
 
 // computeBound bounds computeFullScore without reading positions.
-func (e *exhaustiveSearcher) computeBound(evaluated *evaluation) float64 {
-	bound := e.computePrefixScore(evaluated.document)
-	titleLength, maxChunkLength := e.source.segment.GetLengths(evaluated.document)
+func (e *exhaustiveSearcher) computeBound(document uint32) float64 {
+	bound := e.computePrefixScore(document)
 	for _, term := range e.probeOrder {
-		e.evaluator.loadTerm(term)
-		posting := evaluated.occurrences[term.index].Posting
-		bound += term.computeTitleWeight(posting, titleLength) + term.computeChunkBound(posting, maxChunkLength)
+		if term.cursor.Seek(document) == document {
+			posting := term.cursor.GetPosting()
+			titleLength, maxChunkLength := e.source.segment.GetLengths(document)
+			bound += term.computeTitleWeight(posting, titleLength) + term.computeChunkBound(posting, maxChunkLength)
+		}
 	}
 	return bound
 }
