@@ -71,7 +71,7 @@ func (s *searcher) searchSegment() error {
 			return err
 		}
 		// Probes wait for memory once for many documents, but a low threshold should rise soon.
-		end := start + min(documentCount-start, uint32(min(max(s.nextEvaluationCount-s.scannedCount, minScanCount), maxScanCount)))
+		end := start + min(documentCount-start, uint32(min(max(s.nextEvaluationCount-s.scannedCount, s.scannedCount, minScanCount), maxScanCount)))
 		s.planRoles(threshold)
 		s.prefetchAccumulated(start, end)
 		for s.bounded = s.bounded[:0]; next < end && len(s.bounded) < windowSize; next = min(next+windowSize, end) {
