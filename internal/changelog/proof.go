@@ -95,9 +95,12 @@ func (g *Group) queryPeers() {
 	} else if g.tick-g.leaderContactTick < 2*electionTicks {
 		return
 	}
-	if g.tick%retryTicks != 1 {
-		return
+	if g.tick%retryTicks == 1 {
+		g.sendStateQuery(query)
 	}
+}
+
+func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 	nodes := slices.Concat(collectNodeIDs(listMembers(g.state.Membership)), g.placement.nodes)
 	slices.Sort(nodes)
 	for _, nodeID := range slices.Compact(nodes) {

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"math"
 	"os"
 	"slices"
 	"testing"
@@ -155,6 +156,27 @@ func TestRecoveryReplacesLostMajority(t *testing.T) {
 		c.setPlacement(allNodes...)
 		c.waitUntilPlaced(allNodes...)
 		c.requireValues(1, acknowledged, allNodes...)
+	}
+}
+
+// The second survivor has voted for the first and follows it before the command reaches it.
+func TestRecoveryEndsOnSurvivorThatFollowsRecoveredLeader(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 5, 5, 1, nil)
+	c.requireValues(1, c.appendValues(1, 3, 0), 0, 1, 2, 3, 4)
+	c.stopNode(2, 3, 4)
+	recoverSurvivor := func(nodeIndex int) {
+		c.waitUntil("the recovery is not refused", func() bool { return !slices.Contains(c.recoverGroups(nodeIndex, 2, 3, 4), RecoveryRefused) })
+	}
+	// A replica asks for the membership by itself only long after its last contact with a leader.
+	second, _ := c.findReplica(1, 1)
+	c.waitUntil("both survivors have lost the leader", func() bool { return c.getStatus(0, 1).Leader == 0 && second.GetStatus().Leader == 0 })
+	second.update(func() { second.leaderContactTick = math.MaxInt32 })
+	recoverSurvivor(0)
+	c.appendValues(1, 1, 0)
+	recoverSurvivor(1)
+	if voters := second.GetStatus().Voters; len(voters) != 2 {
+		t.Fatalf("voters = %v, expected the two survivors", voters)
 	}
 }
 

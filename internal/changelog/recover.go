@@ -75,6 +75,8 @@ func (g *Group) recoverReplica(lost []NodeID) GroupRecovery {
 		recovery.Action = RecoveryNoVoter
 	case isLost(uint64(g.memberID)) || g.isLeader() || g.leader != 0 && g.tick-g.leaderContactTick < electionTicks:
 		recovery.Action = RecoveryRefused
+		// The leader may be a survivor that has recovered. No entry holds the membership that it forced.
+		g.sendStateQuery(&pb.RaftStateQuery{})
 	default:
 		recovery.Action = RecoveryForcedMembership
 		g.forceMembership(survivors)
