@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/bench"
+	"github.com/genswitch/genswitch/internal/testcluster"
 )
 
 func TestResizeEndsEvenWithoutViolation(t *testing.T) {
+	testcluster.RunExclusively(t)
 	var result bench.ResizeResult
-	runServingBenchmark(t, "resize --documents=1000 --partitions=8", &result)
+	runServingBenchmark(t, "resize  --partitions=8", &result)
 	counts := result.Steps[len(result.Steps)-1].ReplicaCounts
 	if len(result.Steps) != 4 || len(counts) != 8 || slices.Max(counts)-slices.Min(counts) > 1 || result.BuildCount == 0 {
 		t.Errorf("steps %+v during %d builds, expected 4 that end with 8 even nodes", result.Steps, result.BuildCount)
@@ -17,6 +19,7 @@ func TestResizeEndsEvenWithoutViolation(t *testing.T) {
 }
 
 func TestCoordinationBenchmarkSurvivesEverySignal(t *testing.T) {
+	t.Parallel() // The cluster is idle, so it takes no slot.
 	var result bench.CoordinationResult
 	runServingBenchmark(t, "coordination --nodes=4 --partitions=8", &result)
 	if len(result.Failovers) != 4 || len(result.Rollbacks) == 0 || result.Nodes.BytesPerSecond <= 0 {

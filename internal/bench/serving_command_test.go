@@ -9,11 +9,11 @@ import (
 )
 
 func runServingBenchmark(t *testing.T, arguments string, result any) {
-	testcluster.RunInParallel(t)
 	runForJSON(t, arguments+" --cores=2 --warm-up=200ms --serve=2s", result)
 }
 
 func TestQueryBenchmarkChecksAnswersWithoutResultCache(t *testing.T) {
+	testcluster.RunInParallel(t)
 	var result bench.QueryResult
 	runServingBenchmark(t, "queries --steps=1 --rate=50 --node-flag=--result-cache-mib=0", &result)
 	if len(result.Steps) != 1 || result.Steps[0].OfferedRate != 50 || result.MeanHitCount <= 0 {
@@ -25,6 +25,7 @@ func TestQueryBenchmarkChecksAnswersWithoutResultCache(t *testing.T) {
 }
 
 func TestWriteBenchmarkReadsItsWritesBack(t *testing.T) {
+	testcluster.RunInParallel(t)
 	var result bench.WriteResult
 	runServingBenchmark(t, "writes --clients=4", &result)
 	if result.BulkRate <= 0 || result.EditRate <= 0 {
@@ -36,6 +37,7 @@ func TestWriteBenchmarkReadsItsWritesBack(t *testing.T) {
 }
 
 func TestLatencyBenchmarkFillsEveryCell(t *testing.T) {
+	testcluster.RunInParallel(t)
 	var result bench.LatencyResult
 	runServingBenchmark(t, "latencies --queries=3", &result)
 	if len(result.Cells) != 40 {

@@ -12,7 +12,7 @@ import (
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 
 func requirePassingRun(t *testing.T, schedule Schedule) {
-	testcluster.RunInParallel(t)
+	testcluster.RunExclusively(t)
 	result := RunSchedule(t.Context(), Config{Binary: testcluster.GetBinary(t)}, schedule)
 	if !result.IsPassed() {
 		t.Fatal(result.FormatText())

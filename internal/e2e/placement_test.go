@@ -81,7 +81,8 @@ func TestDeadNodeIsReplacedAndRejoinsUnderNewIdentity(t *testing.T) {
 }
 
 func TestHotPartitionGetsReaderThatAnswersAndIsReturned(t *testing.T) {
-	f := startParallelFixture(t, localcluster.Config{NodeCount: 4, PartitionCount: 1, InitArguments: []string{"--hot-reads-per-second=1"}})
+	t.Parallel() // It mostly waits, so it takes no slot.
+	f := startFixture(t, localcluster.Config{NodeCount: 4, PartitionCount: 1, InitArguments: []string{"--hot-reads-per-second=1"}})
 	org := f.newOrganization("acme")
 	org.loadDocuments(100)
 	f.waitForCluster("the partition has a reader", func(cluster *client.Cluster) bool {

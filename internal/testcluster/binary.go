@@ -49,7 +49,7 @@ func buildBinary() (string, error) {
 	if buildDirectory == "" {
 		return "", errors.New("TestMain must call testcluster.RunTests")
 	}
-	moduleRoot, err := localcluster.FindSourceRoot(context.Background())
+	moduleRoot, err := findSourceRoot()
 	if err != nil {
 		return "", err
 	}

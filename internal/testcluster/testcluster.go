@@ -3,7 +3,6 @@ package testcluster
 
 import (
 	"os"
-	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -14,20 +13,10 @@ import (
 const (
 	startTimeout   = 90 * time.Second
 	logTailBytes   = 6 << 10
-	coresPerTest   = 2
 	raceReportText = "WARNING: DATA RACE"
 	// keepVariable names the environment variable that keeps the directories of failed tests.
 	keepVariable = "GENSWITCH_KEEP_FAILED"
 )
-
-var parallelSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTest))
-
-// RunInParallel is t.Parallel for a test with a cluster: it allows one such test for every two cores.
-func RunInParallel(t *testing.T) {
-	t.Parallel()
-	parallelSlots <- struct{}{}
-	t.Cleanup(func() { <-parallelSlots })
-}
 
 // Start starts a cluster with faults enabled, and destroys it when the test ends. It sets
 // config.Binary and config.DataDirectory. The test fails if a process reports a data race, or exits
