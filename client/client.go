@@ -126,7 +126,7 @@ func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output a
 	var unknownOutcome error
 	for attempt := 0; ; attempt++ {
 		routerURL := c.urls[(firstRouter+uint64(attempt))%uint64(len(c.urls))]
-		err := c.send(ctx, routerURL, outgoing, output)
+		err := c.sendRequest(ctx, routerURL, outgoing, output)
 		var retryAfter time.Duration
 		if IsOutcomeUnknown(err) {
 			unknownOutcome = err
@@ -155,7 +155,7 @@ func waitBeforeRetry(ctx context.Context, attempt int, retryAfter time.Duration)
 	}
 }
 
-func (c *Client) send(ctx context.Context, routerURL string, outgoing request, output any) error {
+func (c *Client) sendRequest(ctx context.Context, routerURL string, outgoing request, output any) error {
 	ctx, cancel := context.WithTimeout(ctx, c.attemptTimeout)
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, routerURL+outgoing.path, bytes.NewReader(outgoing.body))

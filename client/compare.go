@@ -79,7 +79,7 @@ func (c *Client) ListRecentQueries(ctx context.Context) ([]ComparedQuery, error)
 	var calls sync.WaitGroup
 	for i, routerURL := range c.urls {
 		calls.Go(func() {
-			errs[i] = c.send(ctx, routerURL, request{method: http.MethodGet, path: "/v1/queries/recent"}, &samples[i])
+			errs[i] = c.sendRequest(ctx, routerURL, request{method: http.MethodGet, path: "/v1/queries/recent"}, &samples[i])
 		})
 	}
 	calls.Wait()

@@ -87,13 +87,13 @@ func (l *Lease) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		if l.getAge() >= renewalAge && l.renew(ctx) != nil {
+		if l.getAge() >= renewalAge && l.renewLease(ctx) != nil {
 			time.Sleep(renewalRetryDelay)
 		}
 	}
 }
 
-func (l *Lease) renew(ctx context.Context) error {
+func (l *Lease) renewLease(ctx context.Context) error {
 	startTime := time.Since(l.origin)
 	ctx, cancel := context.WithTimeout(ctx, LeaseDuration)
 	defer cancel()

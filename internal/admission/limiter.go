@@ -10,22 +10,6 @@ import (
 	"github.com/genswitch/genswitch/internal/apierror"
 )
 
-// An organization's request limit falls by a factor with each request that is refused further down,
-// and rises by a step with each that is not.
-const (
-	minOrgRequestLimit = 2
-	orgDecreaseFactor  = 0.9
-	orgIncreaseStep    = 0.1
-)
-
-// The request limit of a whole limiter falls by a factor with each request that is slow or refused
-// further down, and rises by a step with each other.
-const (
-	slowRequestDuration = 150 * time.Millisecond
-	totalDecreaseFactor = 0.98
-	totalIncreaseStep   = 0.25
-)
-
 // Usage counts requests and the bytes that they hold.
 type Usage struct {
 	RequestCount, ByteCount int64
@@ -83,17 +67,6 @@ type orgState struct {
 	// requestLimit is the adaptive bound on used.RequestCount.
 	requestLimit float64
 	waiters      []*Ticket
-}
-
-// Ticket is one request's share of a Limiter.
-type Ticket struct {
-	limiter             *Limiter
-	org                 *orgState
-	byteCount           int64
-	startTime           time.Time
-	isRefused, isFailed bool
-	// admitted is closed when a waiting request may run.
-	admitted chan struct{}
 }
 
 // NewLimiter returns an idle limiter.
@@ -204,14 +177,6 @@ func (l *Limiter) enqueueTicket(name string, byteCount int64) *Ticket {
 	return t
 }
 
-func (t *Ticket) getRunningUsage() Usage {
-	return Usage{1, min(t.byteCount, t.limiter.getOrgCapacity().ByteCount)}
-}
-
-func (t *Ticket) getQueuedUsage() Usage {
-	return Usage{1, min(t.byteCount, t.limiter.config.QueueCapacity.ByteCount)}
-}
-
 func (l *Limiter) hasRoom(amount Usage) bool { return !l.used.add(amount).exceeds(l.config.Capacity) }
 
 func (l *Limiter) hasOrgRoom(org *orgState, amount Usage) bool {
@@ -265,58 +230,4 @@ func (l *Limiter) forgetIfIdle(org *orgState) {
 	if org.used.RequestCount == 0 && len(org.waiters) == 0 {
 		delete(l.orgs, org.name)
 	}
-}
-
-// ReserveBytes adds to the bytes of a running request, or fails with Overloaded. It never waits,
-// since requests that wait while they hold bytes can deadlock.
-func (t *Ticket) ReserveBytes(byteCount int64) error {
-	l := t.limiter
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	orgByteCapacity := l.getOrgCapacity().ByteCount
-	amount := Usage{ByteCount: min(byteCount, orgByteCapacity-t.byteCount)}
-	if l.used.ByteCount+amount.ByteCount > l.config.Capacity.ByteCount || t.org.used.ByteCount+amount.ByteCount > orgByteCapacity {
-		return l.buildRefusal()
-	}
-	l.addUsage(t.org, amount)
-	t.byteCount += amount.ByteCount
-	return nil
-}
-
-// ReportRefusal notes that the request was refused after its admission. Until its organization is
-// idle or served again, fewer of its requests run, so that the excess is refused before it costs work.
-func (t *Ticket) ReportRefusal() { t.isRefused = true }
-
-// ReportFailure notes that the request's duration says nothing about load, as after a timeout on a
-// partition that is down.
-func (t *Ticket) ReportFailure() { t.isFailed = true }
-
-func (l *Limiter) adaptRequestLimit(finished *Ticket) {
-	switch {
-	case l.config.MinRequestCount == 0 || finished.isFailed:
-		return
-	case finished.isRefused || time.Since(finished.startTime) > slowRequestDuration:
-		l.requestLimit = max(l.requestLimit*totalDecreaseFactor, float64(l.config.MinRequestCount))
-	default:
-		l.requestLimit += totalIncreaseStep
-	}
-	l.requestLimit = min(l.requestLimit, l.maxRequestLimit)
-	l.config.Capacity.RequestCount = int64(l.requestLimit)
-}
-
-// Release ends a running request. It must be called once.
-func (t *Ticket) Release() {
-	l, org := t.limiter, t.org
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.adaptRequestLimit(t)
-	if t.isRefused {
-		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), minOrgRequestLimit)
-	} else {
-		org.requestLimit += orgIncreaseStep
-	}
-	org.requestLimit = min(org.requestLimit, l.maxRequestLimit)
-	l.addUsage(org, Usage{-1, -t.byteCount})
-	l.forgetIfIdle(org)
-	l.admitWaiters()
 }

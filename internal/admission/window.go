@@ -10,7 +10,7 @@ import (
 const (
 	adjustmentInterval = 100 * time.Millisecond
 
-	// Small requests suffer when one wait in slowShareDivisor of an interval exceeds slowWait.
+	// Small requests count as delayed when one wait in slowShareDivisor of an interval exceeds slowWait.
 	slowWait         = 30 * time.Millisecond
 	slowShareDivisor = 20
 
@@ -60,7 +60,7 @@ func (w *Window) RecordWait(wait time.Duration) {
 }
 
 // AdjustIfDue must be called for each limited request. The window shrinks while small requests
-// suffer, grows while it holds a request back, and otherwise returns to its initial size.
+// are delayed, grows while it holds a request back, and otherwise returns to its initial size.
 func (w *Window) AdjustIfDue() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()

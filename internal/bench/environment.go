@@ -45,10 +45,10 @@ func runInEnvironment(ctx context.Context, config Config, cores coreAssignment, 
 	if e.directory, err = os.MkdirTemp(config.TemporaryDirectory, "genswitch-"); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, e.release()) }()
+	defer func() { err = errors.Join(err, e.releaseResources()) }()
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	if err = e.start(ctx, cores, cancel); err == nil {
+	if err = e.startRun(ctx, cores, cancel); err == nil {
 		err = run(ctx, e)
 	}
 	if ctx.Err() != nil {
@@ -70,7 +70,7 @@ func runPinned(ctx context.Context, config Config, cores coreAssignment, run fun
 
 func (e *environment) getHistoryPath() string { return filepath.Join(e.directory, "history") }
 
-func (e *environment) start(ctx context.Context, cores coreAssignment, fail context.CancelCauseFunc) error {
+func (e *environment) startRun(ctx context.Context, cores coreAssignment, fail context.CancelCauseFunc) error {
 	descriptor, err := e.describeCorpus()
 	if err != nil {
 		return err
@@ -157,8 +157,8 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 	return nil
 }
 
-// release stops everything that start created, which may have failed at any step.
-func (e *environment) release() error {
+// releaseResources stops everything that startRun created, which may have failed at any step.
+func (e *environment) releaseResources() error {
 	var errs []error
 	if e.workload != nil {
 		errs = append(errs, e.workload.Close())

@@ -27,7 +27,7 @@ const (
 // overloadScenario is one flood.
 type overloadScenario struct {
 	name string
-	// isOneOrg means that the live traffic, which belongs to other organizations, must not suffer.
+	// isOneOrg means that the live traffic, which belongs to other organizations, must not be degraded.
 	isOneOrg     bool
 	buildStreams func(context.Context, *streamFactory) ([]*floodStream, error)
 }

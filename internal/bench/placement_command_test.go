@@ -11,7 +11,7 @@ import (
 func TestResizeEndsEvenWithoutViolation(t *testing.T) {
 	testcluster.RunExclusively(t)
 	var result bench.ResizeResult
-	runServingBenchmark(t, "resize  --partitions=8", &result)
+	runServingBenchmark(t, "resize --partitions=8", &result)
 	counts := result.Steps[len(result.Steps)-1].ReplicaCounts
 	if len(result.Steps) != 4 || len(counts) != 8 || slices.Max(counts)-slices.Min(counts) > 1 || result.BuildCount == 0 {
 		t.Errorf("steps %+v during %d builds, expected 4 that end with 8 even nodes", result.Steps, result.BuildCount)

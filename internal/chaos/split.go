@@ -29,7 +29,7 @@ func (j *injection) drawSplit() func() error {
 	return func() error {
 		_, err := j.api.SplitOrg(j.ctx, org, partitionCount)
 		j.logger.Info("split ended", "org", org, "partition_count", partitionCount, "error", err)
-		if client.IsOutcomeUnknown(err) || client.HasCode(err, client.CodeOverloaded) {
+		if client.IsTransient(err) {
 			return nil
 		}
 		return err

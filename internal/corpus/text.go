@@ -81,7 +81,7 @@ func (w *textWriter) writeString(text string) { w.text = append(w.text, text...)
 
 func (w *textWriter) writeNumber(number int) { w.text = strconv.AppendInt(w.text, int64(number), 10) }
 
-func (w *textWriter) capitalize(offset int) {
+func (w *textWriter) capitalizeLetter(offset int) {
 	if letter := w.text[offset]; 'a' <= letter && letter <= 'z' {
 		w.text[offset] = letter - 'a' + 'A'
 	}
@@ -120,7 +120,7 @@ func (w *textWriter) writeSentence(itemCount int) {
 		w.writeString(" ")
 	}
 	w.text = bytes.TrimRight(w.text, ", ")
-	w.capitalize(start)
+	w.capitalizeLetter(start)
 }
 
 func (w *textWriter) drawStemRank() uint64 {
@@ -185,7 +185,7 @@ func (w *textWriter) writeIdentifier() {
 			w.text = w.vocabulary.appendStem(w.text, w.drawStemRank())
 		}
 		if part > 0 && separator == "" {
-			w.capitalize(partStart)
+			w.capitalizeLetter(partStart)
 		}
 	}
 	if w.random.IntN(16) == 0 {

@@ -123,13 +123,13 @@ func TestRepairLowersStuckVersionsInSourceAndCopy(t *testing.T) {
 	}
 	// The second round repeats the mistake.
 	for range 2 {
-		mistakes := []client.Operation{org.newPut("d"), org.newRevocation("d"), org.newMembership(client.OpRemoveMember, "staff", "user:member")}
+		stuckWrites := []client.Operation{org.newPut("d"), org.newRevocation("d"), org.newMembership(client.OpRemoveMember, "staff", "user:member")}
 		writes := []client.Operation{org.newPut("d"), org.newOperation(client.OpSetACL, "d"), org.newMembership(client.OpAddMember, "staff", "user:member")}
-		mistakes[0].ACL, writes[0].ACL, writes[1].Allow = nil, nil, []string{"group:staff"}
-		for i := range mistakes {
-			mistakes[i].Version = stuckVersion
+		stuckWrites[0].ACL, writes[0].ACL, writes[1].Allow = nil, nil, []string{"group:staff"}
+		for i := range stuckWrites {
+			stuckWrites[i].Version = stuckVersion
 		}
-		org.writeOperations(mistakes...)
+		org.writeOperations(stuckWrites...)
 		replayFeed()
 		for _, write := range writes {
 			_, err := repairRegister(stuckVersion-1, write)

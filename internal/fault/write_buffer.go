@@ -96,7 +96,7 @@ func createWriteBuffer(file *faultyFile) error {
 		buffer.mutex.Lock()
 		defer buffer.mutex.Unlock()
 		if buffer.file != nil {
-			_ = buffer.flush(file.id) // After an error the writes remain, and the next sync reports it.
+			_ = buffer.flushFile(file.id) // After an error the writes remain, and the next sync reports it.
 		}
 	})
 	return nil
@@ -108,11 +108,11 @@ func flushWriteBuffer(id fileID) error {
 		return nil
 	}
 	defer buffer.mutex.Unlock()
-	return buffer.flush(id)
+	return buffer.flushFile(id)
 }
 
 // flush requires b.mutex. A process killed during it leaves a prefix of the writes: a torn tail.
-func (b *writeBuffer) flush(id fileID) error {
+func (b *writeBuffer) flushFile(id fileID) error {
 	for _, write := range b.writes {
 		if _, err := b.file.WriteAt(write.data, write.offset); err != nil {
 			return err

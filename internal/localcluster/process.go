@@ -59,7 +59,7 @@ type processRun struct {
 // logPath. onExit, if not nil, is called if it exits without Kill or Terminate.
 func StartProcess(argv []string, logPath string, onExit func(*Process, error)) (*Process, error) {
 	process := &Process{Name: filepath.Base(argv[0]), Argv: argv, LogPath: logPath, environment: []string{}, onExit: onExit}
-	return process, process.start()
+	return process, process.startRun()
 }
 
 // GetPID returns the operating system's process ID, or 0 if the process is not running.
@@ -81,7 +81,7 @@ func (p *Process) Restart() error {
 	if err := p.Kill(); err != nil {
 		return err
 	}
-	return p.start()
+	return p.startRun()
 }
 
 // Kill sends SIGKILL and waits for the exit. It does nothing if the process is not running.
@@ -121,7 +121,7 @@ func (p *Process) ReadLogTail(byteCount int64) string {
 	return string(tail)
 }
 
-func (p *Process) start() error {
+func (p *Process) startRun() error {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.closed {

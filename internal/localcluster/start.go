@@ -227,7 +227,7 @@ func (c *Cluster) defineProcesses(onExit func(*Process, error)) error {
 func (c *Cluster) startProcesses(ctx context.Context) error {
 	manifest := Manifest{Token: c.Token}
 	for _, node := range c.Nodes {
-		if err := node.start(); err != nil {
+		if err := node.startRun(); err != nil {
 			return err
 		}
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{node.Address, node.DataDirectory, node.GetPID(), node.Argv})
@@ -239,7 +239,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 	}
 	for i, url := range c.GetRouterURLs() {
 		router := c.Routers[i]
-		if err := router.start(); err != nil {
+		if err := router.startRun(); err != nil {
 			return err
 		}
 		manifest.Routers = append(manifest.Routers, ManifestRouter{url, router.GetPID(), router.Argv})

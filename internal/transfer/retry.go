@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/ctxtime"
 )
 
 const (
@@ -31,10 +32,8 @@ func retryTransientErrors(ctx context.Context, attempt func() error) error {
 		if !isTransient(err) || time.Now().After(deadline) {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		if !ctxtime.TrySleep(ctx, delay/2+rand.N(delay/2)) {
 			return fmt.Errorf("%w; the last attempt: %w", ctx.Err(), err)
-		case <-time.After(delay/2 + rand.N(delay/2)):
 		}
 	}
 }

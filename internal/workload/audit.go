@@ -75,7 +75,7 @@ func (w *Workload) auditFeed(ctx context.Context, org *orgLayout) error {
 	feed := &history.Feed{Call: history.Call{Start: w.recorder.GetTime(), Outcome: history.OutcomeOK}, Org: org.Index}
 	request := client.ChangesRequest{Limit: feedPageSize, Org: org.Name}
 	for page := new(client.ChangesResponse); !page.CaughtUp; request.After = page.Next {
-		err := w.retryUntilDone(ctx, "read the feed of "+org.Name, isTransient, func() error {
+		err := w.retryUntilDone(ctx, "read the feed of "+org.Name, client.IsTransient, func() error {
 			call := history.Call{Router: w.chooseRouter()}
 			return w.runAttempt(ctx, &call, attemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
 				page, err = router.ReadChanges(ctx, request)

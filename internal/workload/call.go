@@ -81,11 +81,6 @@ func (w *Workload) runDataCall(ctx context.Context, call *history.Call, isWrite 
 	}
 }
 
-// isTransient reports whether the same request may succeed later.
-func isTransient(err error) bool {
-	return client.IsOutcomeUnknown(err) || client.HasCode(err, client.CodeOverloaded)
-}
-
 // retryUntilDone repeats step until it succeeds, fails in a way that isRetryable rejects, or ctx ends.
 func (w *Workload) retryUntilDone(ctx context.Context, action string, isRetryable func(error) bool, step func() error) error {
 	for failureCount := 1; ; failureCount++ {

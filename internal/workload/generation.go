@@ -102,7 +102,7 @@ func (w *Workload) sendAdmin(ctx context.Context, call *history.Admin, attempt a
 
 func (w *Workload) retryAdmin(ctx context.Context, call history.Admin, attempt attemptFunc) error {
 	isRetryable := func(err error) bool {
-		return isTransient(err) || w.waitsForDiskSpace && client.HasCode(err, client.CodeInsufficientDisk)
+		return client.IsTransient(err) || w.waitsForDiskSpace && client.HasCode(err, client.CodeInsufficientDisk)
 	}
 	return w.retryUntilDone(ctx, string(call.Op)+" "+call.Generation, isRetryable,
 		func() error { return w.sendAdmin(ctx, &call, attempt) })
@@ -155,7 +155,7 @@ func (w *Workload) DropGeneration(ctx context.Context, name string) error {
 // getGeneration records the answer unless its state is knownState, which keeps polls out of the history.
 func (w *Workload) getGeneration(ctx context.Context, name, knownState string) (generation *client.Generation, err error) {
 	call := history.Admin{Op: history.AdminGetState, Generation: name}
-	err = w.retryUntilDone(ctx, "get generation "+name, isTransient, func() error {
+	err = w.retryUntilDone(ctx, "get generation "+name, client.IsTransient, func() error {
 		call.Router = w.chooseRouter()
 		return w.runAttempt(ctx, &call.Call, attemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
 			generation, err = router.GetGeneration(ctx, name)
@@ -230,7 +230,7 @@ func isGateRefusal(err error) bool {
 }
 
 func isSwitchIncomplete(err error) bool {
-	return errors.Is(err, errSwitchPending) || isTransient(err) || client.HasCode(err, client.CodeEpochConflict)
+	return errors.Is(err, errSwitchPending) || client.IsTransient(err) || client.HasCode(err, client.CodeEpochConflict)
 }
 
 // CutOver retries a cutover, also after a failed gate, until every partition has committed it.

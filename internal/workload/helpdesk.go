@@ -67,7 +67,7 @@ func truncateLastWord(random *rand.Rand, query string) string {
 // ends. Traffic to the organization continues, and its writes are then refused.
 func (w *Workload) EraseOrg(ctx context.Context, org history.OrgIndex) error {
 	name := w.orgs[org].Name
-	return w.retryUntilDone(ctx, "erase "+name, isTransient, func() error {
+	return w.retryUntilDone(ctx, "erase "+name, client.IsTransient, func() error {
 		write := &history.Write{Call: history.Call{Router: w.chooseRouter()}, Org: org, Change: history.Change{Op: client.OpEraseOrg}}
 		defer w.recorder.AddRecord(history.Record{Write: write})
 		return w.runAttempt(ctx, &write.Call, attemptTimeout, func(ctx context.Context, router *client.Client) error {

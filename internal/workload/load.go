@@ -150,7 +150,7 @@ func (w *Workload) loadBlocks(ctx context.Context, blocks <-chan []event, report
 		if len(b.operations) == 0 {
 			return nil
 		}
-		if err := w.retryUntilDone(ctx, "bulk load", isTransient, func() error { return w.sendBatch(ctx, &b) }); err != nil {
+		if err := w.retryUntilDone(ctx, "bulk load", client.IsTransient, func() error { return w.sendBatch(ctx, &b) }); err != nil {
 			return err
 		}
 		reportBatch(&b)
@@ -203,7 +203,7 @@ func (w *Workload) sendBatch(ctx context.Context, b *batch) error {
 		if err != nil {
 			b.operations[keptCount], b.writes[keptCount] = b.operations[i], write
 			keptCount++
-			if failure == nil || isTransient(failure) {
+			if failure == nil || client.IsTransient(failure) {
 				failure = err
 			}
 		}
