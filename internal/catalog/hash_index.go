@@ -20,6 +20,11 @@ type hashIndex struct {
 	next    []link // by entry
 }
 
+// newHashIndex returns an empty index to which linkEntry can add the entries below entryCount.
+func newHashIndex(entryCount uint32) hashIndex {
+	return hashIndex{make([]link, (entryCount+entriesPerBucket-1)/entriesPerBucket), make([]link, entryCount)}
+}
+
 func (x *hashIndex) getBucket(hash uint64) *link {
 	mask := uint64(1)<<bits.Len(uint(len(x.buckets)-1)) - 1
 	if hash&mask >= uint64(len(x.buckets)) {

@@ -61,9 +61,11 @@ func (o *Org) copyDocuments(firstHash uint64, dictionary *attribute.Dictionary) 
 	for ordinal, entry := range view.GetEntries() {
 		if entry.DocumentHash >= firstHash {
 			id, encoded := view.documents.getSlot(uint32(ordinal))
-			copied.replaceDocumentLocked(Ordinal(copied.documents.length), id, encoded)
+			copied.documents.setSlot(copied.documents.length, id, encoded)
+			copied.size.Add(Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
 		}
 	}
+	copied.rebuildOrdinalsLocked()
 	for member := uint32(0); firstHash == 0 && member < view.memberships.length; member++ {
 		lastWrite, groups := view.memberships.getSlot(member)
 		copied.memberships.setSlot(member, lastWrite, groups)
@@ -81,13 +83,28 @@ func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) Si
 func (o *Org) removeDocumentsLocked(firstHash uint64, timestamp keyspace.Timestamp) (added Size) {
 	for ordinal, entry := range o.getViewLocked().GetEntries() {
 		if entry.DocumentHash >= firstHash {
-			added.Add(o.replaceDocumentLocked(ordinal, identity{}, nil))
+			o.documents.setSlot(uint32(ordinal), identity{}, nil)
+			o.freeOrdinals = append(o.freeOrdinals, ordinal)
+			added.Add(Size{DocumentCount: -1, TextBytes: -int64(entry.TextBytes)})
 			o.recordTextChangeLocked(ordinal, timestamp)
 		}
 	}
 	if o.grants = nil; firstHash == 0 {
-		o.documents, o.memberships, o.ordinals, o.freeOrdinals = table[identity]{}, table[halves]{}, hashIndex{}, nil
+		o.documents, o.memberships, o.freeOrdinals = table[identity]{}, table[halves]{}, nil
 	}
+	o.size.Add(added)
+	o.rebuildOrdinalsLocked()
 	o.view, o.revision = nil, timestamp
 	return added
+}
+
+// rebuildOrdinalsLocked reads the table in order. Updating the index for each of half the documents
+// would read it at random.
+func (o *Org) rebuildOrdinalsLocked() {
+	o.ordinals = newHashIndex(o.documents.length)
+	for ordinal := range o.documents.length {
+		if o.documents.getValue(ordinal).getTextTimestamp() != 0 {
+			o.ordinals.linkEntry(ordinal, o.hashDocumentLocked(ordinal))
+		}
+	}
 }
