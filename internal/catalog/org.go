@@ -27,6 +27,8 @@ type Org struct {
 	// ordinals indexes the live documents by text timestamp.
 	ordinals     hashIndex
 	freeOrdinals []Ordinal
+	// lastFoundOrdinal is the last result of FindDocument.
+	lastFoundOrdinal Ordinal
 	// memberships maps a principal ID to the timestamp of its last membership write, with the IDs
 	// of its groups as the payload.
 	memberships   table[halves]
@@ -69,7 +71,14 @@ func (o *Org) FindDocument(documentHash uint64, textTimestamp keyspace.Timestamp
 	}
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	ordinal, found := o.findOrdinalLocked(textTimestamp)
+	// Segments mostly list documents in the order of their ordinals, which saves the index's cache misses.
+	ordinal, found := o.lastFoundOrdinal+1, textTimestamp != 0
+	if uint32(ordinal) >= o.documents.length || o.documents.getValue(uint32(ordinal)).getTextTimestamp() != textTimestamp {
+		ordinal, found = o.findOrdinalLocked(textTimestamp)
+	}
+	if found {
+		o.lastFoundOrdinal = ordinal
+	}
 	entry := decodeEntry(o.documents.getSlot(uint32(ordinal)))
 	return ordinal, entry, found && entry.DocumentHash == documentHash
 }
