@@ -17,10 +17,11 @@ import (
 
 // The entries of a data directory. docs/formats/node.md describes them.
 const (
-	lockFileName  = "LOCK"
-	mapFileName   = "cluster-map"
-	stateName     = "state"
-	discardedName = "discarded"
+	lockFileName     = "LOCK"
+	mapFileName      = "cluster-map"
+	mapDeltaFileName = "cluster-map-delta"
+	stateName        = "state"
+	discardedName    = "discarded"
 
 	// Under stateName, so that one rename discards an identity with all its data.
 	identityFileName = "identity"
@@ -32,6 +33,7 @@ const (
 const (
 	identityMagic statefile.Magic = "GSID"
 	mapMagic      statefile.Magic = "GSCM"
+	mapDeltaMagic statefile.Magic = "GSMD"
 )
 
 // dataDirectory is a node's locked data directory.
@@ -40,6 +42,8 @@ type dataDirectory struct {
 	root       string
 	lock       io.Closer
 	logger     *slog.Logger
+	// savedMap is the map that this process last wrote whole.
+	savedMap *pb.ClusterMap
 }
 
 func openDataDirectory(filesystem vfs.FS, root string, logger *slog.Logger) (*dataDirectory, error) {
@@ -95,24 +99,6 @@ func (d *dataDirectory) loadIdentity() (*pb.NodeIdentity, error) {
 
 func (d *dataDirectory) saveIdentity(identity *pb.NodeIdentity) error {
 	return statefile.Write(d.filesystem, d.getStatePath(identityFileName), identityMagic, identity)
-}
-
-// loadMap returns nil if there is no intact copy of the map, which other nodes can then supply.
-func (d *dataDirectory) loadMap() (*pb.ClusterMap, error) {
-	encoded := &pb.ClusterMap{}
-	err := statefile.Read(d.filesystem, filepath.Join(d.root, mapFileName), mapMagic, encoded)
-	switch {
-	case errors.Is(err, statefile.ErrCorrupt):
-		d.logger.Warn("ignoring the stored cluster map", "error", err)
-		return nil, nil
-	case errors.Is(err, fs.ErrNotExist):
-		return nil, nil
-	}
-	return encoded, err
-}
-
-func (d *dataDirectory) saveMap(encoded *pb.ClusterMap) error {
-	return statefile.Write(d.filesystem, filepath.Join(d.root, mapFileName), mapMagic, encoded)
 }
 
 // discardState moves the identity and its data aside, if there are any. They may hold the last

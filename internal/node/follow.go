@@ -20,7 +20,7 @@ import (
 const (
 	// followInterval is how often failed steps are repeated.
 	followInterval = 250 * time.Millisecond
-	// mapSaveInterval bounds how often the whole map is written.
+	// mapSaveInterval bounds how often the map is written.
 	mapSaveInterval = time.Second
 )
 
