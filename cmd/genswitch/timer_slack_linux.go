@@ -11,7 +11,7 @@ import (
 // nodeTimerSlack is how late the kernel may end a node's sleeps. After each blocking system call, the
 // Go runtime's monitor thread polls every 20 µs plus this slack. With the default of 50 µs, that is an
 // eighth of a node's CPU time. journal/messaging.md has the figures.
-const nodeTimerSlack = 250 * time.Microsecond
+const nodeTimerSlack = time.Millisecond
 
 // Initialization runs on the main thread, whose parent-death signal an exec from another would lose.
 func init() {

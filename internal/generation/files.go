@@ -67,9 +67,14 @@ func (g *Generation) ReleaseFiles() (err error) {
 	return err
 }
 
-// loadFiles attaches the segments on disk, newest first. A file that cannot be read is deleted, and
-// the scan indexes its documents again.
-func (g *Generation) loadFiles() {
+type openedFile struct {
+	file    *segment.File
+	entries []segment.Entry
+}
+
+// openFiles returns the files on disk, newest first. A file that cannot be read is deleted, and the
+// scan indexes its documents again.
+func (g *Generation) openFiles() (files []openedFile) {
 	filesystem := g.indexer.FS
 	names, err := filesystem.List(g.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -78,23 +83,25 @@ func (g *Generation) loadFiles() {
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
 		path := filesystem.PathJoin(g.directory, name)
+		var opened openedFile
 		number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 16, 64)
 		if err == nil {
 			g.nextFileNumber = max(g.nextFileNumber, number+1)
-			err = g.loadFile(path)
+			opened.file, opened.entries, err = segment.OpenFile(path)
 		}
 		if err != nil {
 			g.indexer.Logger.Warn("deleting an incomplete or damaged segment file", "path", path, "error", errors.Join(err, filesystem.Remove(path)))
+			continue
 		}
+		files = append(files, opened)
 	}
+	return files
 }
 
-func (g *Generation) loadFile(path string) error {
-	file, entries, err := segment.OpenFile(path)
-	if err == nil {
-		g.attachFile(file, entries, nil)
+func (g *Generation) attachFiles(files []openedFile) {
+	for _, opened := range files {
+		g.attachFile(opened.file, opened.entries, nil)
 	}
-	return err
 }
 
 // attachFile takes a nil yielder if requests wait for it.

@@ -47,6 +47,8 @@ type Generation struct {
 	settings atomic.Pointer[Settings]
 	// clock is the partition clock up to which every text change has been reported to NotifyChanges.
 	clock atomic.Uint64
+	// deferred holds the scan back while it is not nil.
+	deferred atomic.Pointer[deferredFiles]
 
 	// mutex guards the fields below. A tracker's mutex may be held while taking it.
 	mutex    sync.RWMutex
@@ -76,7 +78,7 @@ type scanProgress struct {
 func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
 	g, err := x.newGeneration(partition, peers, documents, clock, settings)
 	if err == nil {
-		g.loadFiles()
+		g.reopenFiles(clock)
 		g.startIndexing()
 	}
 	return g, err
@@ -116,9 +118,7 @@ func (g *Generation) GetSettings() Settings { return *g.settings.Load() }
 // SetSettings applies a new configuration.
 func (g *Generation) SetSettings(settings Settings) {
 	g.settings.Store(&settings)
-	if !settings.Paused {
-		g.startScan()
-	}
+	g.startScan()
 	g.resumeJobs()
 }
 
@@ -129,6 +129,9 @@ func (g *Generation) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp
 		g.getTracker(org).scheduleRound()
 	}
 	g.clock.Store(uint64(clock))
+	if deferred := g.deferred.Load(); deferred != nil && clock >= deferred.timestamp {
+		deferred.attach()
+	}
 }
 
 func (g *Generation) getTracker(org *catalog.Org) *tracker {

@@ -72,6 +72,9 @@ func newBulkScan(g *Generation) *bulkScan {
 // startScan acts once, when the generation is first not paused. That is at the same log record on
 // all replicas that were running, so they take equal views and plan equal units.
 func (g *Generation) startScan() {
+	if g.GetSettings().Paused || g.deferred.Load() != nil {
+		return
+	}
 	g.mutex.Lock()
 	wasStarted := g.scan.isStarted
 	g.scan.isStarted = true

@@ -42,7 +42,7 @@ func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool
 		g.scan.done.Add(owned.tracker.attachSegment(owned.segment, nil))
 		heapBytes += owned.segment.GetSize()
 	}
-	g.loadFiles()
+	g.attachFiles(g.openFiles())
 	g.addUnpersistedBytes(heapBytes)
 	if isServing {
 		// Only the parent's backlog is missing, and queries are waiting: the first rounds do not queue.
