@@ -26,6 +26,7 @@ type fakeNode struct {
 	id            uint64
 	leader        *atomic.Uint64
 	silent        atomic.Bool
+	isRecovering  atomic.Bool
 	refusal       atomic.Pointer[apierror.Error]
 	callCount     atomic.Int64
 	describeCount atomic.Int64
@@ -70,7 +71,7 @@ func (n *fakeNode) DescribeNode(ctx context.Context, _ *pb.DescribeNodeRequest) 
 		<-ctx.Done()
 		return nil, ctx.Err()
 	}
-	return &pb.DescribeNodeResponse{Node: &pb.NodeInfo{Id: n.id}, Groups: []*pb.GroupInfo{{LeaderNodeId: n.leader.Load()}}}, nil
+	return &pb.DescribeNodeResponse{Node: &pb.NodeInfo{Id: n.id}, IsRecovering: n.isRecovering.Load(), Groups: []*pb.GroupInfo{{LeaderNodeId: n.leader.Load()}}}, nil
 }
 
 type fixture struct {
@@ -169,6 +170,28 @@ func TestReadAvoidsSilentNodesUntilTheyAnswerProbes(t *testing.T) {
 		if id, err = f.callRead(); err != nil {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestRecoveringNodeRanksBehindOtherSuspectedNodes(t *testing.T) {
+	f := startFixture(t)
+	replicas, err := f.getReplicas(1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.nodes[1].isRecovering.Store(true)
+	f.suspectNode(replicas[0])
+	for f.nodes[1].describeCount.Load() < 2 {
+		time.Sleep(time.Millisecond)
+	}
+	f.getPeer(2).suspected.Store(true)
+	f.getPeer(2).runningCount.Store(100)
+	if node, _ := f.chooseNode(replicas[:2], nil, nil); node.ID != 2 {
+		t.Fatalf("chose node %d, expected the busy node 2", node.ID)
+	}
+	f.nodes[1].isRecovering.Store(false)
+	for f.getPeer(1).estimateLoad() > 0 {
+		time.Sleep(time.Millisecond)
 	}
 }
 

@@ -15,6 +15,9 @@ const (
 	probeInterval = 200 * time.Millisecond
 	// suspectedLoad ranks a suspected node behind any other.
 	suspectedLoad = 1 << 40
+	// unreadyLoad ranks a node that has failed a probe behind the other suspected ones. Under load, a
+	// healthy node is often suspected for one probeInterval, because a hedge overtook it.
+	unreadyLoad = 1 << 44
 	// loadReportLifetime is the time over which a reported load fades to 0, so that a node that was
 	// avoided is tried again.
 	loadReportLifetime = 500 * time.Millisecond
@@ -27,6 +30,8 @@ type peer struct {
 	runningCount atomic.Int64
 	// suspected is true from a failure until the node answers a probe.
 	suspected atomic.Bool
+	// isUnready means that a suspected node has not answered a probe, or is recovering.
+	isUnready atomic.Bool
 	// reportedLoad holds the bits of the last Batch.NodeLoad, and reportTime its arrival since processStartTime.
 	reportedLoad atomic.Uint32
 	reportTime   atomic.Int64
@@ -51,7 +56,9 @@ func (p *peer) estimateLoad() float64 {
 		age := time.Since(processStartTime) - time.Duration(p.reportTime.Load())
 		load += float64(reported) * max(0, 1-float64(age)/float64(loadReportLifetime))
 	}
-	if p.suspected.Load() {
+	if p.isUnready.Load() {
+		load += unreadyLoad
+	} else if p.suspected.Load() {
 		load += suspectedLoad
 	}
 	return load
@@ -74,6 +81,7 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 	}
 	go func() {
 		defer peer.suspected.Store(false)
+		defer peer.isUnready.Store(false)
 		for {
 			select {
 			case <-time.After(probeInterval):
@@ -88,6 +96,7 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 			if err == nil && clustermap.NodeID(response.Node.GetId()) == node.ID && !response.IsRecovering {
 				return
 			}
+			peer.isUnready.Store(true)
 		}
 	}()
 }
