@@ -23,7 +23,7 @@ const (
 		"chunker": {"type": "document"}, "scorer": {"type": "bm25"}}`
 	batchTextBytes = 16 << 20
 	hitLimit       = 10
-	// queryWarmUpTime precedes the measurement of each type, as on the Lucene side.
+	// queryWarmUpTime precedes the measurement of each type. Merges that the queries make due run in it.
 	queryWarmUpTime = 5 * time.Second
 )
 

@@ -5,6 +5,9 @@ import "github.com/genswitch/genswitch/internal/segment"
 // minPrefetchedProbes is the number of documents from which a list of titles is prefetched.
 const minPrefetchedProbes = 4
 
+// From minSpreadPerBlock documents for each block, spreading the impacts over an array costs less than seeking.
+const minSpreadPerBlock = 4
+
 // probeDocuments completes the bounds of s.bounded with the lists that were not accumulated, the
 // cheapest first, and makes the documents that reach threshold pending. They are what remains of
 // scannedCount documents.
@@ -78,19 +81,37 @@ func (p chunkProbe) addImpacts(documents []boundedDocument, impacts []byte) []bo
 // addImpacts, because loads do not overlap across a store whose address depends on them.
 func (s *searcher) readImpacts(term *termScorer, documents []boundedDocument) []byte {
 	probed, impacts, cursor := s.probedImpacts[:len(documents)], term.impacts.Chunks, &term.cursor
-	if term.impacts.IsDense {
-		for i, next := range documents {
-			probed[i] = impacts[next.document]
+	var first uint32 // the document of impacts[0]
+	if !term.impacts.IsDense {
+		term.impacts.PrefetchChunks(&s.prefetcher, len(documents), func(index int) uint32 { return documents[index].document })
+		last := documents[len(documents)-1].document
+		if first = documents[0].document; last-first >= maxScanCount || len(documents) < minSpreadPerBlock*(cursor.FindBlock(last)-cursor.FindBlock(first)+1) {
+			for i, next := range documents {
+				if probed[i] = 0; cursor.Seek(next.document) == next.document {
+					probed[i] = impacts[cursor.GetPostingIndex()]
+				}
+			}
+			return probed
 		}
-		return probed
+		impacts = term.spreadImpacts(s.spreadImpacts[:last-first+1], first)
 	}
-	term.impacts.PrefetchChunks(&s.prefetcher, len(documents), func(index int) uint32 { return documents[index].document })
 	for i, next := range documents {
-		if probed[i] = 0; cursor.Seek(next.document) == next.document {
-			probed[i] = impacts[cursor.GetPostingIndex()]
-		}
+		probed[i] = impacts[next.document-first]
 	}
 	return probed
+}
+
+// spreadImpacts fills spread with a sparse term's chunk impact in each document from first on.
+func (t *termScorer) spreadImpacts(spread []byte, first uint32) []byte {
+	clear(spread)
+	for block, last := t.cursor.FindBlock(first), t.cursor.FindBlock(first+uint32(len(spread))-1); block <= last; block++ {
+		for i, document := range t.cursor.LoadDocuments(block) {
+			if offset := document - first; int(offset) < len(spread) {
+				spread[offset] = t.impacts.Chunks[block*segment.BlockSize+i]
+			}
+		}
+	}
+	return spread
 }
 
 // probeTitles replaces the term's highest title bound by each document's own, and returns the

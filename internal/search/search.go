@@ -112,6 +112,7 @@ type searcher struct {
 	window                  window
 	bounded                 []boundedDocument    // in document order, with a capacity of two windows
 	collected               []boundedDocument    // of one term in one window
+	spreadImpacts           [maxScanCount]byte   // of one sparse term, by document
 	probedImpacts           [2 * windowSize]byte // parallel to bounded
 
 	pending, band                     []pendingDocument // in the order of segments and documents

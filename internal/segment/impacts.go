@@ -13,8 +13,7 @@ const (
 	// HasTitleFlag is set in a chunk impact if the term is in the document's title too.
 	HasTitleFlag = 1
 
-	// minStoredPostings is the number of postings from which a term's impacts are stored. Those of a
-	// rarer term are computed when it is searched.
+	// A term's impacts are stored if it has several blocks, and otherwise computed when it is searched.
 	minStoredPostings = BlockSize + 1
 	// A term with stored impacts is dense if it is in one of denseShare documents or more.
 	denseShare = 4
