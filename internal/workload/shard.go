@@ -14,7 +14,8 @@ type shardOrgs struct {
 	ownOrgs      []*orgLayout
 	documentEnds []int
 	// ownShare is the shard's fraction of all documents.
-	ownShare float64
+	ownShare   float64
+	shardCount int
 }
 
 // selectOrgs gives each of orgs, largest first, to the shard that has the fewest documents so far.
@@ -30,6 +31,7 @@ func selectOrgs(orgs []orgLayout, shard Shard) (selected shardOrgs) {
 		}
 	}
 	selected.ownShare = float64(documentCounts[shard.Index]) / float64(totalCount)
+	selected.shardCount = shard.Count
 	return selected
 }
 

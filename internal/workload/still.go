@@ -33,7 +33,9 @@ func (r *trafficRun) holdOrgsStill(ctx context.Context, random *rand.Rand) {
 			org = orgs[0]
 		}
 		r.stillOrg.Store(org)
-		for range comparisonsPerPeriod {
+		// The checker indexes each organization by brute force, which is most of its time. So more
+		// generators compare more queries, but not more organizations.
+		for range comparisonsPerPeriod * r.events.shardCount {
 			if ctxtime.Sleep(ctx, r.traffic.StillPeriod/time.Duration(comparisonsPerPeriod)) != nil {
 				return
 			}

@@ -43,7 +43,7 @@ type Traffic struct {
 	// beyond it are dropped and count as failed. The default is 2048.
 	MaxInFlight int
 	// StillPeriod is how long each organization in turn gets no edit, so that its answers can be
-	// compared with the reference search. The default is 4 s.
+	// compared with the reference search. The default is 4 s. It is multiplied by the number of generators.
 	StillPeriod time.Duration
 }
 
