@@ -1,7 +1,7 @@
 # The query engine at scale
 
 [The first engine](index.md) was tuned on organizations of a few thousand documents, without permissions. In a running cluster with
-organizations of up to 255,000 documents, it was the largest cost of serving.
+organizations of up to 255,000 documents, it was the largest cost of serving. [Stored impacts](impacts.md) later replaced the block bounds and the evaluation described here.
 
 Unless a section says otherwise, figures are CPU time of one thread on a shared 32-vCPU AMD EPYC guest, at a load average of 50 to 150.
 Identical runs differed by up to 50%, and there were no hardware counters. A pair of figures in one cell ran at the same time, once.

@@ -13,7 +13,7 @@ import (
 // such as dates often rise with the document number, and in one pass each document would enter the page.
 const sortPassCount = 32
 
-// exhaustiveSearcher visits every match. It serves what block-max pruning cannot: prefixes, an order
+// exhaustiveSearcher visits every match. It serves what pruning by score cannot: prefixes, an order
 // by attribute, and counts.
 type exhaustiveSearcher struct {
 	*searcher
