@@ -83,7 +83,7 @@ func New() *Pacer {
 	return p
 }
 
-// RecordWait reports how long a request waited for the log, the barrier or the indexer. It must not
+// RecordWait reports how long a request waited for the log, the barrier, the indexer or the disk. It must not
 // include work that depends on the request, or expensive queries would stop every build.
 func (p *Pacer) RecordWait(wait time.Duration) {
 	mean := p.meanIdleWait.Load()

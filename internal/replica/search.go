@@ -43,11 +43,15 @@ func (s *Service) searchPartition(ctx context.Context, read *pb.PartitionRead, r
 		} else if err != nil {
 			return nil, err
 		}
-		// A read without a barrier would lower the pacer's estimate of a usual wait.
-		if read.MinAppliedIndex == 0 {
-			s.indexer.Pacer.RecordWait(time.Since(start))
-		}
+		wait := time.Since(start)
 		response, err := s.searchView(ctx, current, g, view, request)
+		// The searches of a paging node mostly wait for the disk, which a build shares. Otherwise, a
+		// read without a barrier would lower the pacer's estimate of a usual wait.
+		if s.paging.IsPaging() {
+			s.indexer.Pacer.RecordWait(time.Since(start))
+		} else if read.MinAppliedIndex == 0 {
+			s.indexer.Pacer.RecordWait(wait)
+		}
 		if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
 			// A split may have moved the organization away.
 			if org := current.catalog.GetOrg(request.Org); org != nil {
