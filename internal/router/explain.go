@@ -105,7 +105,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 func (s *server) fetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.SearchResponse, *analysis.Scheme, error) {
 	orgRange := keyspace.GetOrgRange(query.Org)
 	reply, err := followSplits(ctx, s, orgRange, func(current *clustermap.Map) (*pb.SearchResponse, error) {
-		return s.newDistributedSearch(query, current.FindPartitions(orgRange)).gatherStatistics(ctx)
+		return s.newDistributedSearch(query, current, current.FindPartitions(orgRange)).gatherStatistics(ctx)
 	})
 	if err != nil {
 		return nil, nil, err

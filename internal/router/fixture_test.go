@@ -35,6 +35,8 @@ type fakeNode struct {
 
 	// partitionCount, if not 0, replaces the constant.
 	partitionCount uint32
+	// beforeSearch, if set, runs without mutex, so it may wait for other calls.
+	beforeSearch func(*pb.SearchRequest)
 
 	mutex         sync.Mutex
 	fetchedCount  int
@@ -73,6 +75,9 @@ func (n *fakeNode) Search(_ context.Context, r *pb.SearchRequest) (*pb.SearchRes
 
 // SearchPartitions calls onRead, if it is set, and onSearch for each partition.
 func (n *fakeNode) SearchPartitions(_ context.Context, r *pb.SearchPartitionsRequest) (*pb.SearchPartitionsResponse, error) {
+	if n.beforeSearch != nil {
+		n.beforeSearch(r.Search)
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	reply := &pb.SearchPartitionsResponse{}

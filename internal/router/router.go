@@ -106,6 +106,9 @@ type server struct {
 	mirror       *mirror
 	limiters     map[requestClass]*admission.Limiter
 	parseLimiter *admission.Limiter
+	// homeTimestamps maps the keyspace.PartitionID of a home partition to a uint64: the timestamp of a write
+	// that it has committed. Its timestamps only rise, so it has committed every write up to that one.
+	homeTimestamps sync.Map
 
 	stopWatcher context.CancelFunc
 	background  sync.WaitGroup

@@ -162,7 +162,7 @@ func (s *server) searchOrg(ctx context.Context, current *clustermap.Map, query *
 	if len(partitions) == 1 {
 		return s.searchPartition(ctx, partitions[0], query)
 	}
-	return s.newDistributedSearch(query, partitions).run(ctx)
+	return s.newDistributedSearch(query, current, partitions).run(ctx)
 }
 
 // searchOtherGeneration is the defect fault.MixGenerations: it returns the hits of a generation

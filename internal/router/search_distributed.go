@@ -5,11 +5,14 @@ import (
 	"context"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/genswitch/genswitch/internal/apierror"
 	"github.com/genswitch/genswitch/internal/clustermap"
 	"github.com/genswitch/genswitch/internal/ctxtime"
 	"github.com/genswitch/genswitch/internal/dispatch"
 	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/rollout"
 )
 
 const generationRetryDelay = 20 * time.Millisecond
@@ -18,6 +21,8 @@ const generationRetryDelay = 20 * time.Millisecond
 type distributedSearch struct {
 	server *server
 	query  *pb.SearchRequest
+	// hint may differ from the configuration of the home partition, which decides.
+	hint *pb.Configuration
 	// parts is in key order, so the home partition is the first.
 	parts []*searchPart
 }
@@ -28,15 +33,15 @@ type searchPart struct {
 	// reply is the last one, and nodeID its sender, whose caches hold the query's terms.
 	reply  *pb.SearchResponse
 	nodeID clustermap.NodeID
-	// minAppliedIndex, if not 0, is from a read barrier that began after the current principals were
-	// resolved, or from the read that resolved them. Otherwise new memberships could meet an old ACL.
+	// minAppliedIndex, if not 0, is from a read barrier that began when the user already held the
+	// current principals. Otherwise new memberships could meet an old ACL.
 	minAppliedIndex uint64
 }
 
-func (s *server) newDistributedSearch(query *pb.SearchRequest, partitions []*clustermap.Partition) *distributedSearch {
-	d, parts := &distributedSearch{server: s, query: query, parts: make([]*searchPart, len(partitions))}, make([]searchPart, len(partitions))
+func (s *server) newDistributedSearch(query *pb.SearchRequest, current *clustermap.Map, partitions []*clustermap.Partition) *distributedSearch {
+	d := &distributedSearch{server: s, query: query, hint: current.Configuration, parts: make([]*searchPart, len(partitions))}
 	for i, partition := range partitions {
-		parts[i].partition, d.parts[i] = partition, &parts[i]
+		d.parts[i] = &searchPart{partition: partition}
 	}
 	return d
 }
@@ -75,20 +80,56 @@ func (d *distributedSearch) run(ctx context.Context) (*pb.SearchResponse, error)
 	}
 }
 
+// guessGenerationID returns the generation that the home partition will probably name, or 0.
+func (d *distributedSearch) guessGenerationID() uint64 {
+	if d.query.GenerationName == "" {
+		return rollout.GetGenerationID(d.hint.GetRoute(), d.query.Org)
+	}
+	for _, generation := range d.hint.GetGenerations() {
+		if generation.Name == d.query.GenerationName {
+			return generation.Id
+		}
+	}
+	return 0
+}
+
 // gatherStatistics returns the generation and the principals that the home partition names, with
-// the statistics of all partitions in that generation. The others are asked after the home
-// partition, so that their barriers also serve the scoring round.
+// the statistics of all partitions in that generation. A wrong guess costs a second round trip.
 func (d *distributedSearch) gatherStatistics(ctx context.Context) (*pb.SearchResponse, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	d.requireBarriers()
-	request := &pb.SearchRequest{Org: d.query.Org, Query: d.query.Query, MatchAny: d.query.MatchAny, StatisticsOnly: true, BypassCache: d.query.BypassCache}
-	homeRequest := request.CloneVT()
+	buildRequest := func(generationID uint64) *pb.SearchRequest {
+		return &pb.SearchRequest{Org: d.query.Org, Query: d.query.Query, MatchAny: d.query.MatchAny, StatisticsOnly: true, BypassCache: d.query.BypassCache, GenerationId: generationID}
+	}
+	// This must be read before any barrier of the query begins.
+	homeID := d.parts[0].partition.ID
+	known, _ := d.server.homeTimestamps.Load(homeID)
+	earlierTimestamp, _ := known.(uint64)
+
+	var speculation errgroup.Group
+	guessedID, guessedParts := d.guessGenerationID(), make([]*searchPart, len(d.parts)-1)
+	for i := range guessedParts {
+		guessedParts[i] = &searchPart{partition: d.parts[1+i].partition}
+	}
+	if guessedID != 0 {
+		speculation.Go(func() error { return d.searchParts(ctx, guessedParts, buildRequest(guessedID)) })
+	}
+	homeRequest := buildRequest(0)
 	homeRequest.GenerationName, homeRequest.User = d.query.GenerationName, d.query.User
-	if err := d.searchParts(ctx, d.parts[:1], homeRequest); err != nil {
+	err := d.searchParts(ctx, d.parts[:1], homeRequest)
+	if err != nil {
 		return nil, err
 	}
 	home := d.parts[0].reply
-	request.GenerationId = home.GenerationId
-	if err := d.searchParts(ctx, d.parts[1:], request); err != nil {
+	d.server.homeTimestamps.Store(homeID, home.Revision)
+	if home.GenerationId == guessedID {
+		err = speculation.Wait()
+		copy(d.parts[1:], guessedParts)
+	} else {
+		err = d.searchParts(ctx, d.parts[1:], buildRequest(home.GenerationId))
+	}
+	if err != nil {
 		return nil, err
 	}
 	home.Statistics = cmp.Or(home.Statistics, &pb.Statistics{})
@@ -97,6 +138,10 @@ func (d *distributedSearch) gatherStatistics(ctx context.Context) (*pb.SearchRes
 		if err := addStatistics(home.Statistics, cmp.Or(part.reply.Statistics, &pb.Statistics{})); err != nil {
 			return nil, err
 		}
+	}
+	// The user's memberships may have been written after one of these barriers began.
+	if home.Principals.GetMembershipTimestamp() > earlierTimestamp {
+		d.requireBarriers()
 	}
 	return home, nil
 }

@@ -164,15 +164,20 @@ func TestOldMembershipsNeverMeetNewContent(t *testing.T) {
 }
 
 // One step removes the group from the ACLs and then adds the user to it, so no document is ever
-// readable. The step comes before each call in turn, and replicas lag as far as a read allows.
+// readable. The step comes before each call in turn. The home partition answers the first round
+// last, and replicas lag as far as a read allows.
 func TestNewMembershipsNeverMeetOldACLs(t *testing.T) {
-	const oldIndex, newIndex = 1, 2
 	m := newSearchModel()
+	// An index is also the timestamp of its record. The ACLs allow the group at odd ones.
 	var committedIndex, readIndex uint64
 	var remainingCallCount, barrierCount int
+	applyRecord := func() {
+		committedIndex++
+		m.isMember, m.membershipTimestamp = committedIndex%2 == 0, committedIndex
+	}
 	countCall := func() {
 		if remainingCallCount--; remainingCallCount == 0 {
-			committedIndex, m.isMember, m.membershipTimestamp = newIndex, true, 1
+			applyRecord()
 		}
 	}
 	m.onRead = func(read *pb.PartitionRead) uint64 {
@@ -184,26 +189,43 @@ func TestNewMembershipsNeverMeetOldACLs(t *testing.T) {
 		readIndex = cmp.Or(read.MinAppliedIndex, committedIndex)
 		return readIndex
 	}
+	otherAnswers := make(chan struct{}, partitionCount)
+	m.beforeSearch = func(request *pb.SearchRequest) {
+		for i := 1; request.GenerationId == 0 && i < partitionCount; i++ {
+			<-otherAnswers
+		}
+	}
+	m.onSearch = func(request *pb.SearchRequest) (*pb.SearchResponse, error) {
+		reply, err := m.answerSearch(request)
+		if reply.Revision = readIndex; readIndex%2 == 0 {
+			reply.Hits = nil
+		}
+		if request.StatisticsOnly && request.GenerationId != 0 {
+			otherAnswers <- struct{}{}
+		}
+		return reply, err
+	}
 	m.onResolveUser = func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
 		countCall()
 		return &pb.ResolveUserResponse{Principals: m.getPrincipals()}, nil
 	}
-	m.afterScoring = func(_ uint32, reply *pb.SearchResponse) error {
-		if readIndex == newIndex {
-			reply.Hits = nil
-		}
-		return nil
-	}
-	f := startFixture(t, &m.fakeNode)
-	const callCount = 2*partitionCount + 1
-	for stepCall := 1; stepCall <= callCount+1; stepCall++ {
+	f := startFixture(t, &m.fakeNode, &pb.Generation{Id: 2, Name: "g2"})
+	query := splitQuery
+	query.Generation = "g2"
+	runQuery := func(stepCall int) {
 		m.runLocked(func() {
-			committedIndex, m.isMember, m.membershipTimestamp = oldIndex, false, 0
-			remainingCallCount, barrierCount = stepCall, 0
+			if remainingCallCount, barrierCount = stepCall, 0; committedIndex%2 == 0 {
+				applyRecord()
+			}
 		})
-		if page, err := f.client.Search(t.Context(), splitOrg, splitQuery); err != nil || len(page.Hits) != 0 {
+		if page, err := f.client.Search(t.Context(), splitOrg, query); err != nil || len(page.Hits) != 0 {
 			t.Errorf("stepCall=%d: page = %+v, %v, expected no hits", stepCall, page, err)
 		}
+	}
+	const callCount, noStep = 2*partitionCount + 1, 0
+	for stepCall := 1; stepCall <= callCount+1; stepCall++ {
+		runQuery(noStep)
+		runQuery(stepCall)
 	}
 	m.runLocked(func() {
 		if barrierCount != partitionCount {
