@@ -9,7 +9,8 @@ one hit from every fifth partition. In a profile with 24 partitions, the engine 
 ## Method
 
 A build with switches rotated the variants during one run of `bench queries`, so that the drift of a virtual machine affects all alike. An earlier
-attempt with 8 s for each variant varied by 20% between repeats, and is not used. CPU includes the live edits. No run had a violation.
+attempt with 8 s for each variant varied by 20% between repeats, and is not used. CPU includes the live edits. No checked run had a violation;
+the last two runs on five machines were not read to their verdict.
 
 - **One machine:** 8 cores, 12 nodes, one organization of 200,000 documents, about 3,700 queries for each variant. Differences under 5% are noise.
 - **Five machines:** 20 nodes and 20 routers on 20 cores, 300,000 documents, organizations of 1 to 8 partitions, 3.5 partitions a query. 160 closed-loop clients,
@@ -31,33 +32,39 @@ Each row switches one change off. Partitions here are small, 8,000 to 17,000 doc
 | None of the first four | 18.8, 23.8, 193 | 27.2, 49.0, 338 | 1,305 (1,167–1,502), 11.1 |
 
 Calls are those of the two rounds. Together the changes halve the messages, but save only 12 to 20% of the CPU; I had expected twice that. Mean latency in the
-router fell from 27 to 13 ms, and from 70 to 27 ms. These runs already have the [cheaper links](messaging.md). Reusing the first round's view showed no gain at
+router fell from 27 to 13 ms, and from 70 to 27 ms. These runs already have the cheaper links in place of gRPC. Reusing the first round's view showed no gain at
 18 edits a second for each partition. It stays because the largest organization of the 96 machines has three to six times that rate, which I did not measure.
 
 ## Why one barrier is enough
 
-A hit must have been readable at one instant. The user's memberships are the same at the home partition's first answer, at time A, and at the check
-after scoring. So it suffices that every partition scores a state that was its newest at some instant between the two.
+A hit must have been readable at one instant. The check after scoring shows that the user's memberships have not changed since the home partition's first answer. So it
+suffices that every partition scores a state that was its newest at some instant at which the user already had those memberships.
 
-The other partitions are asked only after A, so their barriers begin after A. Each answers with its applied index and the organization's revision. Any
-committed state from there on was the newest at some instant after its barrier began. So the scoring round may use any replica that has applied that index,
-and any view from that revision on; a replica that is behind passes a barrier. If the memberships changed, the next round drops all indexes and passes new barriers,
-so the argument for [changing memberships](request-path.md#memberships-that-keep-changing) is as before.
+Each partition answers the first round with its applied index and the organization's revision. Any committed state from there on was the newest at some instant after
+its barrier began. So the scoring round may use any replica that has applied that index, and any view from that revision on; a replica that is behind passes a barrier.
 
-The first round used to run beside the home partition's call, with a guessed generation. That would now leak: a group is removed from an ACL after one
-partition's barrier, the user then joins it before A, and new memberships meet the old ACL. `TestNewMembershipsNeverMeetOldACLs` places that step before each call.
+That leaves memberships written after a barrier began. A group is removed from an ACL after one partition's barrier, the user joins it before the home partition answers,
+and new memberships meet the old ACL. `TestNewMembershipsNeverMeetOldACLs` places that step before each call, and fails without the rule below.
+
+| Rule | Five machines at 790 queries/s, round trips of 2 to 4 ms: mean latency, share over 50 ms |
+| --- | --- |
+| Ask the home partition first, and the others afterward. The table above was measured with this one. | 28.4 ms, 15% |
+| **Ask all at once, and compare the user's membership timestamp with one that the router had from the home partition before the query** | 22.7 ms, 6% |
+
+A partition's timestamps only rise. If the user's is not the greater one, those memberships were committed before the query began, and no clock is involved. Otherwise scoring passes new barriers,
+which under 0.6% of the queries needed. So does every repeated round, and the argument for [changing memberships](request-path.md#memberships-that-keep-changing) is as before.
 
 **My first version leaked anyway,** and a review found it within ten minutes. The home partition's view can be later than the applied index that it reported, so
 after a failover its principals could meet an older replica's ACLs. It now reports no index in that case: `TestAppliedIndexOfAnswerCoversItsPrincipals`.
 
-A partition whose statistics lack a required term had no match in a state after A, which is a valid answer. That spares 17% of the scoring calls at 12 partitions, and 24% at 24.
+A partition whose statistics lack a required term had no match in such a state, which is a valid answer. That spares 16% of the scoring round at 12 partitions, and 25% at 24.
 
 ## The threshold
 
 From four partitions on, the router scores a sample first: at most an eighth of them, on one node. The sample's hit of rank *r* is on the page only if the sample holds
 *r* of the page's hits. That count is binomial, and *r* is the lowest rank with a chance of at most 2%. The other partitions get that hit's score as their minimum.
 The result is exact if the merged page is full, its last score reaches the minimum, and a further hit is known. Otherwise they score again without it.
-About two thirds of the queries got a threshold, and 0.3 to 1.0% of those were repeated.
+About two thirds of the queries got a threshold, and 0.3 to 1.0% of those were repeated. The further round trip left the mean latency on five machines unchanged: 22.7 against 22.8 ms.
 
 I did not estimate in the first round with local statistics. That saves a round trip, but needs a safety margin, and the best scores of a frequent word lie close together.
 
@@ -65,9 +72,11 @@ I did not estimate in the first round with local statistics. That saves a round 
 
 A minimal cover would send all queries of an organization to the same nodes. The router starts at a random partition, takes the least loaded replica, and adds later
 partitions to an open call unless that node is clearly busier. Retries and hedges are single, so a leaderless partition fails its neighbours once. Batching matters
-only while a node has several partitions of one organization: it saved 74% of the calls with six, and 5% with about one.
+only while a node has several partitions of one organization: it saved 42% of the calls with three, and 5% with about one.
 
-LOADREPORT
+Each reply carries the node's mean number of concurrent searches, because one of many routers has too few calls running to tell a busy node. **I could not measure a gain.**
+On five machines, saturation gave 1,434 queries a second with the reports and 1,505 without. With busy loops on the cores of two nodes it gave 1,531 and 1,538, and at half that
+rate the mean latency was 41 and 43 ms. The reports stay because the choice of one caching replica, under memory pressure, has no other signal of overload among many routers.
 
 ## Partition size
 

@@ -46,7 +46,7 @@ more decompression than any other, although its whole record is still read.
 The dispatcher's unary calls share one gRPC stream for each connection, with one message for each call. gRPC's writer already joins messages
 into one system call, so a batch message would add only another goroutine. The gain was 4% of the cluster's CPU, which is within the noise. I
 had expected more from the prototype's 12 to 37 µs against 53 to 76: at these rates few calls coincide, and the system calls remain. Calls of one
-query to one node are not merged.
+query to one node were [merged later](fan-out.md).
 
 A router's live heap is a few MiB, and collection took 4% of its CPU. It now holds 32 MiB of untouched ballast. No gain was measurable.
 
