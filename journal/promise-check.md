@@ -38,6 +38,40 @@ The checker fails on 25 doctored records. In a `-tags faults` binary it also det
 `apply-older-versions`, `forget-tombstones`, `ignore-member-removals`, `ignore-filters`, `mix-generations`, `acknowledge-route-early`,
 `skip-gate` and `skip-read-barrier`.
 
+## Searches over many partitions
+
+After 86ee4e6, a search's scoring round lost its read barrier, partitions began to share a score threshold, and ranking moved to stored
+impacts. The traffic above, now the profile `mixed`, hardly reaches that code. Its split organizations have 2 to 5 partitions and at most 200
+documents, it checks no ranking after a cursor, and random writes seldom race in the one order that leaks. The profile `fanout` was written by a
+model that wrote none of the server, but did read the search path in order to aim at it.
+
+Each of its searches has one right answer whatever the timing, so no concurrent write excuses anything:
+
+| Organization | Promise | Traffic |
+| --- | --- | --- |
+| `ranked-wide`: 6,000 documents, 16 partitions and then 18 | Exact scores, order, ties, pages, `sort` and `total`, on any replica | Edits change only trailing spaces. They replace index entries and cause merges, but keep every score. |
+| `ranked-deep`: 3,000 documents, 1 partition and then 4 | The same | The same, with long posting lists, and 7 MB of unique terms so that segments exceed the 2 MiB from which workers merge. |
+| `racing`: 6 partitions and then 8 | No leak, and a complete fresh answer, when memberships and ACLs are in different logs | Four users move between two groups. ACLs, deny lists and texts follow in an order that keeps 5 documents of each user readable matches at every instant, and 15 at none. Mixing two states gives a wrong answer. |
+| `probed`: 4 partitions and then 5 | An acknowledged put, delete, grant or revocation holds at once | Eight writes to a new document with a unique term, each followed by the same search through the other router. |
+
+A quarter of its faults pause one process at a time for 20 to 200 ms, so that writes commit between a search's rounds and reads are hedged.
+
+The checker fails on 14 more doctored records. Temporary mutants of 908de09 were each run once, with seed 1:
+
+| Mutant | Violations |
+| --- | --- |
+| The router does not confirm the memberships after scoring | 651 in `racing`, 437 of them hits that the user never could read |
+| A repeated scoring round passes no new barriers | 194 in `racing`, 110 of them such hits |
+| A repeated round counts as complete although an ACL changed | 35 in `racing` |
+| A replica scores without having applied the first round's log index | 3 in `probed` |
+| No read barrier | 761, in 15 rows |
+| A threshold that proves too high is not corrected | 4 in `ranked-wide` and `ranked-deep` |
+| The router drops other partitions' hits that tie with the threshold | 239 in `ranked-wide` and `ranked-deep` |
+| Replicas get a threshold that is too high by one part in a million | **None.** A replica may return hits below the threshold, so this probably changes no answer. |
+
+The rows with 3 and 4 violations show that one run could miss such a defect. All mutants passed at the first attempt: they were selected by the
+executable's name, and `genswitch up` runs a copy under another name.
+
 ## Runs
 
 On a shared, saturated machine. One answer yields several checks.

@@ -4,7 +4,7 @@ import copy
 from collections.abc import Callable
 
 from http_client import Json
-from record_checker import RecordChecker
+from page_checker import PageChecker
 from verdict import Verdict
 
 CONTENT: Json = {"title": "VPN", "body": "resetting tokens", "attributes": {"status": "open"}}
@@ -13,8 +13,16 @@ HIT: Json = {"id": "d", "version": 2, "score": 1.0, "title": "VPN", "snippet": "
 Record = dict[str, Json]
 
 
+def arrange_steps(steps: dict[str, tuple[str, Json, int, Json]]) -> Record:
+    """Returns named events that run one after the other."""
+    return copy.deepcopy({
+        name: {"kind": kind, "request": request, "status": status, "response": response,
+               "start": 100 * index, "end": 100 * index + 1}
+        for index, (name, (kind, request, status, response)) in enumerate(steps.items())})
+
+
 def make_record() -> Record:
-    """Returns named events that run one after the other, and keep every promise."""
+    """Returns a record of the profile mixed that keeps every promise."""
     def make_write(operation: str, version: int, status: int = 200, **fields: object) -> tuple[str, Json, int, Json]:
         return "write", {"op": operation, "org": "o", "version": version, **fields}, status, {
             "result": "applied", "version": version}
@@ -49,12 +57,31 @@ def make_record() -> Record:
     changes = [steps[name][1] | {"position": str(index)}
                for index, name in enumerate(["acl", "nest", "rejoin", "unban", "delete"])]
     steps["feed"] = ("feed", {"after": ""}, 200, {"changes": changes, "next": "9", "caught_up": True})
-    record = copy.deepcopy({
-        name: {"kind": kind, "request": request, "status": status, "response": response,
-               "start": 100 * index, "end": 100 * index + 1}
-        for index, (name, (kind, request, status, response)) in enumerate(steps.items())})
+    record = arrange_steps(steps)
     record["fault"] = record["refused put"] | {"kind": "fault", "request": {"name": "kill_node"}, "response": {"exited": []}}
     return record
+
+
+def make_hits(*document_ids: str) -> list[Json]:
+    return [{"id": document_id, "version": 1, "score": 0.5**0.5 if document_id == "long" else 1.0} for document_id in document_ids]
+
+
+def make_page_record() -> Record:
+    """Returns a record of the profile fanout that keeps every promise. Three of its hits have equal scores."""
+    def make_page(sequence_id: int, request: Json, hits: list[Json], **fields: object) -> tuple[str, Json, int, Json]:
+        return "page", {"org": "p", "query": "vpn", "operator": "and", "user": "u", "limit": 2, "sequence_id": sequence_id, **request}, 200, {
+            "generation": "g1", "stale": False, "hits": hits, **fields}
+
+    puts = {name: {"op": "put", "org": "p", "id": name, "version": 1, "body": "vpn key" if name == "long" else "vpn",
+                   "attributes": {"updated": index}, "acl": {"version": 1, "allow": [] if name == "hidden" else ["everyone"]}}
+            for index, name in enumerate(["a", "b", "c", "long", "hidden"])}
+    result = {"result": "applied", "acl_result": "applied", "version": 1}
+    return arrange_steps({name: ("write", put, 200, result) for name, put in puts.items()} | {
+        "page 1": make_page(1, {"total": True}, make_hits("a", "b"), next_cursor="1", total=4),
+        "page 2": make_page(1, {"cursor": "1", "cursor_generation": "g1"}, make_hits("c", "long")),
+        "sorted page": make_page(2, {"sort": {"attribute": "updated", "order": "desc"}, "limit": 1}, make_hits("long"), next_cursor="1"),
+        "probe": make_page(3, {"expected_ids": ["a"]}, make_hits("a")),
+        "get": ("get", {"org": "p", "id": "a", "user": "u", "is_readable": True}, 200, puts["a"])})
 
 
 def edit_response(name: str, **fields: object) -> Callable[[Record], None]:
@@ -96,14 +123,31 @@ EDITS: list[tuple[str, Callable[[Record], None]]] = [
     ("timing: rollback within 30 s", lambda record: record["rollback"].update(end=record["rollback"]["end"] + 30)),
     ("timing: not stale without a fault", edit_response("search", stale=True))]
 
+PAGE_EDITS: list[tuple[str, Callable[[Record], None]]] = [
+    ("p: fresh page is exact", edit_response("page 1", hits=make_hits("a", "c"))),
+    ("p: fresh page is exact", edit_response("page 2", hits=make_hits("b", "c"))),
+    ("p: fresh page is exact", edit_response("page 2", hits=make_hits("c"))),
+    ("p: fresh page is exact", lambda record: record["page 2"]["response"]["hits"][1].update(score=0.71)),
+    ("p: fresh page is exact", edit_response("sorted page", hits=make_hits("a"))),
+    ("p: fresh page is exact", edit_response("probe", hits=[])),
+    ("p: only the last page lacks a cursor", edit_response("page 1", next_cursor=None)),
+    ("p: only the last page lacks a cursor", edit_response("page 2", next_cursor="2")),
+    ("p: total", edit_response("page 1", total=3)),
+    ("p: total", edit_response("page 1", total=5, stale=True)),
+    ("p: hit is a readable match", edit_response("page 2", hits=make_hits("c", "hidden"), stale=True)),
+    ("p: hit is a readable match", edit_response("probe", hits=make_hits("a", "b"), stale=True)),
+    ("no earlier route", edit_response("page 2", generation="g2")),
+    ("racing: a readable document is found", lambda record: record["get"].update(status=404))]
+
 
 def check_doctored_records() -> Verdict:
     verdict = Verdict()
-    violations = RecordChecker(list(make_record().values())).check_events().violations
-    verdict.add_check("the unedited record passes", not violations, violations)
-    for promise, apply_edit in EDITS:
-        record = make_record()
-        apply_edit(record)
-        violations = RecordChecker(list(record.values())).check_events().violations
-        verdict.add_check("a doctored record fails", promise in violations, promise, violations)
+    for make_passing_record, edits in [(make_record, EDITS), (make_page_record, PAGE_EDITS)]:
+        violations = PageChecker(list(make_passing_record().values())).check_events().violations
+        verdict.add_check("the unedited record passes", not violations, violations)
+        for promise, apply_edit in edits:
+            record = make_passing_record()
+            apply_edit(record)
+            violations = PageChecker(list(record.values())).check_events().violations
+            verdict.add_check("a doctored record fails", promise in violations, promise, violations)
     return verdict

@@ -16,10 +16,10 @@ FAULT_NAMES = ["kill_node", "kill_all", "pause_node", "pause_majority", "pause_r
 class FaultInjector:
     """Each inject_ method returns with every process running again."""
 
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, split_counts: dict[str, int], seed: int) -> None:
         self.cluster = cluster
         self.generator = random.Random(f"faults {seed}")
-        self.partition_count = 1
+        self.split_counts = split_counts
 
     def inject_fault(self, name: str) -> None:
         getattr(self, f"inject_{name}")(self.generator.sample(self.cluster.nodes, len(self.cluster.nodes)))
@@ -103,6 +103,16 @@ class FaultInjector:
                 node.send_signal(signal.SIGCONT)
             time.sleep(0.003)
 
+    def inject_stall_processes(self, nodes: list[Process]) -> None:
+        """Pauses one process at a time, so that writes commit between the rounds of a search, and reads are hedged."""
+        deadline = time.monotonic() + 8
+        while time.monotonic() < deadline:
+            process = self.generator.choice(nodes + self.cluster.routers)
+            process.send_signal(signal.SIGSTOP)
+            time.sleep(self.generator.uniform(0.02, 0.2))
+            process.send_signal(signal.SIGCONT)
+            time.sleep(self.generator.uniform(0, 0.05))
+
     def inject_corrupt_file(self, nodes: list[Process]) -> None:
         """Inverts one byte in the written part of one data file."""
         nodes[0].stop_process()
@@ -141,8 +151,7 @@ class FaultInjector:
             node.send_signal(signal.SIGCONT)
 
     def inject_split_org(self, nodes: list[Process]) -> None:
-        self.partition_count += 2
-        for org, count in [("growing", self.partition_count), ("split-hot", self.partition_count + 2)]:
+        for org, count in self.split_counts.items():
             wait_until(f"split of org={org}", lambda: self.cluster.clients[0].send_request(
                 "POST", f"/v1/orgs/{org}/split", {"partitions": count}).status == 200)
         self.restart_processes(nodes[:1])

@@ -11,7 +11,7 @@ from verdict import TIMING_PREFIX, Verdict
 SCORE_TOLERANCE = 1e-4
 MAX_CONTENT_STATES = 8
 RECOVERY_SECONDS = 1
-ALLOWED_STATUSES = {"write": {200}, "get": {200, 404}, "search": {200}, "feed": {200}, "route": {200},
+ALLOWED_STATUSES = {"write": {200}, "get": {200, 404}, "search": {200}, "page": {200}, "feed": {200}, "route": {200},
                     "admin": {200, 201, 202, 409}}
 
 
@@ -153,12 +153,16 @@ class RecordChecker:
                        if self.feed_ranks.get(key, INITIAL_RANK) < register.get_lower_bound(event["start"])]
             self.verdict.add_check("feed misses nothing", not missing, missing, event)
 
+    def check_generation(self, event: Json) -> None:
+        request = event["request"]
+        named = request.get("cursor_generation") or request.get("generation")
+        expected = {named} if named else self.get_possible_generations(request["org"], event)
+        self.verdict.add_check("no earlier route", event["response"]["generation"] in expected, expected, event)
+
     def check_search(self, event: Json) -> None:
         request, response = event["request"], event["response"]
         org, hits, generation = request["org"], response["hits"], response["generation"]
-        named = request.get("cursor_generation") or request.get("generation")
-        expected = {named} if named else self.get_possible_generations(org, event)
-        self.verdict.add_check("no earlier route", generation in expected, expected, event)
+        self.check_generation(event)
         order = [(-hit["score"], hit["id"].encode()) for hit in hits]
         self.verdict.add_check("hits are ordered and distinct", order == sorted(order)
                                and len({hit["id"] for hit in hits}) == len(hits) <= request["limit"], event)
@@ -173,11 +177,15 @@ class RecordChecker:
         if not response["stale"] and "cursor" not in request:
             self.check_ranking(query, event)
 
-    def check_hit(self, query: Query, hit: Json, content: Json) -> None:
-        self.verdict.add_check("hit matches in the named generation", query.matches_document(content), query.request, hit)
+    def check_texts(self, hit: Json, content: Json) -> None:
         snippet = hit.get("snippet", "")
         self.verdict.add_check("content belongs to its version", hit.get("title", "") == content["title"]
                                and (snippet in content["body"] or snippet in content["title"]), hit, content)
+
+    def check_hit(self, query: Query, hit: Json, content: Json) -> None:
+        self.verdict.add_check("hit matches in the named generation", query.matches_document(content), query.request, hit)
+        self.check_texts(hit, content)
+        snippet = hit.get("snippet", "")
         for start, end in hit.get("highlights") or []:
             encoded = snippet.encode()
             words = encoded[encoded.rfind(b" ", 0, start) + 1:end + (encoded[end:] + b" ").find(b" ")].decode(errors="replace")

@@ -1,4 +1,4 @@
-"""Brute-force matching and scoring, written from docs/api.md for the words in VOCABULARY."""
+"""Brute-force matching and scoring, written from docs/api.md for numbers and the words in VOCABULARY."""
 
 import functools
 import math
@@ -24,7 +24,7 @@ Terms = tuple[str, ...]
 def analyze_text(generation: str, text: str) -> Terms:
     if generation == "g1":
         return tuple(re.findall(r"[^\W_]+", text.lower()))
-    return tuple(term for word in text.split() for term in VOCABULARY[word].split())
+    return tuple(term for word in text.split() for term in (word if word.isdigit() else VOCABULARY[word]).split())
 
 
 @functools.cache

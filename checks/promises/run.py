@@ -19,8 +19,8 @@ from cluster import Cluster
 from conformance import Session
 from doctored_records import check_doctored_records
 from http_client import Json
-from record_checker import RecordChecker
-from scenario import CLUSTER_FLAGS, Scenario
+from page_checker import PageChecker
+from scenario import PROFILES, Scenario
 from verdict import Verdict
 
 
@@ -28,16 +28,17 @@ def check_record(events: list[Json]) -> bool:
     """Prints the verdict on events, and returns whether it passed."""
     print("  responses:", dict(sorted(Counter(f"{event['kind']} {event['status']}" for event in events).items())))
     print("  stale answers:", sum(bool(event["response"].get("stale")) for event in events))
-    verdict = RecordChecker(events).check_events()
+    verdict = PageChecker(events).check_events()
     verdict.print_report()
     return not verdict.has_failed()
 
 
-def run_seed(binary: Path, work_directory: Path, seed: int) -> bool:
-    print(f"Faults, seed {seed}", flush=True)
-    with Cluster(binary, work_directory / f"seed{seed}", CLUSTER_FLAGS) as cluster:
-        events = Scenario(cluster, seed).record_events()
-    (work_directory / f"seed{seed}.ndjson").write_text("".join(json.dumps(event) + "\n" for event in events))
+def run_seed(binary: Path, work_directory: Path, profile_name: str, seed: int) -> bool:
+    print(f"Faults, profile {profile_name}, seed {seed}", flush=True)
+    profile, name = PROFILES[profile_name], f"{profile_name}{seed}"
+    with Cluster(binary, work_directory / name, profile.cluster_flags) as cluster:
+        events = Scenario(cluster, profile, seed).record_events()
+    (work_directory / f"{name}.ndjson").write_text("".join(json.dumps(event) + "\n" for event in events))
     return check_record(events)
 
 
@@ -63,7 +64,8 @@ def run_conformance(binary: Path, work_directory: Path) -> bool:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--binary", type=Path, help="release binary (default: build this source tree)")
-    parser.add_argument("--seeds", type=int, nargs="*", default=[1], help="one fault run for each (default: 1)")
+    parser.add_argument("--seeds", type=int, nargs="*", default=[1], help="one fault run of each profile for each (default: 1)")
+    parser.add_argument("--profiles", nargs="+", choices=PROFILES, default=list(PROFILES), help="default: all")
     parser.add_argument("--no-conformance", action="store_true", help="skip the API conformance check")
     parser.add_argument("--record", type=Path, help="only check this record of an earlier run")
     parser.add_argument("--keep", action="store_true", help="keep the work directory of a passing run")
@@ -79,7 +81,7 @@ def main() -> int:
     verdict = check_doctored_records()
     verdict.print_report()
     results = [not verdict.has_failed(), arguments.no_conformance or run_conformance(binary, work_directory)]
-    results += [run_seed(binary, work_directory, seed) for seed in arguments.seeds]
+    results += [run_seed(binary, work_directory, name, seed) for seed in arguments.seeds for name in arguments.profiles]
     if all(results) and not arguments.keep:
         shutil.rmtree(work_directory)
     else:

@@ -1,26 +1,48 @@
 """Runs a rebuild, cutovers and rollbacks under traffic and faults, and returns the record."""
 
-import itertools
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
 
 from cluster import Cluster, wait_until
+from fanout_workload import FanoutWorkload
 from faults import FAULT_NAMES, FaultInjector
 from http_client import Json, Response
 from reference_search import SECOND_SCHEME
-from workload import ORGS, USERS, WORDS, Workload
+from workload import Workload
 
-CLUSTER_FLAGS = ["--nodes", "4", "--partitions", "5", "--split-org", "split-hot=3", "--split-org", "split-idle=2",
-                 "--split-documents", "150"]
+
+@dataclass(frozen=True)
+class Profile:
+    cluster_flags: list[str]
+    workload_type: type[Workload]
+    # One for each step of Scenario.run_steps.
+    fault_names: list[str]
+    staged_orgs: list[str]
+    # The partition counts that the fault split_org requests.
+    split_counts: dict[str, int]
+
+
+PROFILES = {
+    "mixed": Profile(
+        ["--nodes", "4", "--partitions", "5", "--split-org", "split-hot=3", "--split-org", "split-idle=2", "--split-documents", "150"],
+        Workload, FAULT_NAMES, ["split-hot", "small-idle"], {"growing": 3, "split-hot": 5}),
+    "fanout": Profile(
+        ["--nodes", "4", "--split-org", "ranked-wide=16", "--split-org", "racing=6", "--split-org", "probed=4"],
+        FanoutWorkload,
+        ["stall_processes"] * 4 + ["kill_node", "kill_all", "pause_node", "pause_majority", "kill_router", "restart_node",
+                                   "empty_disk", "old_disk", "old_disk_majority", "split_org", "drain_node", "throttle_nodes"],
+        ["ranked-wide", "racing"], {"ranked-wide": 18, "ranked-deep": 4, "racing": 8, "probed": 5})}
 
 
 class Scenario:
-    def __init__(self, cluster: Cluster, seed: int) -> None:
+    def __init__(self, cluster: Cluster, profile: Profile, seed: int) -> None:
         self.cluster = cluster
+        self.profile = profile
         self.generator = random.Random(f"scenario {seed}")
-        self.workload = Workload(cluster.clients, seed)
-        self.injector = FaultInjector(cluster, seed)
+        self.workload = profile.workload_type(cluster.clients, seed)
+        self.injector = FaultInjector(cluster, profile.split_counts, seed)
 
     def send_until_done(self, path: str, body: Json | None = None, final: tuple[int, ...] = (200,)) -> Response:
         """Repeats a POST until its status is in final, and returns the last response with the first start."""
@@ -62,7 +84,7 @@ class Scenario:
         self.probe_gate()
 
     def stage_rollout(self) -> None:
-        self.switch_route("/v1/generations/g2/cutover", {"orgs": ["split-hot", "small-idle"]}, "g2")
+        self.switch_route("/v1/generations/g2/cutover", {"orgs": self.profile.staged_orgs}, "g2")
 
     def cut_over(self) -> None:
         self.switch_route("/v1/generations/g2/cutover", {}, "g2")
@@ -87,7 +109,7 @@ class Scenario:
         steps += [self.roll_back, self.cut_over, self.roll_back, self.stage_rollout] * 2 + [self.roll_back, self.cut_over]
         time.sleep(3)
         with ThreadPoolExecutor(1) as executor:
-            for step, name in zip(steps, self.generator.sample(FAULT_NAMES, len(FAULT_NAMES)), strict=True):
+            for step, name in zip(steps, self.generator.sample(self.profile.fault_names, len(steps)), strict=True):
                 print(f"  {step.__name__} during {name}", flush=True)
                 fault = executor.submit(self.run_fault, name)
                 time.sleep(self.generator.uniform(0, 1.5))
@@ -97,18 +119,6 @@ class Scenario:
         time.sleep(3)
         self.roll_back()
         time.sleep(3)
-
-    def read_final_state(self) -> None:
-        """Reads every document, both generations of every organization, and the whole feed from its start."""
-        for org, generation, user in itertools.product(ORGS, ("g1", "g2"), USERS):
-            request = {"query": " ".join(WORDS), "operator": "or", "user": user, "limit": 1000, "generation": generation}
-            wait_until(f"fresh answer for org={org}", lambda: self.workload.send_search(
-                self.generator, org, request).body.get("stale") is False)
-        for org, document_id in sorted(self.workload.list_written_documents()):
-            wait_until(f"GET of id={document_id}", lambda: self.workload.read_document(
-                self.generator.choice(self.cluster.clients), org, document_id, None).status in (200, 404))
-        self.workload.feed_position = ""
-        wait_until("caught_up", lambda: self.workload.read_feed_page(self.generator))
 
     def record_events(self) -> list[Json]:
         self.workload.load_documents()
@@ -121,7 +131,7 @@ class Scenario:
                 self.workload.stop_event.set()
                 for thread in self.workload.threads:
                     thread.join()
-            self.read_final_state()
+            self.workload.read_final_state(self.generator)
         except TimeoutError as error:
             now = time.monotonic()
             detail = f"{error}\n{self.cluster.run_command('cluster').stdout}"

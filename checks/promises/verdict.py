@@ -21,10 +21,10 @@ class Verdict:
         return any(not promise.startswith(TIMING_PREFIX) for promise in self.violations)
 
     def print_report(self, example_count: int = 2) -> None:
-        print(f"  {'promise':44}{'checks':>9}{'violations':>12}")
+        print(f"  {'promise':48}{'checks':>9}{'violations':>12}")
         for promise, check_count in sorted(self.check_counts.items()):
-            print(f"  {promise:44}{check_count:9}{len(self.violations.get(promise, ())):12}")
-        print(f"  {'total':44}{self.check_counts.total():9}{sum(map(len, self.violations.values())):12}")
+            print(f"  {promise:48}{check_count:9}{len(self.violations.get(promise, ())):12}")
+        print(f"  {'total':48}{self.check_counts.total():9}{sum(map(len, self.violations.values())):12}")
         for promise, examples in self.violations.items():
             for evidence in examples[:example_count]:
                 print(f"  VIOLATION {promise}: {str(evidence)[:1500]}", flush=True)

@@ -1,5 +1,6 @@
 """Concurrent clients that record what they send and receive."""
 
+import itertools
 import random
 import threading
 import time
@@ -7,6 +8,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 
+from cluster import wait_until
 from http_client import Client, Json, Response, get_document_path, make_event
 from reference_search import VOCABULARY
 from registers import split_line
@@ -18,6 +20,8 @@ USERS = ["u1", "u2", "u3"]
 GROUPS = ["a", "b", "c", "d"]
 MEMBERS = [f"user:{user}" for user in USERS] + [f"group:{group}" for group in GROUPS]
 WORDS = list(VOCABULARY)
+# An action, its mean interval in seconds and its concurrency limit.
+Schedule = tuple[Callable[[random.Random], object], float, int]
 
 
 def make_content(org: str, document_id: str, version: int) -> Json:
@@ -65,10 +69,12 @@ class Workload:
         self.version_lock = threading.Lock()
         self.versions: Counter[tuple[str, ...]] = Counter()
         self.feed_position = ""
-        # Each action has a mean interval in seconds and a concurrency limit.
-        self.threads = [threading.Thread(target=self.schedule_action, args=schedule, daemon=True) for schedule in [
-            (self.write_and_read, 0.025, 200), (self.read_randomly, 0.01, 300), (self.import_documents, 4, 2),
-            (self.read_feed_page, 0.2, 1)]]
+        self.threads = [threading.Thread(target=self.schedule_action, args=schedule, daemon=True)
+                        for schedule in self.list_schedules()]
+
+    def list_schedules(self) -> list[Schedule]:
+        return [(self.write_and_read, 0.025, 200), (self.read_randomly, 0.01, 300), (self.import_documents, 4, 2),
+                (self.read_feed_page, 0.2, 1)]
 
     def schedule_action(self, action: Callable[[random.Random], object], interval_seconds: float, concurrency: int) -> None:
         """Starts actions open-loop, so that requests keep arriving while earlier ones wait for a failed node."""
@@ -109,17 +115,20 @@ class Workload:
             return {"op": "delete", "org": org, "id": document_id, "version": version}
         return make_put(org, document_id, version) | ({"acl": acl} if draw < 0.75 else {})
 
+    def attempt_lines(self, client: Client, lines: list[Json]) -> list[int]:
+        """Sends lines once, and returns the status of each."""
+        response = client.send_write(lines[0]) if len(lines) == 1 else client.send_bulk(lines)
+        items = response.body.get("items") or [response.body | {"status": response.status}] * len(lines)
+        for line, item in zip(lines, items, strict=True):
+            self.record_response("write", line, Response(item["status"], item, response.start, response.end))
+        return [item["status"] for item in items]
+
     def send_lines(self, generator: random.Random, lines: list[Json]) -> None:
         """Repeats each line until it is acknowledged. A line that is refused at once is abandoned."""
         is_retry = False
         while lines:
-            client = generator.choice(self.clients)
-            response = client.send_write(lines[0]) if len(lines) == 1 else client.send_bulk(lines)
-            items = response.body.get("items") or [response.body | {"status": response.status}] * len(lines)
-            for line, item in zip(lines, items, strict=True):
-                self.record_response("write", line, Response(item["status"], item, response.start, response.end))
-            lines = [line for line, item in zip(lines, items)
-                     if item["status"] in (0, 503) or (is_retry and item["status"] == 429)]
+            statuses = self.attempt_lines(generator.choice(self.clients), lines)
+            lines = [line for line, status in zip(lines, statuses) if status in (0, 503) or (is_retry and status == 429)]
             is_retry = True
             if lines and self.stop_event.wait(0.5):
                 return
@@ -144,11 +153,12 @@ class Workload:
             "query": "vpn token reset printer key", "operator": "or", "user": generator.choice(USERS),
             "limit": 1000, "snippets": False})
 
-    def send_search(self, generator: random.Random, org: str, request: Json, **context: str) -> Response:
+    def send_search(self, generator: random.Random, org: str, request: Json, kind: str = "search",
+                    client: Client | None = None, **context: object) -> Response:
         if not request.keys() & {"cursor", "generation"} and generator.random() < 0.3:
             request = request | {"generation": generator.choice(["g1", "g2"])}
-        response = generator.choice(self.clients).send_request("POST", f"/v1/orgs/{org}/search", request)
-        return self.record_response("search", request | {"org": org} | context, response)
+        response = (client or generator.choice(self.clients)).send_request("POST", f"/v1/orgs/{org}/search", request)
+        return self.record_response(kind, request | {"org": org} | context, response)
 
     def read_document(self, client: Client, org: str, document_id: str, user: str | None) -> Response:
         response = client.send_request("GET", get_document_path(org, document_id) + (f"?user={user}" if user else ""))
@@ -179,3 +189,15 @@ class Workload:
     def list_written_documents(self) -> set[tuple[str, ...]]:
         return {key[1:] for event in self.events if event["kind"] == "write"
                 for key, _, _ in split_line(event["request"]) if key[0] == "content"}
+
+    def read_final_state(self, generator: random.Random) -> None:
+        """Reads every document, both generations of every organization, and the whole feed from its start."""
+        for org, generation, user in itertools.product(ORGS, ("g1", "g2"), USERS):
+            request = {"query": " ".join(WORDS), "operator": "or", "user": user, "limit": 1000, "generation": generation}
+            wait_until(f"fresh answer for org={org}", lambda: self.send_search(
+                generator, org, request).body.get("stale") is False)
+        for org, document_id in sorted(self.list_written_documents()):
+            wait_until(f"GET of id={document_id}", lambda: self.read_document(
+                generator.choice(self.clients), org, document_id, None).status in (200, 404))
+        self.feed_position = ""
+        wait_until("caught_up", lambda: self.read_feed_page(generator))
