@@ -266,3 +266,29 @@ func FuzzOpen(f *testing.F) {
 		}
 	})
 }
+
+func TestPaddingIsOverwrittenAndNeverReplayed(t *testing.T) {
+	const appendCount, segmentBytes = 3000, 128 << 10
+	filesystem := vfs.NewCrashableMem()
+	log := openLog(t, filesystem, segmentBytes)
+	random := rand.New(rand.NewPCG(1, 0))
+	var paddedCount int
+	for i := range appendCount {
+		location := log.appendPayload(fmt.Sprintf("%050d", i))
+		info, err := filesystem.Stat(getTestSegmentPath(location.Segment))
+		requireNoError(t, err)
+		if info.Size() > log.position.Load().Length {
+			paddedCount++
+		}
+		if i%97 != 0 {
+			continue
+		}
+		recovered := openLog(t, filesystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}), segmentBytes)
+		if len(recovered.payloads) != i+1 || string(recovered.payloads[i]) != fmt.Sprintf("%050d", i) || !recovered.ContainsPosition(*log.position.Load()) {
+			t.Fatalf("recovered %d records, expected %d and the last synced position", len(recovered.payloads), i+1)
+		}
+	}
+	if paddedCount < appendCount/2 {
+		t.Fatalf("%d of %d appends ended within padding, expected most", paddedCount, appendCount)
+	}
+}

@@ -22,6 +22,10 @@ const (
 	// of records in a segment, and so the memory of the caller's index.
 	minRecordCharge       = 256
 	fullDiskRetryInterval = 100 * time.Millisecond
+	// Padding is at most 1/paddingDivisor of a segment, and only follows a batch of less than
+	// 1/paddingDivisor of its own size.
+	maxPaddingBytes = 128 << 10
+	paddingDivisor  = 8
 )
 
 // segmentWriter appends to the last segment.
@@ -30,6 +34,7 @@ type segmentWriter struct {
 	file         vfs.File
 	position     Position // Includes buffered bytes.
 	syncedLength int64
+	paddedLength int64
 	lastSyncTime time.Time
 	chargedBytes int64
 	header       [recordHeaderBytes]byte
@@ -80,10 +85,24 @@ func (w *segmentWriter) writeRecord(record Record, endsAppend bool) Location {
 
 func (w *segmentWriter) syncFile() error {
 	if w.flushBuffer(); w.err == nil && w.syncedLength < w.position.Length {
+		w.padFile()
 		w.err = w.file.SyncData()
 		w.syncedLength, w.lastSyncTime = w.position.Length, time.Now()
 	}
 	return w.err
+}
+
+// padFile extends the file with zeros if the batch has passed its end. The next small batches then
+// change no metadata, which halves the time of their fsyncs. Recovery takes the zeros for a torn tail.
+func (w *segmentWriter) padFile() {
+	length := w.position.Length
+	paddingBytes := min(length/paddingDivisor, maxPaddingBytes)
+	if length > w.paddedLength && length-w.syncedLength < paddingBytes/paddingDivisor {
+		zeros := append(w.buffer[:0], make([]byte, paddingBytes)...)
+		// Padding is optional. The fsync reports any failure that concerns the records.
+		_, _ = w.file.WriteAt(zeros, length)
+		w.paddedLength = length + paddingBytes
+	}
 }
 
 // retryWhileDiskIsFull repeats operation until the disk has space or the log is closed. Open does not
