@@ -25,6 +25,7 @@ commit and machine that an entry names.
 | [Stored impacts](impacts.md) | Why was the engine slow on large organizations, and what did a new format gain and cost? |
 | [Request path](request-path.md) | What does a query cost outside the engine? |
 | [Queries over many partitions](fan-out.md) | Which messages can a query do without, and why is one read barrier enough? |
+| [Messages, wake-ups and syncs](messaging.md) | Why did moving messages take half of the live load's CPU time? |
 | [Helpdesk search](helpdesk-search.md) | How do prefixes, totals, sorting, HTML, erasure and repair fit in? |
 | [Router](router.md) | How are JSON, cursors, the feed and changing memberships handled? |
 
