@@ -66,4 +66,5 @@ commit and machine that an entry names.
 | [Corpus](corpus.md) | Is the synthetic text as hard as real text? |
 | [Wide profile](wide-profile.md) | What limits a run with tens of millions of documents? |
 | [50 million documents on 96 machines](large-runs.md) | What breaks at scale? |
+| [Fixes for large clusters](large-fixes.md) | Why were catch-up, the gate and the cutover slow there? |
 | [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |

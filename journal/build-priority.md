@@ -81,5 +81,6 @@ The first gate built a map of every document of an organization and ran on all p
 an estimated 5 µs per document, and a query p99 of 643 ms while it ran. It now compares digests of the store and
 the catalog, and then the segments' tables with the catalog by ordinal: 1.6 µs per document, 60% of it
 the store's scan. On half of the cores it took 1.0 to 1.6 s on `standard`, but together with the merges
-that follow a build it took every processor of a node, and p99 reached 517 ms. It now runs on a quarter of
-the cores, inside the half that merges use. That gives up the one-second gate to keep the latency guard.
+that follow a build it took every processor of a node, and p99 reached 517 ms. It then ran on a quarter of
+the cores, inside the half that merges use. That gave up the one-second gate to keep the latency guard. [Later](large-fixes.md), large merges left the
+node, and the gate became cheaper and got the whole half.

@@ -1,6 +1,6 @@
 # 50 million documents on 96 machines
 
-## Problem and method
+## The earlier attempt
 
 One machine hides the network, the disks and the stragglers. **Neither run here has a rebuild rate:** the specified query load exceeded the
 machines' capacity before any build began. Each figure is from one run. [Sizing](../docs/sizing.md) extrapolates from them.

@@ -6,7 +6,7 @@ import "github.com/prometheus/procfs"
 const logAndRegisterShare = 0.1
 
 // limitCachedTexts gives the page cache to the indexes first. Otherwise the kernel keeps the texts, and
-// evicts a generation while it is built (journal/large-runs.md). It ignores a container's memory limit.
+// evicts a generation while it is built (journal/large-fixes.md). It ignores a container's memory limit.
 func (s *Service) limitCachedTexts() {
 	filesystem, err := procfs.NewDefaultFS()
 	if err != nil {
