@@ -9,7 +9,7 @@ run. The binaries also differ in the query and write paths, so **only the local 
 | Before | All | 233 s | 56 s | 9.3% |
 | Merges in workers, cheaper gate | All | 261 s | 20 s | 22% |
 | Also segment format 2 | Half | 178 s | 6.7 s | 4.1% |
-| Also eviction of texts, and [detection of paging](cold-reads.md) | Half | 182 s | 4.6 s | 0% |
+| Also eviction of texts, and detection of paging | Half | 182 s | 4.6 s | 0% |
 
 ## Catch-up and merges
 
