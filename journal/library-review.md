@@ -92,3 +92,35 @@ apply lock, which every query of a user without memberships would then wait for.
 | Feed | It is ordered by log timestamps, and a reset count precedes each lowered version. |
 | Completeness by ACL revision | It compares log timestamps. A loaded catalog can have a lower revision, which only forces another round. |
 | An ACL reset returns a document's write timestamp to that of its content | Nobody can read it in that state, and its next ACL has a new timestamp. |
+
+## A third review: the libraries' source
+
+A model that had written none of the code read `changelog`, `wal`, `store`, `textfile`, `transport` and `dispatch` in full, except
+`admission.go`, `fork.go` and `mark.go` of `changelog`, beside the parts of the libraries' source below. It found no loss of data.
+
+| Library | Read | Why the code's use holds |
+| --- | --- | --- |
+| etcd-io/raft 3.7.0 | `raft.go`, `rawnode.go`, `log.go`, `log_unstable.go` and `read_only.go`, in full | With asynchronous writes, responses wait for all earlier appends, and only durable entries are applied. Entries and the commit index are one atomic append, so a restarted follower knows every membership change but the last to be committed. A snapshot counts as applied once its file is durable, and later entries queue behind its restore. `pendingReadIndexMessages` outlive a term, but are then answered with a new commit index and a new round. |
+| Pebble 2.1.7 | `applyInternal`, `commitWrite`, `makeRoomForWrite`, the write stall, `AsyncFlush`, `flush1` and `Close` | A flush takes a prefix of one queue, which holds memtables and large batches in commit order, and `DisableWAL` changes only log numbers. A large batch loses its data at commit, and nothing reads a batch afterwards. |
+| gRPC 1.86.0 | Windows, keepalives, `TCP_USER_TIMEOUT`, status trailers and header limits in `internal/transport` | Fixed windows are intended, and one stalled stream does not stall its connection. The announced limit of 8 KiB on headers is off; long errors, such as the gate's, travel in messages. |
+
+| Mismatch | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| Only the client can interrupt a server's `Recv`, and the stall timer of a snapshot is the sender's. A leader is paused during a transfer. | The recipient refused the next leader's snapshot until the server's keepalive, after 2 minutes. A group that needed it for a majority took no write. | A later term cancels the transfer. | `TestSnapshotOfPausedLeaderDoesNotBlockItsSuccessor` |
+| gRPC drops a status's details if its message is not UTF-8. No request that causes such a message is known. | The error lost its code and passed for `unavailable`. | The message is sanitized. | `TestErrorKeepsItsCodeWithAnyDetail` |
+| No test had a large batch, or a crash during a flush that Pebble starts itself. | None: the new test passed at once. | | `TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches` |
+
+Not fixed: on a disk with no free byte, a commit, `AsyncFlush` and `Close` can all wait in Pebble without a context, so SIGTERM may not end the
+node. SIGKILL is safe. This was read, not reproduced.
+
+## The changes for speed
+
+The same model then read the server's changes as they were committed: the batched search protocol, the stored impacts and MaxScore, the framed
+links, the barrier in two messages, failover, merges in workers, the release of mappings, the cache of text locations and the gate's audit.
+It also compared the changed fault tests and checker with their predecessors, and found none loosened. It did not read the changes to
+placement, phrase matching, probing or prefetching.
+
+| Interleaving | Effect | Fix | Test |
+| --- | --- | --- | --- |
+| The scoring round skips its barrier on a replica that has applied the index of the first round. But a search pins its view after it reads that index. In between, a document drops a group and the user joins it; the scoring round then fails over to a replica that has neither. | A leak: new memberships met an old ACL. It was found by reading, some minutes after the commit. | An answer whose principals are later than its index names no index. | `TestAppliedIndexOfAnswerCoversItsPrincipals` |
+| Of five voters, three are lost. The first survivor to recover wins the second's vote before the command reaches the second. | The second had a leader, so it refused `recover` for ever. An existing test failed once on a busy machine. | A refusal asks the other replicas for their membership. | `TestRecoveryEndsOnSurvivorThatFollowsRecoveredLeader` |
