@@ -66,6 +66,10 @@ func RunResize(ctx context.Context, config Config) (*ResizeResult, error) {
 	if err != nil {
 		return nil, err
 	}
+	if len(cores.clusterCPUs) < config.Profile.CoreCount {
+		// The live load is not scaled down, so the cluster shares all cores with the load generator.
+		cores = coreAssignment{}
+	}
 	config.spareNodeCount = (growthFactor - 1) * config.Profile.NodeCount
 	config.InitArguments = append(config.InitArguments, "--dead-node-timeout", resizeDeadNodeTimeout.String())
 	result := &ResizeResult{ServingResult: ServingResult{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic")}}

@@ -111,7 +111,7 @@ func flushWriteBuffer(id fileID) error {
 	return buffer.flushFile(id)
 }
 
-// flush requires b.mutex. A process killed during it leaves a prefix of the writes: a torn tail.
+// flushFile requires b.mutex. A process killed during it leaves a prefix of the writes: a torn tail.
 func (b *writeBuffer) flushFile(id fileID) error {
 	for _, write := range b.writes {
 		if _, err := b.file.WriteAt(write.data, write.offset); err != nil {
