@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/genswitch/genswitch/internal/changelog/wal"
+	"github.com/genswitch/genswitch/internal/statefile"
 )
 
 // testMachine is a list of values: each entry appends its first 8 bytes, and its result is the new
@@ -106,7 +106,7 @@ func (m *testMachine) Sync() error {
 		return err
 	}
 	_, err = state.WriteTo(file)
-	return errors.Join(err, file.Sync(), file.Close(), m.filesystem.Rename(m.path+".tmp", m.path), wal.SyncDirectory(m.filesystem, "/"))
+	return errors.Join(err, file.Sync(), file.Close(), m.filesystem.Rename(m.path+".tmp", m.path), statefile.SyncDirectory(m.filesystem, "/"))
 }
 
 func (m *testMachine) CreateSnapshot() (Snapshot, error) { return testSnapshot(m.getValues()), nil }

@@ -14,7 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/changelog/wal"
+	"github.com/genswitch/genswitch/internal/statefile"
 )
 
 // A snapshot has the same bytes on the wire and in its file: snapshotHeader, the state machine's
@@ -81,7 +81,7 @@ func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, er
 		}
 	}
 	if errors.Is(err, io.EOF) {
-		err = errors.Join(file.Sync(), wal.SyncDirectory(h.config.FS, h.config.Directory))
+		err = errors.Join(file.Sync(), statefile.SyncDirectory(h.config.FS, h.config.Directory))
 	}
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
@@ -131,7 +131,7 @@ func (h *Host) restoreSnapshotFile(snapshotID, index uint64, stateMachine StateM
 	if err := h.config.FS.Remove(h.getSnapshotPath(snapshotID)); err != nil {
 		return err
 	}
-	return wal.SyncDirectory(h.config.FS, h.config.Directory)
+	return statefile.SyncDirectory(h.config.FS, h.config.Directory)
 }
 
 func (h *Host) hasSnapshotFile(snapshotID uint64) (bool, error) {

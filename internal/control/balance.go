@@ -125,15 +125,15 @@ func (p *planner) shedPartition(source *plannedNode) bool {
 func (p *planner) balanceBySwaps() {
 	for _, zone := range p.zones {
 		zone = slices.Clone(zone)
-		crowdedOrgs := map[uint64]bool{}
+		unevenOrgs := map[uint64]bool{}
 		for _, node := range zone {
 			for org, count := range node.orgCounts {
 				if count > 1 {
-					crowdedOrgs[org] = true
+					unevenOrgs[org] = true
 				}
 			}
 		}
-		for _, org := range slices.Sorted(maps.Keys(crowdedOrgs)) {
+		for _, org := range slices.Sorted(maps.Keys(unevenOrgs)) {
 			p.swapBetweenExtremes(zone, func(node *plannedNode) float64 { return float64(node.orgCounts[org]) },
 				func(heavy, light float64) bool { return heavy-light >= 2 })
 		}

@@ -74,10 +74,10 @@ func (x *Indexer) sendPacedFile(ctx context.Context, entries []segment.Entry, se
 
 // spaceChunks waits chunkInterval for each chunkBytes that it sends.
 func spaceChunks(send chunkWriter) chunkWriter {
-	unpaidBytes := 0
+	unpacedBytes := 0
 	return func(chunk *pb.SegmentChunk) error {
-		if unpaidBytes += len(chunk.Data); unpaidBytes >= chunkBytes {
-			unpaidBytes -= chunkBytes
+		if unpacedBytes += len(chunk.Data); unpacedBytes >= chunkBytes {
+			unpacedBytes -= chunkBytes
 			time.Sleep(chunkInterval)
 		}
 		return send(chunk)

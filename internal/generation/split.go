@@ -7,6 +7,7 @@ import (
 	"github.com/genswitch/genswitch/internal/catalog"
 	"github.com/genswitch/genswitch/internal/keyspace"
 	"github.com/genswitch/genswitch/internal/segment"
+	"github.com/genswitch/genswitch/internal/statefile"
 )
 
 // maxLinkAttempts bounds how often a split starts over because a file was rewritten meanwhile.
@@ -82,9 +83,7 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 	// A lost link costs only indexing, so the split does not wait for this.
 	child.running.Go(func() {
 		for _, path := range []string{child.directory, g.indexer.getPartitionDirectory(child.partition), g.indexer.Directory} {
-			if directory, err := filesystem.OpenDir(path); err == nil {
-				_, _ = directory.Sync(), directory.Close()
-			}
+			_ = statefile.SyncDirectory(filesystem, path)
 		}
 	})
 	return heapSegments, err

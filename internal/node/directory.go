@@ -51,7 +51,7 @@ func openDataDirectory(filesystem vfs.FS, root string, logger *slog.Logger) (*da
 	if err != nil {
 		return nil, err
 	}
-	if err := createDirectory(filesystem, root); err != nil {
+	if err := statefile.CreateDirectory(filesystem, root); err != nil {
 		return nil, err
 	}
 	lock, err := filesystem.Lock(filepath.Join(root, lockFileName))
@@ -59,13 +59,6 @@ func openDataDirectory(filesystem vfs.FS, root string, logger *slog.Logger) (*da
 		return nil, fmt.Errorf("lock the data directory %s, which another node may be using: %w", root, err)
 	}
 	return &dataDirectory{filesystem: filesystem, root: root, lock: lock, logger: logger}, nil
-}
-
-func createDirectory(filesystem vfs.FS, path string) error {
-	if err := filesystem.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return statefile.SyncDirectory(filesystem, filepath.Dir(path))
 }
 
 func (d *dataDirectory) getStatePath(name string) string {
@@ -90,7 +83,7 @@ func (d *dataDirectory) loadIdentity() (*pb.NodeIdentity, error) {
 	if err := d.discardState(); err != nil {
 		return nil, err
 	}
-	if err := createDirectory(d.filesystem, filepath.Join(d.root, stateName)); err != nil {
+	if err := statefile.CreateDirectory(d.filesystem, filepath.Join(d.root, stateName)); err != nil {
 		return nil, err
 	}
 	identity = &pb.NodeIdentity{NodeId: uint64(changelog.NewNodeID())}
@@ -108,7 +101,7 @@ func (d *dataDirectory) discardState() error {
 	if _, err := d.filesystem.Stat(source); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	if err := createDirectory(d.filesystem, parent); err != nil {
+	if err := statefile.CreateDirectory(d.filesystem, parent); err != nil {
 		return err
 	}
 	for number := 1; ; number++ {

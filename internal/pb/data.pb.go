@@ -7,11 +7,12 @@
 package pb
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -2678,9 +2679,8 @@ func (x *ReplicaStatus) GetRequestCount() uint64 {
 }
 
 type GetStatusResponse struct {
-	state              protoimpl.MessageState `protogen:"open.v1"`
-	Replicas           []*ReplicaStatus       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	DiskAvailableBytes uint64                 `protobuf:"varint,2,opt,name=disk_available_bytes,json=diskAvailableBytes,proto3" json:"disk_available_bytes,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*ReplicaStatus       `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// What a build may use before it would pause for lack of disk space.
 	DiskBuildBytes uint64 `protobuf:"varint,3,opt,name=disk_build_bytes,json=diskBuildBytes,proto3" json:"disk_build_bytes,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -2722,13 +2722,6 @@ func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
 		return x.Replicas
 	}
 	return nil
-}
-
-func (x *GetStatusResponse) GetDiskAvailableBytes() uint64 {
-	if x != nil {
-		return x.DiskAvailableBytes
-	}
-	return 0
 }
 
 func (x *GetStatusResponse) GetDiskBuildBytes() uint64 {
@@ -3067,11 +3060,10 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x06 \x01(\x04R\ttextBytes\x12@\n" +
 	"\vgenerations\x18\a \x03(\v2\x1e.genswitch.v1.GenerationStatusR\vgenerations\x12#\n" +
-	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\"\xa8\x01\n" +
+	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\"|\n" +
 	"\x11GetStatusResponse\x127\n" +
-	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x120\n" +
-	"\x14disk_available_bytes\x18\x02 \x01(\x04R\x12diskAvailableBytes\x12(\n" +
-	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytes\"H\n" +
+	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
+	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytesJ\x04\b\x02\x10\x03\"H\n" +
 	"\x11GetErasureRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\"1\n" +

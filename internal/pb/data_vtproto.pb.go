@@ -7,11 +7,12 @@ package pb
 import (
 	binary "encoding/binary"
 	fmt "fmt"
+	io "io"
+	math "math"
+
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	io "io"
-	math "math"
 )
 
 const (
@@ -832,7 +833,6 @@ func (m *GetStatusResponse) CloneVT() *GetStatusResponse {
 		return (*GetStatusResponse)(nil)
 	}
 	r := new(GetStatusResponse)
-	r.DiskAvailableBytes = m.DiskAvailableBytes
 	r.DiskBuildBytes = m.DiskBuildBytes
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
@@ -2103,9 +2103,6 @@ func (this *GetStatusResponse) EqualVT(that *GetStatusResponse) bool {
 				return false
 			}
 		}
-	}
-	if this.DiskAvailableBytes != that.DiskAvailableBytes {
-		return false
 	}
 	if this.DiskBuildBytes != that.DiskBuildBytes {
 		return false
@@ -4509,11 +4506,6 @@ func (m *GetStatusResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x18
 	}
-	if m.DiskAvailableBytes != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskAvailableBytes))
-		i--
-		dAtA[i] = 0x10
-	}
 	if len(m.Replicas) > 0 {
 		for iNdEx := len(m.Replicas) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replicas[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -5529,9 +5521,6 @@ func (m *GetStatusResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.DiskAvailableBytes != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskAvailableBytes))
 	}
 	if m.DiskBuildBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBuildBytes))
@@ -11145,25 +11134,6 @@ func (m *GetStatusResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiskAvailableBytes", wireType)
-			}
-			m.DiskAvailableBytes = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DiskAvailableBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 3:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DiskBuildBytes", wireType)

@@ -217,7 +217,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 	if err != nil {
 		return nil, apierror.Convert(err)
 	}
-	response := &pb.GetStatusResponse{DiskAvailableBytes: usage.AvailableBytes, DiskBuildBytes: usage.GetBuildBytes()}
+	response := &pb.GetStatusResponse{DiskBuildBytes: usage.GetBuildBytes()}
 	for _, r := range s.getReplicas() {
 		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load()}
 		response.Replicas = append(response.Replicas, status)

@@ -95,12 +95,3 @@ func Write(filesystem vfs.FS, path string, magic Magic, message Message) error {
 	}
 	return SyncDirectory(filesystem, filesystem.PathDir(path))
 }
-
-// SyncDirectory makes the creations, renames and removals in directory durable.
-func SyncDirectory(filesystem vfs.FS, directory string) error {
-	handle, err := filesystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(handle.Sync(), handle.Close())
-}

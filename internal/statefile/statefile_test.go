@@ -54,3 +54,13 @@ func TestWriteSurvivesLossOfUnsyncedData(t *testing.T) {
 		t.Fatalf("identity is %v (error %v), expected %v", actual, err, testIdentity)
 	}
 }
+
+func TestCreatedAncestorsSurviveCrash(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	if err := CreateDirectory(filesystem, "/a/b/c"); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := filesystem.CrashClone(vfs.CrashCloneCfg{}).Stat("/a/b/c"); err != nil {
+		t.Fatal(err)
+	}
+}

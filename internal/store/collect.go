@@ -58,23 +58,23 @@ func (s *Store) CollectTexts(ctx context.Context, now time.Time) (hasMore bool, 
 	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil {
 		spareBytes = int64(usage.AvailableBytes / 2)
 	}
-	victims, hasMore := selectVictims(usages, s.config.TextFileBytes, spareBytes, now)
-	if len(victims) == 0 {
+	selected, hasMore := selectFiles(usages, s.config.TextFileBytes, spareBytes, now)
+	if len(selected) == 0 {
 		return false, s.texts.DeleteRetiredFiles()
 	}
-	for number := range victims {
+	for number := range selected {
 		if err := s.texts.SealFile(number); err != nil {
 			return false, err
 		}
 	}
-	if err := s.relocateTexts(ctx, victims); err != nil {
+	if err := s.relocateTexts(ctx, selected); err != nil {
 		return false, s.reportTextError(err)
 	}
 	// The sweeps and relocations that freed the files must survive a crash before the files go.
 	if err := s.syncUnlessCanceled(ctx); err != nil {
 		return false, err
 	}
-	for number := range victims {
+	for number := range selected {
 		s.texts.RetireFile(number)
 	}
 	return hasMore, s.texts.DeleteRetiredFiles()
@@ -126,8 +126,8 @@ func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error
 	return usages, nil
 }
 
-// selectVictims picks the files to collect, whose live bytes do not exceed spareBytes.
-func selectVictims(usages []fileUsage, fileBytes, spareBytes int64, now time.Time) (victims map[textfile.Number]bool, hasMore bool) {
+// selectFiles picks the files to collect, whose live bytes do not exceed spareBytes.
+func selectFiles(usages []fileUsage, fileBytes, spareBytes int64, now time.Time) (selected map[textfile.Number]bool, hasMore bool) {
 	slices.SortFunc(usages, func(a, b fileUsage) int {
 		return cmp.Or(cmp.Compare(a.getLiveRatio(), b.getLiveRatio()), cmp.Compare(a.Number, b.Number))
 	})
@@ -141,7 +141,7 @@ func selectVictims(usages []fileUsage, fileBytes, spareBytes int64, now time.Tim
 		}
 	}
 	budget := min(spareBytes, max(liveBytes/copyDivisor, minCopyFileCount*fileBytes))
-	victims = map[textfile.Number]bool{}
+	selected = map[textfile.Number]bool{}
 	for _, usage := range usages {
 		isDue := usage.liveBytes == 0 || garbageBytes > liveBytes/garbageDivisor ||
 			usage.liveBytes < usage.RecordBytes && now.Sub(usage.CreatedAt) > maxGarbageAge ||
@@ -149,14 +149,14 @@ func selectVictims(usages []fileUsage, fileBytes, spareBytes int64, now time.Tim
 		if !isDue {
 			continue
 		}
-		if usage.liveBytes > budget && len(victims) > 0 || usage.liveBytes > spareBytes {
-			return victims, true
+		if usage.liveBytes > budget && len(selected) > 0 || usage.liveBytes > spareBytes {
+			return selected, true
 		}
-		victims[usage.Number] = true
+		selected[usage.Number] = true
 		budget = max(0, budget-usage.liveBytes)
 		garbageBytes -= usage.RecordBytes - usage.liveBytes
 	}
-	return victims, false
+	return selected, false
 }
 
 // relocation is a batch of texts on their way out of the files that are being collected.
@@ -166,14 +166,14 @@ type relocation struct {
 	records   *textfile.Buffer
 }
 
-// relocateTexts leaves no reference to victims, which must be sealed. It copies in key order, which
+// relocateTexts leaves no reference to the selected files, which must be sealed. It copies in key order, which
 // brings the texts of an organization together.
-func (s *Store) relocateTexts(ctx context.Context, victims map[textfile.Number]bool) error {
+func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]bool) error {
 	pending, input := relocation{records: textfile.NewBuffer()}, textfile.NewBuffer()
 	defer pending.records.Release()
 	defer input.Release()
 	err := s.scanLocations(ctx, func(key []byte, location textfile.Location) error {
-		if !victims[location.File] {
+		if !selected[location.File] {
 			return nil
 		}
 		record, err := s.texts.Read(key, location, input)

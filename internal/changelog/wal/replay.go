@@ -6,6 +6,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/statefile"
 )
 
 // Visitor receives the records of all complete appends, in order. It must not retain payload.
@@ -27,7 +29,7 @@ func (l *Log) openSegments() error {
 		return nil
 	}
 	// A killed process may have left the newest name unsynced.
-	if err := SyncDirectory(l.config.FS, l.config.Directory); err != nil {
+	if err := statefile.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
 		return err
 	}
 	for sequence := slices.Max(sequences); sequence >= l.firstSequence; sequence-- {

@@ -75,26 +75,3 @@ func (s *segment) readRecord(offset int64) ([]byte, error) {
 	}
 	return payload, nil
 }
-
-// SyncDirectory makes the creation, renaming and removal of a directory's entries durable.
-func SyncDirectory(filesystem vfs.FS, directory string) error {
-	file, err := filesystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
-
-// createDirectory durably creates directory and its missing ancestors.
-func createDirectory(filesystem vfs.FS, directory string) error {
-	parent := filesystem.PathDir(directory)
-	if _, err := filesystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
-		if err := createDirectory(filesystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := filesystem.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return SyncDirectory(filesystem, parent)
-}

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/statefile"
 )
 
 // maxQueuedBytes is the queue size above which WaitForCapacity blocks.
@@ -71,7 +73,7 @@ func Open(config Config, visit Visitor) (*Log, error) {
 }
 
 func (l *Log) recoverSegments(visit Visitor) error {
-	if err := createDirectory(l.config.FS, l.config.Directory); err != nil {
+	if err := statefile.CreateDirectory(l.config.FS, l.config.Directory); err != nil {
 		return err
 	}
 	if err := l.openSegments(); err != nil {

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/fault"
+	"github.com/genswitch/genswitch/internal/statefile"
 )
 
 const (
@@ -214,7 +215,7 @@ func (l *Log) rotateSegment() error {
 	if err != nil {
 		return err
 	}
-	if err := SyncDirectory(l.config.FS, l.config.Directory); err != nil {
+	if err := statefile.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
 		return err
 	}
 	created, err := l.openSegment(header.sequence)

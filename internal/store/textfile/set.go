@@ -63,10 +63,7 @@ type Set struct {
 
 // Open opens or creates a set. A file takes no more records once it has fileBytes.
 func Open(filesystem vfs.FS, directory string, fileBytes int64) (*Set, error) {
-	if err := filesystem.MkdirAll(directory, 0o700); err != nil {
-		return nil, err
-	}
-	if err := statefile.SyncDirectory(filesystem, filesystem.PathDir(directory)); err != nil {
+	if err := statefile.CreateDirectory(filesystem, directory); err != nil {
 		return nil, err
 	}
 	names, err := filesystem.List(directory)
