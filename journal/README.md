@@ -61,6 +61,7 @@ commit and machine that an entry names.
 | [Faults on separate machines](real-machine-faults.md) | What happens under load when whole machines fail? |
 | [Independent promise check](promise-check.md) | What does a black-box check, written from the docs, find? |
 | [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
+| [Review of the design](design-review.md) | What was written twice, dead or misplaced, and why were the tests slow? |
 | [Protocol model](protocol-model.md) | Do the barrier, the gate and the route hold in every interleaving? |
 | [End-to-end tests](end-to-end-tests.md) | Can the tests on real processes fail, and what do they cost? |
 | [Corpus](corpus.md) | Is the synthetic text as hard as real text? |
