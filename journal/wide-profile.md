@@ -52,13 +52,71 @@ one generator, 12% of the work of `large`. The full rates have not been sent yet
 
 The second row also has ten minutes of unrelated commits, and its larger blocks change the benchmark and not the system.
 
-## Disk
+## Rehearsals
 
-Bytes for each replica of a document of 119 bytes, after the main job with 2 million documents: Pebble 157, text files 143, the generation
-that indexed the load 192 and the rebuilt one 133. That is 625, or 94 GB for 50 million documents without the logs, where 70 GB were the
-aim. Pebble's figure is with block compression, and includes the key in three tables. Shorter keys could save perhaps 40 bytes, which is
-not enough, so I left the format alone. The first generation's excess is probably small segments and replaced ones in files that are still
-half live; I did not confirm that.
+The measurements below kept the profile's one node and its live load for each core. *Shared* is 4 nodes, 50 routers and 3 million documents
+on 4 cores of a machine whose other cores were busy. *Alone* is 6 nodes, 300 routers and 4 million documents on an 8-core virtual machine.
+Each figure is one run. Other changes landed between the runs, and the same binary's p99 varied about twofold.
+
+### Disk
+
+Bytes for each replica of a document of 119 bytes, after the main job:
+
+| | Pebble | Text files | Generation of the load | Rebuilt generation |
+| --- | --- | --- | --- | --- |
+| A file is rewritten below half live | 157 | 144 | 185 | 139 |
+| **At most one dead byte for ten live ones** | 157 | 144 | 162 | 139 |
+| Segments with impacts, and the old rule | 156 | 144 | 200 | 164 |
+| Segments with impacts, and the new rule | 156 | 144 | 184 | 162 |
+
+Merged segments stay dead in their files, and those were half of the first generation's excess. The new rule also took that generation from
+0.56 to 0.51 of the text on prose, in three alternating runs with no visible change in the load's time. The impacts then added more than
+it had saved, so the total did not fall. I did not try zstd in Pebble: without cgo it creates a decoder for every block. Blocks of
+16 KiB saved 2%.
+
+### Bulk load
+
+It costs 52 to 70 µs of node CPU time for each replica: compactions and flushes 31%, apply 30% (the lookup of the absent document 8, the
+catalog 7, the memtable 6), indexing and merges 11%. **I found no cheap gain.** In `BenchmarkStore` with 5 million short documents in shuffled
+blocks, a load took 34.5 µs, 31.2 with `L0CompactionThreshold` 12, and 30.3 with 8 and memtables of 32 MiB. In the cluster, 12 and 32 MiB gave
+645 CPU-seconds, against 620 to 754 for six runs without. More files in level 0 also cost every read, so I kept the settings.
+
+### Query latency
+
+| Cause | Evidence | Change |
+| --- | --- | --- |
+| Units were taken for starved. The timeout assumed 8 MB/s on a whole core, but two workers share what a core has left. | Workers at normal priority throughout the build | A worker that gets 4% of a core is not starved |
+| The pacer's floor was above the build's rate | 44,000 documents a second for each node, against 10,000 | A document is charged 1 KiB besides its text |
+| Every status request locked every organization during a scan | 8% of a node's CPU time | The backlog of a scan is a constant |
+| All partitions planned their units at once | From the code: 17 busy goroutines on two processors | They queue in the background pool |
+| The gate, the plan, the attaching of files and the grant lists run at the priority of requests | The median rose from 6 to 40 ms in a gate | `pacer.Yielder`, and half of the processors for grant lists |
+
+| Query p99 in ms, *alone*, on the same base commit | First 10 s of the build | Whole build | Gates | Build, seconds |
+| --- | --- | --- | --- | --- |
+| None of the changes | 433 | 294 | 99, 55 | 39.8 |
+| All but the `Yielder` (and the Pebble settings above) | 538 | 178 | 109, 80 | 34.9 |
+| All, and the `Yielder` in the feeding of workers too | 77 | 60 | 27, 56 | 24.6 |
+| **All**, two runs on a later commit | 133; 88 | 77; 62 | 53, 45; 39, 65 | 26.9; 27.6 |
+
+I did not measure the first four changes one by one. The largest gain may not be among them: with all but the pacer's change, the build's p99 was still
+741 ms, and it fell to 54 ms when that change and the [framed links](messaging.md) arrived together.
+
+The `Yielder` reads its thread's run queue delay from `/proc/thread-self/schedstat`, and sleeps twice as long. A thread at a lower priority would
+hold one of the Go scheduler's processors while it waits, and the pacer needs seconds for its verdicts. The price is a longer gate when the cores are busy:
+3.5 to 7.7 s against 3.6 to 4.7 here.
+
+Wrong guesses and failures:
+
+- **TLS handshakes of 300 routers.** With as many connections for each core as the full profile, the warm-up's p99 was 13 to 31 ms.
+- **Yielding while texts are fed to a worker.** It made a build of prose 3% slower alone and 33 to 70% slower on shared cores (three alternating runs each;
+  without it 10.7, 8.4 and 7.7 s against 11.5, 8.5 and 6.7). For short documents only, it gave 68 ms in the first window alone, and 202 against 131 shared. I removed it.
+- **The first 10 s of a build** are still the worst. Each worker then touches about 200 MB of new memory, which a virtual machine may have
+  to fetch from its host. I did not confirm that.
+
+### Memory
+
+The garbage collector doubled a heap that is mostly the catalog. Its target now falls from 100% to 30% as the live heap passes 128 MiB a core. At the
+rehearsals' 350 MB that changed nothing measurable: a node's peak of 1.1 to 1.5 GB includes two workers.
 
 ## Results
 
