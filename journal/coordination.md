@@ -46,8 +46,8 @@ controller's surveys.
 | | after, on another machine | 2.17 | 508 | 57 | 1.02 s | 1.65 s (slowest 3.43 s) |
 
 Idle cost is 15 to 22 ms of CPU a second for each node, whatever the size. Gate and rollback times grow faster than the cluster here: 3 to
-6 times for each doubling. Twice is the least possible on fixed cores. The controller alone is near linear (below), so the rest is probably
-on the nodes: the more nodes, the fewer partitions a pair shares, and the less its messages are batched. That was not profiled.
+6 times for each doubling. Twice is the least possible on fixed cores. The controller alone is near linear (below), so the rest is
+on the nodes: see [below](#why-the-gate-grew-faster-than-the-cluster).
 
 Time until a request that needs a barrier and a record in every partition succeeds, after a signal to one idle node of 25. It includes the
 slowest of that node's 20 elections:
@@ -69,8 +69,8 @@ not reach. A rollback takes 264 ms instead of 89, probably because all routers i
 
 The control log and the watchers carry a `MapDelta`. It is computed by comparing two maps, with reflection for the plain fields, so no rule
 has to describe its own change and a new field needs no code. Each map has a random nonce, because after a forced recovery two different
-maps can share a version. A round of moves after a 1,000-node cluster has grown by a tenth is 18 KB, against a map of 1.1 MB. Each process
-still indexes the whole map again for every version.
+maps can share a version. A round of moves after a 1,000-node cluster has grown by a tenth is 18 KB, against a map of 1.1 MB. A process
+indexes the whole map again only if nodes or placements have changed.
 
 ## The controller
 
@@ -94,3 +94,51 @@ it was 595 and 1,292 ms. Three causes, fixed together:
   lookups, which were 12% of the profile. The timeout now grows with the number of partitions.
 - The gate probed every node five times a second for its whole duration. It now probes a node once, and then only while that node verifies.
 - Every acknowledgement listed all pending partitions.
+
+### The limit of partitions
+
+Ten times the full size needs about 70,000 partitions, and the limit was 16,384. Nothing depended on that value, so I measured 1,000
+simulated nodes with more. With 131,072 on four cores of a shared machine, the gate took 4.7 s, close to the 5 s for which a round is
+valid. The limit is now 100,000. There, on 8 idle vCPUs, the gate takes 1.5 s (5.8 s of CPU), a rollback 1.3 s (3.8) and a placement round
+1.3 s (3.6), against 0.26, 0.18 and 0.24 s with 16,000: linear. No real cluster of that size has run. Its surveys would be 76 times further
+apart than a small cluster's, so it would make 8 splits in 76 s, and `GET /v1/cluster` would return tens of megabytes.
+
+## Why the gate grew faster than the cluster
+
+My guess was lost batching, and the profile seemed to agree: it was flat, and mostly system calls and scheduling. Counting Raft messages by
+type showed something else. A record in every partition needs ten messages each: an append, its answer, the commit index, the heartbeat that
+quiesces, and its answer, for two followers. With 25 nodes that is what was sent. With 100, the burst saturates the six cores for half a second,
+and every timeout below that duration added work, which lengthened the burst.
+
+Each row adds one change to the one above, with 100 nodes and 2,000 partitions. Cells are ranges over three gates and three rollbacks in one run.
+
+| Change | Messages, of 20,000 needed | Gate | Rollback |
+| --- | --- | --- | --- |
+| None | 66,000 to 170,000 | 2.3 to 5.1 s | 1.4 to 1.7 s |
+| A node yields its leaderships only after a second of summed delay. Each call had caused 200 to 900 transfers, the control group's among them. | 44,000 to 56,000 | 0.91 to 1.13 s | 1.2 to 1.5 s |
+| An unanswered heartbeat is repeated after 300 ms, not 100, and a follower suspects its leader after 600 ms, not 200 and 400 | 36,000 to 44,000 | 0.73 to 0.97 s | 1.0 to 1.6 s |
+| A batch's timeout on the node grows with the number of partitions, so no append is repeated | 35,000 to 42,000 | 0.66 to 0.91 s | 0.95 to 1.2 s |
+| A group that has just woken sends no heartbeat for 300 ms, a repeated acknowledgement is dropped for 200 ms, and maps share their indexes | 23,000 to 27,000 | 0.59 to 0.90 s | 0.67 to 0.75 s |
+| An append that only has the commit index does not wake a follower; measured together with the links that replaced gRPC streams | 21,000 | 0.44 to 0.79 s | 0.58 to 0.64 s |
+
+The last was a race: the heartbeat that quiesces a follower overtook the commit index, which is on the other connection. The follower woke again,
+heard nothing, and suspected its leader's node. I first blamed the latency, and let appends count as contact with the leader, which changed nothing.
+
+The price is that a paused leader's idle groups wake 200 ms later, and that a throttled node keeps its leaderships for about a second longer. I did not
+repeat the benchmark of a throttled node.
+
+Two more things were quadratic. Every node wrote the whole map for each version, 3, 8 and 27 MB for a rollback on 25, 50 and 100 nodes; it now
+writes a delta. And with 3 s for a TLS handshake, 100 nodes on three cores repeated their handshakes without end, and `init` never finished.
+
+RESULTS
+
+What remains is the batching. A partition costs 6.5 system calls with 25 nodes and 10 with 100, one for each message, which is the upper bound. With 25
+nodes, the call also returns before the heartbeats are sent. Giving each node fewer distinct peers at `init` would restore the batching, but splits and moves
+undo that, so it would mainly improve this benchmark. Idle cost is timers and keepalives, and is less than linear. 200 nodes on six cores do not finish
+`init` in two minutes; I did not find out why.
+
+## Health includes the indexes
+
+`cluster --check` passed as soon as a replaced node's replicas voted, since the status asked only Raft. It now also surveys the generations, and a replica that
+lacks a ready one is `indexing`. Lag does not count: it rises under any bulk load, and the gate waits for it. The planner still asks only Raft, so that an
+indexing leader holds back no repair.

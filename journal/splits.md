@@ -89,3 +89,14 @@ sixteen with a third of the CPU idle. I did not find out why; the window that pr
 Hashes are uniform, so all partitions of one organization reach the limit within seconds of each other, and a query waits for every
 one of their pauses. The 16 splits at 8 million documents slowed the load for about 30 s, and are the likely source of the query tail.
 Cutting off the median would spread the next splits over time; it was not tried.
+
+### A shorter pause
+
+With 4.5 million documents on one virtual machine, three nodes of two cores, the logs confirmed that guess. A split alone took 0.5 to 1.4 s, and three
+together 1.9 to 2.7 s. Query p99 was 1.72 s. The store's flush never took longest; the work in memory is bound by cache misses.
+
+| Change | Effect by itself |
+| --- | --- |
+| A node splits one large partition in a round | The longest pause fell from 2.7 to 1.9 s, and query p99 to 1.43 s. One run each, and the second also had a faster search. |
+| Both catalogs rebuild their hash index in one pass, instead of updating it for each document | `BenchmarkSplit`: 401 to 284 ms |
+| Attaching a segment tries the ordinal after the last one found, before the index | 284 to 172 ms |
