@@ -130,7 +130,20 @@ repeat the benchmark of a throttled node.
 Two more things were quadratic. Every node wrote the whole map for each version, 3, 8 and 27 MB for a rollback on 25, 50 and 100 nodes; it now
 writes a delta. And with 3 s for a TLS handshake, 100 nodes on three cores repeated their handshakes without end, and `init` never finished.
 
-RESULTS
+Three runs of `bench coordination --serve 10s` each, as ranges of their medians. "Before" alternated with a version that had everything but the map's
+delta, whose figures were similar except for the bytes; "after" ran next on the same machine. It includes the links and the timer slack of
+the same period, so the table above is the evidence for each change. CPU time and writes are those above the idle rate, until a second after the call.
+
+| Nodes | Version | Idle cores | Idle KB/s | Gate, ms | Its CPU, s | Rollback, ms | Its CPU, s | Its writes, thousands | Its MB |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 25 | before | 0.40–0.48 | 188–191 | 62–83 | 0.51–0.77 | 81–114 | 0.67–0.77 | 3.1–3.4 | 3.0 |
+| | after | 0.38–0.40 | 185–186 | 55–64 | 0.38–0.39 | 64–73 | 0.39–0.44 | 3.6 | 2.6–2.9 |
+| 50 | before | 0.71–0.92 | 321–323 | 242–359 | 1.3–1.7 | 297–397 | 1.8–2.2 | 12–13 | 8.2–8.3 |
+| | after | 0.56–0.85 | 302–305 | 154–180 | 0.58–0.88 | 158–188 | 1.0–1.2 | 12 | 5.6–5.8 |
+| 100 | before | 1.26–1.70 | 439–457 | 773–1,130 | 4.6–6.3 | 1,190–1,400 | 7.1–8.5 | 51–60 | 42–43 |
+| | after | 1.17–1.38 | 433–437 | 440–482 | 1.9–2.0 | 392–525 | 2.1–2.4 | 20–21 | 11.3–11.5 |
+
+Four times the nodes now cost five times the CPU instead of 9 to 12, and seven to eight times the wall time instead of 12 to 13. That is still above linear.
 
 What remains is the batching. A partition costs 6.5 system calls with 25 nodes and 10 with 100, one for each message, which is the upper bound. With 25
 nodes, the call also returns before the heartbeats are sent. Giving each node fewer distinct peers at `init` would restore the batching, but splits and moves
@@ -141,4 +154,4 @@ undo that, so it would mainly improve this benchmark. Idle cost is timers and ke
 
 `cluster --check` passed as soon as a replaced node's replicas voted, since the status asked only Raft. It now also surveys the generations, and a replica that
 lacks a ready one is `indexing`. Lag does not count: it rises under any bulk load, and the gate waits for it. The planner still asks only Raft, so that an
-indexing leader holds back no repair.
+indexing leader holds back no repair. The second call makes the status of 100 nodes take 116 to 161 ms instead of 50 to 75.

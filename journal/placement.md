@@ -90,6 +90,17 @@ a build fell back by at most 2%. Query p99 is well over 150 ms while replicas mo
 The likely cause is that up to 18 snapshot restores and segment copies share four cores with the queries, at normal priority; it was not
 profiled.
 
+Two later runs of the same command, with faster searches and messages, and [the weights above](#the-largest-organizations):
+
+| Step | Seconds | Query p99 | That of the largest organization |
+| --- | --- | --- | --- |
+| Add 9 | 28 and 26 | 132 and 73 ms | 184 and 108 ms |
+| Drain 3 | 13 and 12 | 97 and 44 ms | 190 and 69 ms |
+| Destroy the controller's node | 22 and 22 | 90 and 70 ms | 198 and 170 ms |
+| Restart all 8 | 8 and 7 | 48 and 63 ms | 73 and 80 ms |
+
+Replicas were exactly even after each step. There was no violation, and none of 40,350 and 39,009 requests was stale, refused or failed.
+
 An earlier run with 10,000 documents on a machine at a load average of 200 also had no violation and ended even, but 28 of 63,439 requests
 failed during the rolling restart, when query p99 reached 21 s.
 

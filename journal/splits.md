@@ -100,3 +100,9 @@ together 1.9 to 2.7 s. Query p99 was 1.72 s. The store's flush never took longes
 | A node splits one large partition in a round | The longest pause fell from 2.7 to 1.9 s, and query p99 to 1.43 s. One run each, and the second also had a faster search. |
 | Both catalogs rebuild their hash index in one pass, instead of updating it for each document | `BenchmarkSplit`: 401 to 284 ms |
 | Attaching a segment tries the ordinal after the last one found, before the index | 284 to 172 ms |
+
+`bench grow --seed 1` with all three, once, on that machine: 10 million documents in 880 s, 32 partitions, and no violation. **Query p99 was still 1.76 s** (p50 85 ms,
+maximum 7.6 s), with 404 stale and 212 refused of 18,042 queries. Revocation p99 was 105 ms. The pauses were 0.24 to 1.8 s, typically 0.85: the
+benchmark's gain shows in the first split, but little in later ones, which share two cores with the load, compactions and the garbage collector. They add up to about 3.5% of
+the load's duration, so p99 falls inside them however they are spread, and they do not explain the maximum. Only building the child before the record would remove them.
+In a profile between splits, Pebble's compactions were 26% of a node, apply 23%, and rebuilding the catalog's grant lists 18%.
