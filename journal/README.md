@@ -47,6 +47,7 @@ commit and machine that an entry names.
 | [Splits](splits.md) | How does a partition split while it serves? |
 | [Placement](placement.md) | Which replica moves, and when is it ready? |
 | [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |
+| [Failover](failover.md) | What do queries see when a node is killed, paused, slowed or restarted? |
 | [Overload](overload.md) | What is refused, so that revocations are not? |
 | [Access](access.md) | How is a token revoked on stateless routers? |
 | [Deployment](deployment.md) | What of the container file and the systemd units has run? |

@@ -58,6 +58,9 @@ processor for up to 2 ms, and that timers can be 1 ms late. The median query was
 0.14 ms in place of 0.27 to 0.34. In the cluster, three alternating pairs gave 2.32, 1.77 and 2.45 cores with it and 2.29, 2.72 and 2.41 without: the
 expected 2% is below the noise. Large batches are not padded, so a bulk load writes no more than before.
 
+**Revocations during a bulk load** were suspected of having become slower. With 677 MB, the worst of about 55 revocations in three alternating runs took 65, 82 and 66 ms before links and 58, 60 and 51 ms
+with them; on a later commit, 65, 86 and 68 ms without the slack and 63, 49 and 74 ms with it.
+
 ## Not built
 
 These are estimates from the profile and the counts.

@@ -85,6 +85,7 @@ A follower also no longer repeats its acknowledgement for an append that only ca
 Hedging already kept queries off a slow replica, but every barrier of its groups waited for it as their leader. A node now measures how late its
 ticks are, sends that with its Raft messages, and passes its leadership to a voter that is at least four times faster. A slow network does not
 delay ticks, so that case remains. So does the last row: a restarted node indexes its unsaved edits again, on cores that the others share here.
+[Failover](failover.md) has the later changes and figures.
 
 ## Memberships that keep changing
 
