@@ -120,34 +120,55 @@ rehearsals' 350 MB that changed nothing measurable: a node's peak of 1.1 to 1.5 
 
 ## Results
 
-**The profile has not run at 50 million documents.** The machine has 79 GB of free disk, and a run there may last 15 minutes. The
-20-million run took 9 minutes and 48 GB; about 30 million should fit both limits (an extrapolation).
+**At 50 million documents the main job ends with no violation, but the cluster is overloaded, and every latency guard of the live traffic breaks.**
+The rehearsals did not predict that.
 
-`genswitch bench rebuild --profile wide --documents N --restart` on an otherwise idle virtual machine (32 AMD EPYC cores, 128 GiB): 40,000
-organizations, 24 nodes and 300 routers on 24 cores, 1,800 queries, 750 edits and 90 permission changes a second. One run each. The
-5-million run had shorter periods and no restart, and came before the changes to the load and the index.
+`genswitch bench rebuild --profile wide` on a virtual machine with 32 AMD EPYC cores and 128 GiB: 40,000 organizations, 24 nodes and 300 routers on
+24 cores, 1,800 queries, 750 edits and 90 permission changes a second. One run each. The 50-million run is commit 071c85e with seed 833148667, and took 27 minutes.
+The other is from before the changes under [Rehearsals](#rehearsals), with `--documents 20000000 --restart` on an otherwise idle machine.
 
-| | 5 million | 20 million |
+| | 20 million | 50 million |
 | --- | --- | --- |
-| Violations; checks | 0; 4.4 million | 0; 11.9 million |
-| Documents that the audit read back | | 163,170 |
-| Load | 93 s | 282 s, with 6 automatic splits |
-| Build | 35.6 s | 83.4 s |
-| Gate and cutover, first and second | 5.3 and 4.2 s | 19.1 and 18.4 s |
-| Rollback | 72 ms | 70 ms |
-| Then until all 300 routers had answered on the new route | 67, 72 and 91 ms | 110, 69 and 102 ms |
-| Stale, refused or failed | 0 | 0.008% |
-| Query p99 after the first cutover | 38 ms | 46 ms |
-| Query p99 in the worst window (limit: 150 ms) | **647 ms** | **1,553 ms** |
-| Revocation p99, worse of the build and the whole run | 232 ms | 353 ms |
-| Heap of `catalog` and `search`, for each document replica | 142 bytes | 101 bytes |
-| All heap, with caches and buffers | 350 bytes | 150 bytes |
+| Violations; checks | 0; 11.9 million | 0; 37.2 million |
+| Documents that the audit read back | 163,170 | 250,174 |
+| Load | 282 s, with 6 splits | 835 s, with about 50 splits and 150 moves; 154 partitions |
+| Build | 83 s | 374 s |
+| Gate and cutover, first and second | 19 and 18 s | 71 and 149 s |
+| Rollback | 70 ms | 59 ms |
+| Then until all 300 routers had answered on the new route, for the three switches | 110, 69 and 102 ms | 117, 72 and 305 ms |
+| Stale, refused or failed (limit: 0.1%) | 0.008% | **1.9%** |
+| Query p99 in the worst window (limit: 150 ms) | **1.6 s** | **30 s** |
+| Query p99 in the warm-up; the build; the two gates | 0.9; 0.8; 0.5 and 0.6 s | 22.5; 5.1; 2.0 and 2.9 s |
+| Query p99 after each of the three switches | 46 ms after the first | 279, 108 and 195 ms |
+| Longest time until a probe saw an edit (limit: 5 s) | | **27 s** |
+| Revocation p99, worse of the build and the whole run (limit: 1 s) | 353 ms | **1.9 s** |
+| Revocation p99 in the load | | 199 ms |
+| Heap of `catalog` and `search`, for each document replica (target: 100) | 101 bytes | **104 bytes** (81 and 23) |
+| All heap, with caches and buffers | 150 bytes | 129 bytes |
+| Disk for each document replica: Pebble, texts, both generations | | 168, 160, 178 and 161 bytes |
 
-Both runs broke the query latency guards. At 20 million the p99 was 906 ms in the warm-up, 813 ms in the build, and 546 and 603 ms in
-the gates. I did not profile these phases. The cluster used 23.6 of its 24 cores from create to cutover, 5.0 of them in the routers. My
-reading is that each node leaves half of its two scheduler threads to requests, which frees nothing when 24 nodes share 24 cores. The warm-up
-began a second after the load, so merges, compactions and the first grant lists may explain its latency. The gate takes a second for each
-million documents here.
+The `visibility` rule held: no answer to a query that began 5 s after a write lacked it. The 27 s are probably probes that waited or were refused.
+
+Conditions of the 50-million run:
+
+- Its 110 GB did not fit the disk. The data directories of **9 of the 24 nodes were on tmpfs** (42 GB), as symbolic links, so their syncs cost nothing.
+- Processes took up to 62 GiB: 40 in the nodes, 17 in the routers. That left about 23 GiB of page cache for the other 68 GB. The machine had about 3,000 major
+  faults a second after a switch, and 8,000 in the second gate.
+- A compiler used two of the cluster's cores early in the build, and perhaps in the warm-up. Fault tests shared the load generator's cores for the first half of the load. I took
+  CPU profiles for about 6 s, twice in the build and once after the rollback.
+
+### Why it was slow
+
+- **The live load alone took 20.7 of the 24 cores:** 15.9 in the nodes and 4.8 in the routers, measured after the rollback. A node then used 0.66 of a core, and
+  about 0.3 in the rehearsals. Searches were 41% of that. The rehearsals kept the load for each core, but a query's cost grows with its organization and
+  its partitions, and their largest organization was a twelfth of the size. Its median latency over the run was 830 ms, against 47 ms for all queries.
+- **The warm-up was the worst part.** It began 7 s after the load, and its backlog lasted about 80 s into the build. 21,115 of the 21,199 failed requests date from then. The load
+  generator drops arrivals beyond 2,048 in flight, which may be most of them. I have no profile of the warm-up. Cold pages, compactions, moves and the first grant lists remain the suspects.
+- **The gates were slower for each document** than at 20 million, although the audit had become cheaper. They yield to requests on a nearly full machine, and read tables that were not cached.
+  The second came within 31 s of the benchmark's timeout of 3 minutes.
+- A load cost 108 µs of node CPU time for each replica, against 52 to 70 in the rehearsals, which had a third of the data on a node and few splits.
+
+Queries that waited 30 s deserve a look: a router gives up after 7.5 s, so the client's retries kept the overload alive, or something else queued them.
 
 ### A failed run on four machines
 
