@@ -24,6 +24,7 @@ commit and machine that an entry names.
 | [Query engine](query-engine.md) | What made queries faster on large organizations, and where is Lucene faster? |
 | [Stored impacts](impacts.md) | Why was the engine slow on large organizations, and what did a new format gain and cost? |
 | [Request path](request-path.md) | What does a query cost outside the engine? |
+| [Cold reads](cold-reads.md) | How do queries stay fast when the indexes are six times the page cache? |
 | [Queries over many partitions](fan-out.md) | Which messages can a query do without, and why is one read barrier enough? |
 | [Messages, wake-ups and syncs](messaging.md) | Why did moving messages take half of the live load's CPU time? |
 | [Helpdesk search](helpdesk-search.md) | How do prefixes, totals, sorting, HTML, erasure and repair fit in? |

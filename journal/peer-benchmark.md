@@ -17,8 +17,43 @@ clusters, and identical means to three decimals in the engine comparison.
 | Highlighter | The first configuration, the default unified highlighter, served 8 queries per CPU-second (idle). Thread dumps showed Java's sentence `BreakIterator`. CPU ms a query on a shared machine, with a partly warm JVM: no snippet 3.8, unified with offsets 25.5, plain 14.8, unified by word 6.1 (the snippet is one word), fast vector 5.1, with `phrase_limit` 8 4.7. | Fast vector |
 | Collector | `_reindex`, MB per CPU-second (idle): G1 6.2, parallel 6.6 | Parallel |
 | Analysis | The same with only the tokenizer, lowercasing and Snowball: 7.0. Lucene alone: 7.6 and 8.0. | Matching chain, with a flag |
-| Thread pools | Edits a second (idle): 565 with G1, 4 processors and 6 shards; 753 with the parallel collector, 12 and 12. The three changes were not separated. | The latter |
+| Thread pools | Edits a second (idle): 565 with G1, 4 processors and 6 shards; 753 with the parallel collector, 12 and 12. The three changes were not separated. | The latter, until [the warm-up changed](#warming-up) |
 | Replication | Loading 335 MB into three copies (idle): 17.1 s by document without offsets, 9.9 s by segment with them | Segments, except in `writes` |
+
+## Warming up
+
+The first published figures, 564 queries a second on 12 cores and 141 edits on 6, came from JVMs that were still compiling. After 110 s of
+rehearsal at 2,000 queries a second, a run on a new index still held only 885, and the C2 compiler used a fifth of the sampled node's CPU time.
+The probable causes are that a new index and the full rate of edits deoptimize code, and that one compiler thread among 60 runnable ones gets little
+CPU time. Now the measured traffic itself warms the measured index, and the compiler threads run on the load generator's cores.
+
+| Seconds of the measured traffic, about | 20 | 40 | 60 | 80 | 100 | 120 | 140 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `queries`: shard searches a second | 1,560 | 1,943 | 2,155 | 1,904 | 2,076 | 2,148 | 2,010 |
+| `writes`: index operations a second, 6 for each edit | 4,731 | 4,255 | 4,029 | 4,458 | 4,255 | 3,872 | 4,256 |
+
+Single runs on 12 of 32 cores, seed 7. The other half of the machine ran another benchmark unless the row says "alone".
+
+| `queries` | At p99 150 ms | Closed loop | Per CPU-second |
+| --- | --- | --- | --- |
+| The earlier settings, with a rehearsal of 110 s | 885 | 888 | 79 |
+| **Warm-up as above, pools for 4 CPUs, no task tracking or backpressure** | 1,746 | 2,465 | 208 |
+| With the shard request cache, alone | 1,190 | 2,208 | 189 |
+| The same, beside a bulk load of genswitch on the other half | 1,155 | 1,133 | 99 |
+| Pools for 6 CPUs, no merges during a refresh, a floor segment of 2 MB | 685 | 1,831 | 157 |
+
+The fourth row is why the final runs have the machine to themselves. The request cache is emptied by each refresh, and the traffic seldom repeats a query of
+the same user. `writes` rose from 549 to 774 edits a second with the warm-up, 3 shards in place of 12, pools for 6 CPUs, no merges during
+a refresh and a one-word snippet for its probes. These changes were not separated.
+
+Where a warm node's time goes, from Java Flight Recorder's samples and thread dumps:
+
+| Comparison | Threads, share of CPU time | Share of the Java samples |
+| --- | --- | --- |
+| `queries` | Search 53%, write 17%, network 10%, merge 8%, compiler 5% | Fetching hits 28%, of which highlighting 18; matching 11%; merging 22%; indexing 15% |
+| `writes` | Write 71%, network 13%, compiler 8%, refresh 4% | Indexing 66%, of which tokenizing, lowercasing and stemming 24; merging 17% |
+
+Matching is a small part. The gap to genswitch is in snippets, in the general request path, and in analyzing each edit six times.
 
 ## Wrong guesses
 

@@ -68,4 +68,4 @@ A memory cgroup held all processes to their anonymous memory, a sixth of the dat
 
 The workers' 0.8 GB comes out of the same cap, so a build halves the page cache and doubles the reads. The rebuild takes 2.7 times as long as without
 a cap, and is bound by the disk's latency. The faults are serial because a query looks up each term in each segment in turn. Asking for all of those pages at once with
-`MADV_WILLNEED` is the obvious next step. It was not built.
+`MADV_WILLNEED` is the obvious next step. [It was built later](cold-reads.md), and was not enough by itself.
