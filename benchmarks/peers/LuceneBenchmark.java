@@ -31,7 +31,11 @@ public class LuceneBenchmark {
   /** The warm-up indexes one document in this many. */
   static final int INDEX_WARM_UP_DIVISOR = 4;
   static final int UNTIMED_THREAD_COUNT = 8;
-  static final long QUERY_WARM_UP_NANOSECONDS = TimeUnit.SECONDS.toNanos(5);
+  static final long WARM_UP_ROUND_NANOSECONDS = TimeUnit.SECONDS.toNanos(4);
+  static final int MIN_WARM_UP_ROUND_COUNT = 4;
+  static final int MAX_WARM_UP_ROUND_COUNT = 12;
+  /** The queries are warm after a round in which the JIT compilers worked for less than this. */
+  static final long WARM_COMPILATION_MILLISECONDS = 100;
 
   interface ThreadBody {
     void run(int threadIndex) throws IOException;
@@ -152,12 +156,19 @@ public class LuceneBenchmark {
     boolean filtersByOrg = MultiTerms.getTerms(searcher.getIndexReader(), "org").size() > 1;
     QueryBuilder builder = new QueryBuilder(analyzer);
     System.gc();
-    long warmUpStart = System.nanoTime();
-    runThreads(UNTIMED_THREAD_COUNT, thread -> {
-      for (int i = thread; System.nanoTime() - warmUpStart < QUERY_WARM_UP_NANOSECONDS; i += UNTIMED_THREAD_COUNT) {
-        executeQuery(searcher, builder, allQueries.get(i % allQueries.size()), filtersByOrg);
+    // One thread leaves the other cores to the compilers. Among several, they starve.
+    int queryIndex = 0;
+    List<Map<String, String>> shuffled = new ArrayList<>(allQueries);
+    Collections.shuffle(shuffled, new Random(1));
+    for (int round = 1; round <= MAX_WARM_UP_ROUND_COUNT; round++) {
+      long compilationStart = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+      for (long start = System.nanoTime(); System.nanoTime() - start < WARM_UP_ROUND_NANOSECONDS; queryIndex++) {
+        executeQuery(searcher, builder, shuffled.get(queryIndex % shuffled.size()), filtersByOrg);
       }
-    });
+      long compilationMilliseconds = ManagementFactory.getCompilationMXBean().getTotalCompilationTime() - compilationStart;
+      System.err.printf("warm-up round=%d queries=%d compilation_ms=%d%n", round, queryIndex, compilationMilliseconds);
+      if (round >= MIN_WARM_UP_ROUND_COUNT && compilationMilliseconds < WARM_COMPILATION_MILLISECONDS) break;
+    }
     for (String type : List.of("or", "and", "phrase")) {
       List<Map<String, String>> queries = allQueries.stream().filter(query -> query.get("type").equals(type)).toList();
       double queryCount = 0, hitCount = 0, start = getCpuSeconds();
