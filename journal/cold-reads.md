@@ -33,7 +33,35 @@ A node is *paging* once it has 20 major faults in 100 ms, until 30 s have passed
 
 Query p99 in the worst 10 s, in milliseconds. *Half load* is `--organizations 40 --traffic-cores 3`, as in the first analysis.
 
-ABLATIONS
+| Build | Half load, machine A | Full load, machine A | Full load, machine B |
+| --- | --- | --- | --- |
+| No change | | | 2,193, with 18% refused |
+| Without prefetch and pacing | 1,417 | | |
+| Without concurrency and pacing | 1,950, with 2.8% refused | | |
+| Without affinity and pacing | | | 936 |
+| Without pacing | 67 | 381; 519 | 65; 115 |
+| The same with 8 KiB for each term | | 213 | |
+| **All four** | | 89; 312 | 35 |
+| All four, and hedges after 250 ms in place of 60. Dropped. | | 696 | |
+
+Each of the first three changes is needed. Affinity alone halves the disk's reads, from 23,000–26,000 a second to 13,000–16,000. The gain of pacing, and the difference
+between 8 and 32 KiB, are within the noise. Machine A had more steal time. **It missed the limit in two of the three runs with all four changes**: once in
+the build, and once, with the later hedges, in the 10 s after the cutover, when the whole new generation is cold. Its p99 before the build was 33 to 55 ms, and it refused nothing.
+
+## Result
+
+Commit 071c85e on machine B, full load, seeds 9401 to 9403; and seed 9401 without a cap.
+
+| Figure | Capped at 1.4 GB | No cap |
+| --- | --- | --- |
+| Query p99 before the build, ms | 27; 26; 25 | 8.5 |
+| In the build | 36; 34; 36 | 25 |
+| In the worst 10 s | 68; 51; 49 | 27 |
+| The same for the largest organization | 92; 80; 119 | 42 |
+| Stale, refused or failed | 0 | 0 |
+| Create to cutover, seconds | 35; 35; 27 | 19 |
+
+The disk still runs near its limit during a build, so the margin depends on it. The full `standard` profile, on 24 cores, was not run with a cap.
 
 ## The cap
 
@@ -46,6 +74,6 @@ changes 56 and 283 ms. The memory of build workers no longer comes out of the ca
 
 - **Units in the order of the text files.** A unit is a range of document hashes, so its texts are scattered. Units cut by time would be read in a
   few large operations, but would make every unit seek through the whole organization's keys. It was not measured.
-- **Prefetching positions and hit texts.** Faults that remain are under a tenth of the reads, and ten texts take about 1 ms.
+- **Prefetching positions and hit texts.** Outside a cutover, the faults that remain are about a tenth of the reads, and ten texts take about 1 ms.
 - **Evicting a new generation as it is built.** It held about 200 MB of the cache, and the cutover needs those pages.
 - **A failure while paging** was not measured. The replica that takes over has a cold cache.

@@ -55,6 +55,53 @@ Where a warm node's time goes, from Java Flight Recorder's samples and thread du
 
 Matching is a small part. The gap to genswitch is in snippets, in the general request path, and in analyzing each edit six times.
 
+## Results
+
+An otherwise idle 32-core AMD EPYC machine, 3 nodes on 12 cores, 30,000 synthetic documents, the sides alternating. Each cell lists three runs.
+
+    peers queries peer|genswitch --seed N [--node-flag=--result-cache-mib=0]     # commit 071c85e, seeds 9601 to 9603
+    peers writes peer|genswitch --seed N --serve 12s                             # commit 77810d9, seeds 9301 to 9303; the peer with --peer-warm-up 70s --rehearsal 10s
+
+| Figure | genswitch | OpenSearch | Ratio of the medians |
+| --- | --- | --- | --- |
+| Queries a second at p99 150 ms, result cache on | 12,190; 13,576; 13,395 | | 8.1 |
+| The same, result caches off | 13,155; 13,378; 14,786 | 1,734; 1,484; 1,650 | 8.1 |
+| Closed loop, caches off | 13,498; 14,044; 14,830 | 2,392; 2,295; 1,942 | 6.1 |
+| Queries per CPU-second, edits included | 1,187; 1,223; 1,295 | 205; 192; 166 | 6.4 |
+| Durable edits a second | 4,621; 4,650; 4,405 | 812; 900; 872 | 5.3 |
+| Bulk load, MB/s | 91; 93; 95 | 13.2; 14.3; 14.4 | 6.5 |
+
+- OpenSearch's own cache gained nothing in the run above, so both cache rows are compared with its runs without one. genswitch's cache gains nothing on this traffic either.
+- genswitch's worst rate at p99 150 ms is 4.9 times OpenSearch's best closed-loop rate of any run.
+- OpenSearch has seen 100 s of edits and deletes when it is measured, and genswitch 10 s. Its answers therefore have 6.1 hits against 6.4, and its index is more fragmented.
+- genswitch refused 0.04 to 0.38% of the saturating edits, which do not count. On commit 071c85e, without the peer, it made 4,454, 4,663 and 4,992 edits a second and 84, 93 and 102 MB/s.
+
+### Engines
+
+Queries per CPU-second, `or` / `and` / phrase; medians of three alternating runs, seeds 9501 to 9503. The engine of commit 071c85e, on a virtual machine
+with 8 vCPUs, with the two corpora running at once on 4 each. The target is twice Lucene. A side's runs differ by up to 40%.
+
+    peers query-engine peer|genswitch --seed N --corpus FILE [--plain-analysis]
+    peers query-engine peer|genswitch --seed N --documents 1000000 --orgs 1 --mean-bytes 300 --queries 1000 [--plain-analysis]
+
+| Corpus | Analysis | genswitch | Lucene | Ratio |
+| --- | --- | --- | --- | --- |
+| Real text | Benchmark scheme | 10,630 / 15,459 / 8,358 | 11,765 / 14,354 / 4,310 | 0.9 / 1.1 / 1.9 |
+| | Plain, one chunk | 21,772 / 32,295 / 9,486 | 11,628 / 13,393 / 4,082 | 1.9 / 2.4 / 2.3 |
+| A million short documents | Benchmark scheme | 1,277 / 2,422 / 706 | 1,271 / 1,556 / 413 | 1.0 / 1.6 / 1.7 |
+| | Plain, one chunk | 1,465 / 2,710 / 882 | 1,333 / 2,016 / 392 | 1.1 / 1.3 / 2.3 |
+
+| Range | genswitch | Lucene |
+| --- | --- | --- |
+| Real text, scheme | 9,936–12,453 / 14,175–16,902 / 7,148–8,801 | 9,709–11,952 / 11,719–16,878 / 3,311–4,662 |
+| Real text, plain | 21,451–24,909 / 30,416–33,837 / 8,271–13,466 | 7,905–12,712 / 11,450–14,563 / 3,534–4,348 |
+| A million, scheme | 1,260–1,436 / 2,004–2,488 / 701–897 | 1,176–1,515 / 1,435–1,826 / 368–518 |
+| A million, plain | 1,156–1,650 / 2,267–3,129 / 855–947 | 897–1,471 / 1,299–2,252 / 366–602 |
+
+The same runs first showed genswitch 3.8 times as fast for `or` on real text, and 3.1 times on a million documents. Lucene had been warmed by 8 threads for 5 s,
+which starved its compilers on 4 vCPUs: it made 2,857 `or` queries where it makes 11,765. They need 8 to 28 s beside one thread. That probably explains the outliers of
+[earlier comparisons](query-engine.md#against-lucene) too. The warm-up now runs on one thread until the compilers are idle. `index-engine` was not checked for the same defect.
+
 ## Wrong guesses
 
 - Three JVMs on 4 cores were expected to be a fair small version of `queries`. OpenSearch held 74, 0 and 73 queries a second there, against 448 to 895

@@ -96,6 +96,53 @@ is tested against a scripted node; the measurement on a cluster was not repeated
 
 ## Latency by organization, searcher and shape
 
+    genswitch bench latencies --documents 10000000 --mean-bytes 250 --queries 100 --cores 24 --seed 9604
+
+One run of commit 071c85e on an otherwise idle 32-core AMD EPYC machine: 3 nodes, documents of about 300 bytes, two closed-loop clients, snippets and no
+result cache. Milliseconds: p50 / p99 / CPU time of the whole cluster. With 100 queries a cell, the p99 is about the slowest. The largest organization spans 27
+partitions. Its end users also read the public tenth, as do those of 100,000 and 1,000 documents. [The searchers](../docs/bench.md#query-and-write-throughput).
+
+| Documents | Searcher | Word | `and` | `or` | Phrase | Paragraph |
+| --- | --- | --- | --- | --- | --- | --- |
+| 10,000,000 | Administrator | 5.5 / 9.4 / 9.5 | 7.2 / 13.9 / 12.3 | 8.2 / 12.9 / 13.6 | 8.2 / 30.2 / 20.8 | 29.9 / 57.1 / 108.1 |
+| | Agent | 7.0 / 10.1 / 10.8 | 8.0 / 15.8 / 15.2 | 9.5 / 14.8 / 17.6 | 8.3 / 29.5 / 21.4 | 32.3 / 81.4 / 118.9 |
+| | Agent in 50 groups | 6.6 / 9.6 / 10.7 | 8.9 / 15.6 / 16.2 | 9.5 / 20.8 / 22.7 | 9.4 / 29.9 / 24.7 | 33.5 / 72.0 / 119.2 |
+| | End user | 6.3 / 9.5 / 10.9 | 7.2 / 11.1 / 12.2 | 8.7 / 14.7 / 16.1 | 8.0 / 19.8 / 16.3 | 32.7 / 68.8 / 112.2 |
+| 1,000,000 | Administrator | 3.1 / 4.5 / 3.3 | 3.5 / 5.7 / 4.4 | 3.8 / 5.7 / 4.5 | 3.5 / 13.4 / 5.2 | 10.1 / 18.4 / 16.5 |
+| | Agent | 3.8 / 5.4 / 5.0 | 3.9 / 6.6 / 5.3 | 4.5 / 6.7 / 5.9 | 3.2 / 11.7 / 4.8 | 11.3 / 25.3 / 22.7 |
+| | Agent in 50 groups | 3.2 / 4.7 / 4.5 | 3.5 / 8.3 / 4.9 | 4.3 / 6.8 / 5.6 | 4.0 / 13.6 / 6.8 | 11.2 / 19.2 / 17.9 |
+| | End user | 2.1 / 2.9 / 2.5 | 2.2 / 2.8 / 2.7 | 2.2 / 3.1 / 2.8 | 2.0 / 3.0 / 2.8 | 3.2 / 4.6 / 4.6 |
+| 100,000 | Administrator | 1.5 / 2.4 / 1.5 | 1.5 / 3.1 / 1.0 | 1.6 / 2.8 / 1.6 | 1.3 / 2.6 / 1.1 | 3.7 / 7.2 / 3.3 |
+| | Agent | 1.7 / 2.6 / 1.5 | 1.5 / 2.6 / 1.0 | 1.9 / 2.9 / 1.6 | 1.2 / 3.9 / 1.1 | 3.4 / 8.1 / 3.2 |
+| | Agent in 50 groups | 1.5 / 2.3 / 1.3 | 1.4 / 2.5 / 1.1 | 1.8 / 3.4 / 1.7 | 1.4 / 4.0 / 1.1 | 3.6 / 8.7 / 3.5 |
+| | End user | 1.4 / 2.3 / 1.1 | 1.4 / 2.8 / 1.1 | 1.5 / 3.5 / 1.2 | 1.0 / 2.3 / 1.0 | 3.5 / 7.4 / 3.3 |
+| 10,000 | Administrator | 1.4 / 2.7 / 1.2 | 1.3 / 3.6 / 1.1 | 1.4 / 2.9 / 1.1 | 1.0 / 2.0 / 1.2 | 1.9 / 3.7 / 1.4 |
+| | Agent | 1.2 / 2.5 / 1.0 | 1.1 / 3.9 / 0.9 | 1.3 / 3.7 / 1.2 | 0.9 / 1.6 / 0.6 | 1.8 / 3.5 / 1.7 |
+| | Agent in 50 groups | 1.1 / 1.6 / 1.0 | 1.0 / 1.6 / 0.7 | 1.2 / 2.4 / 1.1 | 0.9 / 1.6 / 0.6 | 1.8 / 3.4 / 1.6 |
+| | End user | 0.9 / 3.6 / 0.8 | 1.0 / 1.5 / 0.8 | 1.0 / 1.6 / 0.8 | 0.9 / 1.4 / 1.0 | 1.3 / 3.6 / 1.0 |
+| 1,000 | Administrator | 1.2 / 2.2 / 1.1 | 1.0 / 3.1 / 0.7 | 1.2 / 1.9 / 1.1 | 0.9 / 1.4 / 0.8 | 1.5 / 3.8 / 1.1 |
+| | Agent | 1.0 / 1.4 / 1.0 | 0.9 / 1.5 / 0.5 | 1.1 / 1.8 / 1.0 | 0.9 / 3.5 / 1.0 | 1.5 / 3.0 / 1.1 |
+| | Agent in 50 groups | 1.1 / 1.5 / 0.9 | 1.1 / 4.0 / 0.9 | 1.1 / 2.8 / 1.0 | 1.0 / 1.4 / 0.7 | 1.5 / 3.6 / 1.2 |
+| | End user | 1.0 / 1.8 / 0.9 | 0.9 / 1.4 / 0.4 | 1.0 / 1.5 / 0.9 | 0.9 / 1.6 / 0.8 | 1.4 / 2.2 / 1.2 |
+| 100 | Administrator | 1.0 / 2.0 / 0.7 | 0.9 / 1.7 / 0.9 | 1.1 / 1.8 / 0.9 | 1.0 / 1.7 / 0.8 | 1.5 / 2.3 / 1.2 |
+| | Agent | 1.0 / 1.7 / 0.9 | 0.9 / 1.8 / 0.9 | 1.2 / 2.0 / 0.9 | 1.0 / 1.5 / 1.0 | 1.5 / 3.2 / 1.0 |
+| | Agent in 50 groups | 1.0 / 1.7 / 0.9 | 1.1 / 1.6 / 1.0 | 1.2 / 2.0 / 1.2 | 0.9 / 1.3 / 0.5 | 1.3 / 2.3 / 1.3 |
+| | End user | 1.0 / 1.6 / 0.9 | 1.1 / 2.1 / 1.0 | 1.0 / 1.8 / 0.9 | 1.0 / 1.7 / 0.7 | 1.2 / 2.8 / 1.2 |
+
+The worst cells are paragraphs and phrases at 10 million documents. The number of groups hardly matters. On 12 cores beside another benchmark,
+commit 845d64c had a p99 of 113 to 173 ms for those paragraphs and 44 to 107 ms for those phrases, so the table needs idle cores for its 27 searches.
+
+**Extrapolation.** The live load is about 30% single words, 60% several, 8% phrases and 2% paragraphs, which costs 16.5 ms of CPU time at 10 million short
+documents. The full-size largest organization has 81 million documents of 6.7 KB, and 5,400 queries a second. Long documents were not measured at this size.
+
+| If the cost is proportional to | CPU-seconds a query | Cores, of 800 in the whole cluster |
+| --- | --- | --- |
+| Documents (8.1 times), a lower bound | 0.13 | 720 |
+| Partitions (about 680 of 0.8 GB, 25 times) | 0.42 | 2,200 |
+| Text (180 times), an upper bound | 3.0 | 16,000 |
+
+### Before impacts and batched searches
+
 `genswitch bench latencies --cores 6`, one run on 375,000 documents, and for the last three rows one with
 `--documents 1500000 --mean-bytes 250 --organizations 4 --queries 100`. Milliseconds, p50 / p99, from two clients on an otherwise idle cluster. The largest
 organization spans two partitions. An agent is in up to 8 teams and their parent groups.
