@@ -15,14 +15,14 @@ run. The binaries also differ in the query and write paths, so **only the local 
 
 With three cores, one goroutine ran all merges, the gate, and the rounds of a generation that was not ready. Those rounds now use the pool for edits,
 behind the serving generations' own: a ready generation costs the same a moment later. Six machines did not reproduce the stall, so the evidence is
-a test that blocks the merges, and the second large run.
+a test that blocks the merges, and the second large run, whose lag after the scan was 3 to 6 s in place of 8 to 124.
 
 A separate pool alone would have let merges and the gate take two of three processors. So a merge above 2 MiB runs in a worker process at nice 5.
 The node pipes the inputs to it, because some are on the heap, and the worker writes the file. That also keeps up to 128 MiB out of the node's heap, where it
 exceeded the limit on unwritten segments and parked the rounds of a new generation. Idle priority would have needed the scan's floor against starvation.
 
 I suspected the scan's catch-up passes of the 100 s tail, since each replica runs them for itself. They were 1% of the bytes and at most 11 s, so I left
-them. Each replica now logs both durations.
+them. That was wrong for 96 machines, where the log that I added shows up to 96 s.
 
 ## The gate
 
@@ -38,7 +38,7 @@ them. Each replica now logs both durations.
 
 The first row matters more than this shows. The IDs lie among the chunk layouts, so the old gate read every document table from the disk.
 
-Under the full load the gate still takes ten times its CPU time. In about a third of the stack samples it waited for a lock of Pebble's block cache,
+**In the second large run the gate was [slower than ever](large-runs.md#what-is-still-broken-at-scale) in overload.** Here, under the full load, it still takes ten times its CPU time. In about a third of the stack samples it waited for a lock of Pebble's block cache,
 which the scan fills; Pebble has no iterator that bypasses it. Two options were not built:
 
 - **Comparing the store and the catalog ahead of the gate, and only the changed registers at its record.** A build leaves about 50,000 on a node, and their

@@ -1,112 +1,125 @@
 # 50 million documents on 96 machines
 
-## The earlier attempt
+One machine hides the network, the disks and the stragglers. **No run here has a rebuild rate:** the specified load exceeded the capacity of 96 machines
+before any build began, and that of 24 once one did. Each figure is from one run. [Sizing](../docs/sizing.md) extrapolates from them.
 
-One machine hides the network, the disks and the stragglers. **Neither run here has a rebuild rate:** the specified query load exceeded the
-machines' capacity before any build began. Each figure is from one run. [Sizing](../docs/sizing.md) extrapolates from them.
+## Method
 
-Each virtual machine had 3 AMD EPYC cores and 12 GiB, and ran a node and a router, in one of three zones. I had planned 64 machines of 4 cores, but
-each had 25.7 GB free, for an expected mean of 23.3 GB. On a saturated machine the node used 1.0 to 1.2 cores, the router 0.3 to 0.4, and 0.2 to 0.3
-were stolen; the network's tunnel took about 0.7 in a rehearsal on 4 cores. Eight other machines generated the load, and two for the quarter.
+Each virtual machine had 3 AMD EPYC cores and 12 GiB, and ran a node and a router, in one of three zones. On a saturated machine the node used 1.1 cores and
+the router 0.2; 0.4 were stolen, and the rest went to build workers, the kernel and the network's tunnel. Eight machines of 5 cores generated the load, and two for the quarter.
 
-A load takes 14 minutes, so I added `bench script`, which lets one load serve every experiment, and steered it through a pipe. Every organization above
-0.85 GB was split at `init`. The binary was from the commit "Add bench script, and figures for each second", before that was rebased: it lacks "Share the
-background goroutines between the gate and merges" and everything later. The seeds were 2041597689, and 3122922706 for the quarter.
+The binary was from the commit "Record the review of the design". `bench script --profile large` ran all steps on one load, with two bulk requests in flight for each core.
+`init` cut the four largest organizations into partitions of 2 GB and the others at 0.9 GB, with `--split-mib 3072 --split-documents 1000000`. I chose the numbers of
+partitions, 725 and 189, for an even first placement, because a disk had only 20 GB for builds. A third generation was created paused after the load, for the faults.
+The seeds were 2284327858, and 980622937 for the quarter. Merges had settled 50 s after the load: low-priority processes used 0.01 cores.
 
 ## The main job
 
-The live load is that of all the cluster's cores, except where noted.
-
 | | Quarter | `large` | Throughput ratio (target 3.4) |
 | --- | --- | --- | --- |
-| Nodes; cores; documents; text | 24; 72; 12.5 million; 84.4 GB | 96; 288; 50 million; 337.7 GB | |
-| Bulk load | 597 s, 141 MB/s | 816 s, 414 MB/s | 2.9 |
-| Splits and moves, caused by the load | 12 and 28 | 47 and 84 | |
-| Scan, to 99.9% | 196 s, 6.0 MB/s a core | 251 s, 4.7 MB/s a core | 3.1 |
-| From create to ready | 257 s | 486 s, when I lowered the load to an eighth | |
-| Cutover; rollback; second cutover | 98 s; 1.2 s; 87 s | 45 s; 1.2 s; 47 s, at an eighth | |
-| **Raw figure, not a rebuild rate** (create to cutover; target 12.5) | 3.3 MB/s a core | 2.2, with the gate at the lower load | 2.7 |
+| Nodes; cores; documents; text | 24; 72; 12.5 million; 84.4 GB | 96; 288; 50 million; 337.6 GB | |
+| Bulk load | 544 s, 155 MB/s | 703 s, 480 MB/s | 3.1 |
+| Splits and moves | 0 and 0 | 0 and 28 | |
+| Scan, to 99.9% | 405 s, 2.9 MB/s a core | 382 s, 3.1 MB/s a core | 4.2 |
+| From create to ready | 453 s | 566 s, a second after I halved the load | 3.2 |
+| First cutover | 127 s | 323 s: 209 at the full load, past the client's timeout of 180, and the rest at a quarter and then a sixteenth | |
+| Rollback; second cutover | 0.5 s; 122 s | 0.1 s; 19 s, at a sixteenth | |
+| **Raw figure, not a rebuild rate** (create to cutover; target 12.5) | 2.0 MB/s a core | 1.3, with part of the gate at the lower loads | 2.6 |
 
-| Guard, from the warm-up to the end of the job | Limit | Quarter | `large` |
+| Guard, from the warm-up to the end of the job | Limit | Quarter | `large` | Quarter, at a quarter of the load |
+| --- | --- | --- | --- | --- |
+| Violations in the whole run, faults included | 0 | **0** in 6.9 million requests | **2** in 32.8 million, [both of `visibility`](#faults) | In the first column |
+| Query p99, worst 10 s window; the largest organization's | 150 ms | 2.1 s; 3.0 s | 3.3 s; 3.4 s | 265 ms; 396 ms, from the create on |
+| The same before the build | | 1.1 s; 1.6 s | 2.0 s; 2.7 s | 54 ms; 81 ms, in the sweep |
+| Stale, refused or failed: before the build; during it | 0.1% | 0.3%; 11% | 19%; 32% | 0; 1 request |
+| Edit visible after its acknowledgement, maximum | 5 s | 5.4 s | 9.4 s | 0 |
+| Revocation p99 in the build | 1 s | 465 ms | 814 ms | 93 ms |
+| Revocation p99 in the bulk load | 1 s | 129 ms | 181 ms | |
+| Rollback | 30 s | 0.5 s | 0.1 s | 0.1 s |
+
+The last column is a second job on the same cluster: ready after 144 s, cutovers of 23 and 9 s, and a raw 7.0 MB/s a core. It still broke the latency guard, so
+**I found no load at which a job keeps the guards.** `large` had no time for a second job, and broke that guard at a sixteenth of the load without a build.
+With little or no traffic, it built the second half of a generation in about 45 s, or 14 MB/s a core.
+
+Latency includes refused requests. The maximum of visibility runs to the end of a repeated probe, so it includes the probes' own latency; the checker's rule asks whether an answer
+that began after 5 s lacked the edit.
+
+![Latency and lag through both jobs of the quarter](../docs/rebuild.svg)
+
+[The main job of `large`](large-job.svg) is drawn in the same way, by `benchmarks/cluster/plot_run.py`. Its machines, as minimum / mean / maximum, with [each one during the scan](large-machines.csv):
+
+| | Bulk load | Scan | First gate, two generations |
 | --- | --- | --- | --- |
-| Violations in the whole run, faults included | 0 | **0** in 4.9 million requests | **0** in 23.7 million |
-| Query p99, worst 10 s window; the largest organization's | 150 ms | 2.8 s; 3.4 s | 4.1 s; 4.4 s |
-| The same before the build | | 1.8 s; 2.5 s | 2.5 s; 3.0 s |
-| Stale, refused or failed: before the build; during it | 0.1% | 10%; 20% | 27%; 34% |
-| Edit visible after its acknowledgement, maximum | 5 s | 3.7 s | 12.9 s |
-| Revocation p99 in the build | 1 s | 506 ms | 651 ms |
-| Revocation p99 in the bulk load | 1 s | 75 ms | 96 ms |
-| Rollback | 30 s | 1.2 s | 1.2 s |
+| Idle cores | 0.5 / 1.4 / 2.2 | 0.1 / 0.1 / 0.9 | 0.1 / 0.3 / 1.1 |
+| Stolen cores | 0.0 / 0.1 / 0.6 | 0.1 / 0.4 / 0.6 | 0.0 / 0.3 / 0.6 |
+| Peak anonymous memory, GB | 1.2 / 1.5 / 1.8 | 1.8 / 2.1 / 2.6 | 1.6 / 2.3 / 2.8 |
+| Disk at the end, GB | 7.6 / 9.9 / 11.7 | 11.7 / 14.8 / 17.4 | 12.1 / 15.7 / 18.9 |
+| Disk reads, MB/s | 0 / 0 / 1 | 7 / 15 / 23 | 4 / 11 / 20 |
+| Disk writes, MB/s | 27 / 35 / 46 | 18 / 21 / 25 | 7 / 10 / 16 |
+| Sent, MB/s | 7 / 12 / 18 | 6 / 12 / 26 | 2 / 3 / 3 |
 
-Nearly all degraded requests were refusals. Latency includes refused requests, so overload can lower a median. The checker's rule `visibility` found no
-violation although the maximum broke the guard. That maximum runs to the end of a repeated probe, so it includes the probes' own latency; the rule asks
-whether an answer that began after 5 s lacked the edit. Single replicas did lag by more: up to 11 s on the quarter, and 57 s on `large`.
-
-![Latency and lag through the main job of the quarter](../docs/rebuild.svg)
-
-[The faults of `large`](large-faults.svg) are drawn in the same way. The plots are from `benchmarks/cluster/plot_run.py`. The one above begins at an eighth of the load.
-
-Each machine of `large`, as minimum / mean / maximum. The quarter's means in the first two columns were within 8% in memory and disk use.
-
-| | Bulk load | Scan | Two generations, an eighth of the load |
-| --- | --- | --- | --- |
-| Idle cores | 0.8 / 1.5 / 1.9 | 0.1 / 0.2 / 0.3 | 0.3 / 0.7 / 1.3 |
-| Stolen cores | 0.0 / 0.1 / 0.6 | 0.2 / 0.3 / 0.4 | 0.0 / 0.2 / 1.5 |
-| Peak anonymous memory, GB | 1.3 / 1.8 / 2.6 | 1.8 / 2.3 / 2.7 | 1.3 / 2.1 / 3.0 |
-| Disk at the end, GB | 8.8 / 10.0 / 11.7 | 12.5 / 14.5 / 16.9 | 13.0 / 14.7 / 17.1 |
-| Disk reads, MB/s | 0 / 0 / 2 | 5 / 14 / 28 | 8 / 19 / 38 |
-| Disk writes, MB/s | 23 / 28 / 37 | 19 / 23 / 27 | 1 / 2 / 9 |
-| Sent, MB/s | 7 / 10 / 14 | 6 / 13 / 27 | 1 / 1 / 1 |
+CPU profiles of 12 machines during the scan have no dominant function. In the node, searches took 39%: 12 for scoring, 11 for statistics and 12 for titles and snippets. Rounds took 9%,
+apply 8%, feeding the workers 8% and copying segments 6%. System calls were 24% across these. In the router, 36% was in the HTTP handlers, of which a third was puts, and 13% in the links' system calls.
 
 ## Queries without a build
 
-One generation, 16 s at each rate, starting seconds after the load. Cells are p50, p99, and the share of all requests that was degraded.
+One generation, 16 s at each rate. Cells are p50, p99, and the share of all requests that was degraded.
 
 | Share of the specified load | Quarter (5,400 queries a second) | `large` (21,600) |
 | --- | --- | --- |
-| 1/8 | 23 ms, 197 ms, 0%; a minute later 18 ms, 75 ms | 91 ms, 711 ms, 0% |
-| 1/4 | 27 ms, 223 ms, 0% | 360 ms, 2.7 s, 2.6% |
-| 1/2 | 77 ms, 518 ms, 0% | 215 ms, 2.8 s, 13% |
-| 1 | 157 ms, 1.6 s, 9% | 141 ms, 2.5 s, 27% |
+| 1/8 | 15 ms, 51 ms, 0% | 22 ms, 170 ms, 0% |
+| 1/4 | 15 ms, 53 ms, 0% | 32 ms, 258 ms, 0% |
+| 1/2 | 18 ms, 100 ms, 0% | 132 ms, 1.8 s, 3.6% |
+| 1 | 104 ms, 1.1 s, 0.3% | 125 ms, 2.0 s, 19% |
 
-With two generations, `large` refused 0.3 to 13% even at an eighth, with p99 from 1.7 to 3.2 s; its disk reads were ten times higher.
-
-**The full rates** (60,000 queries, 25,000 edits and 3,000 permission changes a second, for 27 s on 288 cores) are missed by far: 63% of the requests were
-refused, 11% failed or were dropped by the generators' limit on requests in flight, query p99 was 3.5 s and revocation p99 1.1 s.
+**The full rates** (60,000 queries, 25,000 edits and 3,000 permission changes a second, for 25 s with two generations) are missed by far: 36% of the requests were refused, 4% stale, and 35% failed or
+were dropped by the generators' limit on requests in flight. Query p99 was 4.2 s and revocation p99 2.2 s.
 
 ## Faults
 
-The generators kept sending to the routers of unreachable machines, as no load balancer would. That accounts for the retries, and probably for most of the tail.
+All were at the specified load, during a build. The plots of [`large`](large-faults.svg) and of [the power loss](large-power-loss.svg) show each second. The generators kept sending to the routers of
+unreachable machines, as no load balancer would. `large` had three generations, so overload hides much of each fault: 43% of the requests were degraded just before the first.
 
-| Fault | Cluster and load | Outcome |
+| Fault | Outcome |
+| --- | --- |
+| A node destroyed | 44% degraded, and query p99 4.0 s. Revocation p99 was 3.2 s, about the dial timeout to its router. The node was not replaced. |
+| A zone (32 nodes) cut off for 30 s | 56% degraded, query p99 7.7 s, and revocation p99 up to 30 s. 13 s after the cut ended, the share was 46%. |
+| A rollback during that cut | 1.9 s. After the traffic had stopped, the build ended and passed the gate in 13 s: 49,710,389 documents on 2,152 replicas. |
+| Power loss of 24 machines with 3 million documents, restart after 5 s | Under 10% degraded from 13 s after the restart, and under 1% from 38 s. The build resumed, and the cutover followed. **0** violations in 1.3 million requests. |
+
+**Two answers broke the 5 s limit on visibility.** Both were marked `stale`, and lacked an edit that had been acknowledged 5.2 and 6.2 s earlier. They came 16 and 18 s after the end of the cut's
+window, of which the checker excuses 15, while half of the requests were degraded and a generation had just been dropped. No rule of safety was violated, in 465 million checks.
+
+## What is still broken at scale
+
+1. **A query costs in proportion to its organization.** A mean query makes 5.4 partition searches on `large` and 1.9 on the quarter. Four times the nodes served one to two times the queries without refusals.
+2. **In overload, background work now starves.** The scan and the gate took longer than in the earlier attempt, and 1.7% of the requests were stale in place of under 0.2%. I did not isolate the cause. My guess is that a paging node
+   runs four times the threads and searches, on cores that are already saturated, and that the gate and the scan yield to them. Before both changes, [six machines](large-fixes.md) passed the gate in 20 s at this load. The
+   cluster of the power loss, which fitted its memory, took 6 s for a quarter of the documents.
+3. **Readiness needs every replica within 2 s at once.** For the last 80 s on `large` the new generation's worst lag was about 3 to 6 s, and the active one's mostly 1 to 3 s. It no longer grows, but I do not know whether the build would have ended at the full load.
+4. **The scan's tail.** The last replica finished 92 s after the median one's main pass. Catch-up passes were 1% of the bytes but took up to 96 s on a saturated node, where they run at idle priority.
+5. **A closed-loop load ends with its slowest generator.** `large` loaded 650 MB/s for the first 300 s; two of eight generators then ran on alone.
+6. **The audit and the check** took 105 and 230 s for `large`, and 37 and 191 s for the quarter.
+
+## The earlier attempt
+
+The same machines, with partitions of 0.85 GB and the binary of "Add bench script, and figures for each second". [Its findings](large-fixes.md) and [the cost of a query over many partitions](fan-out.md) were worked on in between.
+Queries improved, and the build in overload got worse.
+
+| | Quarter | `large` |
 | --- | --- | --- |
-| A zone (32 nodes) cut off for 30 s, with a rollback | `large`, an eighth, no build | The rollback took 2.1 s, during the cut. About a third of the requests were refused or retried in each second, and p99 was 1 to 10 s. 7 s after the cut ended, that share was 0.3%. |
-| A node destroyed during a build | `large`, the full load | Degraded requests: 41% before, 38% after. Revocation p99 rose from 0.9 to 3.1 s, about the dial timeout to its router. |
-| A zone cut off for 25 s in that build | The same | 54% degraded, query p99 7.7 s; back to the earlier level about 4 s after the cut. The build went on, and ended after the traffic had. |
-| The node replaced with an empty disk | `large`, no traffic | It had all its replicas within 3 minutes. The gate then matched 49,776,337 documents on 1,695 replicas. |
-| All processes killed and the page cache dropped; unsynced writes survived | Quarter, a quarter of the load | Healthy 21 s after the last restart, on a later binary, half of the nodes with a separate pool for merges. |
-| Power loss of all machines during a build, restart after 5 s | 24 nodes, 1.5 million documents, half the load; that later binary | From 14 s after the restart, 0.02% of the requests were degraded. The build resumed and passed the gate. **0** violations in 464,000 requests. |
+| Bulk load; splits and moves | 597 s; 12 and 28 | 816 s; 47 and 84 |
+| Scan; create to ready | 196 s; 257 s | 251 s; 486 s, when I lowered the load to an eighth |
+| Cutover; rollback; second cutover | 98 s; 1.2 s; 87 s | 45 s; 1.2 s; 47 s, at an eighth |
+| Raw MB/s a core | 3.3 | 2.2 |
+| Query p99, worst window, before the build; in the job | 1.8 s; 2.8 s | 2.5 s; 4.1 s |
+| Degraded before the build; during it | 10%; 20% | 27%; 34% |
+| Maximum visibility; revocation p99 in the build | 3.7 s; 506 ms | 12.9 s; 651 ms |
+| Partition searches a query | 3.2 | 10.3 |
+| Query p99 at 1/8, 1/4, 1/2 and all of the load | 197 ms, 223 ms, 518 ms, 1.6 s | 711 ms, 2.7 s, 2.8 s, 2.5 s |
+| Full rates | | 63% refused, 11% failed or dropped |
+| Violations; requests | 0; 4.9 million | 0; 23.7 million |
 
-The rollback and the build had separate cuts, because the disks could not hold three generations.
-
-## What broke at scale
-
-None of these is fixed.
-
-1. **A query costs in proportion to its organization.** Searches were 65% of the nodes' CPU on the quarter. The largest organization of `large` spans 49
-   partitions and gets 12% of the queries, so a mean query makes 10.3 partition searches, against 3.2. Four times the nodes served about as many queries
-   without refusals. Admission held: neither cluster collapsed, and no process crashed.
-2. **Catch-up did not end under the full load.** On `large` the last replica finished 100 s after the rest of the scan. The lag then rose to 124 s, fell, and stayed
-   between 8 and 17 s for a minute; readiness needs 2 s. It came 2 s after I lowered the load, and I do not know whether it would have otherwise. With three cores, one goroutine runs
-   both the rounds of a generation that is not ready and all merges, and the slowest of 96 nodes decides. Three nodes were merging in each of three stack
-   samples, but I did not identify the lagging one. A separate pool for merges is the candidate; my comparison of it was lost to item 4.
-3. **The gate took 10 s idle, 45 s at an eighth of the load, and about 90 s in overload.** After 50 s on the quarter, 22 of 24 nodes had finished. The one
-   that I sampled was prefetching document tables, which two generations no longer leave in the page cache. I wrongly blamed the queue of merges, which
-   this binary's gate did not use. Later versions do use it, and have not run at this size.
-4. **A dropped generation's disk is freed late.** Its files stay mapped until a garbage collection finds them unreferenced: 30 s to over 2 minutes on six nodes.
-   A create 11 s after a drop failed with `insufficient_disk`. On `large` I forced collections through pprof.
-5. **A closed-loop loader runs at the pace of the slowest node.** The load fell from 540 to under 300 MB/s while one machine lost half of its cycles and the
-   mean machine was 58% idle. Replicas do not move away from a slow node.
-6. **`cluster --check` passes before a replaced node has its indexes.** A gate right after it failed `built` on that node, correctly.
-7. **The audit and the check are slow:** 196 and 254 s for the quarter, and 143 and 357 s for `large`, whose audit read back 2.0 million documents. A second
-   check of the same histories counted 1,803 more of the 33.9 million occasions for `no_lost_write`; I did not find out why.
+Its faults were a destroyed node and a cut zone during a build, a rollback during another cut (2.1 s), a node replaced with an empty disk (complete within 3 minutes), and power loss with 1.5 million documents.
+Its lag rose to 124 s after the scan and then stayed between 8 and 17 s. A dropped generation's disk was freed up to 2 minutes late, and `cluster --check` passed before a replaced node had its indexes. I had wrongly
+blamed its slow gate on the queue of merges, which that binary's gate did not use.

@@ -28,6 +28,12 @@ class Panel:
     is_logarithmic: bool = False
 
 
+def get_degraded_percent(second: dict[str, Any]) -> float:
+    """A request that was dropped unsent is degraded but has no latency, so the result is an upper bound."""
+    timed_count = sum(second[kind]["count"] for kind in ("queries", "edits", "revocations"))
+    return float(min(100, 100 * second["degraded_count"] / max(1, timed_count)))
+
+
 def build_panels(result: dict[str, Any]) -> list[Panel]:
     seconds = result["report"]["seconds"]
 
@@ -40,17 +46,14 @@ def build_panels(result: dict[str, Any]) -> list[Panel]:
         time = sample["time_ns"] / 1e9
         if sample["state"] in ("ready", "active"):
             lags.setdefault(sample["name"], []).append((time, sample["lag_seconds"]))
-        elif sample["bytes_total"] > 0:
+        elif sample["bytes_done"] > 0:
             progress.setdefault(sample["name"], []).append((time, 100 * sample["bytes_done"] / sample["bytes_total"]))
     latencies = {
         "query p50": select_latency("queries", "p50_ns"),
         "query p99": select_latency("queries", "p99_ns"),
         "permission change p99": select_latency("revocations", "p99_ns"),
     }
-    shares = [
-        (s["start_ns"] / 1e9, 100 * s["degraded_count"] / max(1, s["queries"]["count"] + s["edits"]["count"] + s["revocations"]["count"]))
-        for s in seconds
-    ]
+    shares = [(s["start_ns"] / 1e9, get_degraded_percent(s)) for s in seconds]
     return [
         Panel("Latency in each second, ms", latencies, minimum=1, is_logarithmic=True),
         Panel("Stale, refused or failed, %", {"all requests": shares}, minimum=0.01, is_logarithmic=True),
