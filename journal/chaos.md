@@ -112,3 +112,16 @@ recovery had completed. Its history has no violation. Its steps kept ending, but
 The machine was saturated: the median query took 787 ms, the hypervisor stole a sixth of the busy CPU time, and the four runs beside it
 took 159 to 241 s. One diagnostic run of the same seed and commit on the shared machine took 74 s. So the probable cause is five runs on
 8 cores, where the documentation asks for two cores a run. The limit stays, and the seed is among the regressions.
+
+### After the new transport, read barrier, search protocol and segment format
+
+With at most one run for every two cores, except for seeds 8077 to 8088, which had two runs on three cores. Seeds 8001 to 8040 shared their
+machines with the promise check. No run failed, and none had a violation.
+
+| Commit | Seeds | Machine | Kinds | Faults | Checks | Median run |
+| --- | --- | --- | --- | --- | --- | --- |
+| 908de09 | 8001 to 8040 | 8-core virtual machines | All | 576 | 5,633,814 | 40 s |
+| 035a5e5 | 8041 to 8076 | The same | All | 547 | 4,919,470 | 41 s |
+| 035a5e5 and 0e5efc4 | The 36 regression seeds | The same | As listed | | | |
+| 77810d9, which pads the log | 8077 to 8088 | Shared | 9: kills, reboots, old and full disks, `corrupt_log` | 192 | 1,892,446 | 62 s |
+| 071c85e | 8101 to 8140 | Shared, the last 24 on tmpfs | All | 603 | 5,803,194 | 44 s |

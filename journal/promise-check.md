@@ -67,9 +67,10 @@ The checker fails on 14 more doctored records. Temporary mutants of 908de09 were
 | No read barrier | 761, in 15 rows |
 | A threshold that proves too high is not corrected | 4 in `ranked-wide` and `ranked-deep` |
 | The router drops other partitions' hits that tie with the threshold | 239 in `ranked-wide` and `ranked-deep` |
+| On 0e5efc4, whose first round is parallel: its barriers serve the scoring round however new the memberships are | 3 in `racing`, 2 of them such hits |
 | Replicas get a threshold that is too high by one part in a million | **None.** A replica may return hits below the threshold, so this probably changes no answer. |
 
-The rows with 3 and 4 violations show that one run could miss such a defect. All mutants passed at the first attempt: they were selected by the
+The rows with 3 or 4 violations show that one run could miss such a defect. All mutants passed at the first attempt: they were selected by the
 executable's name, and `genswitch up` runs a copy under another name.
 
 ## Runs
@@ -87,6 +88,17 @@ On a shared, saturated machine. One answer yields several checks.
 | 8f99b02 | Conformance | 1,529 | 3: finding 3 |
 | f921118 | Seeds 1, 2 and 13 | 1,371,430 | 0. Seed 13 recovered only because its timing differed; finding 1 stands. |
 | f921118 | Conformance | 1,529 | 0 |
+
+The runs above are of the profile `mixed`. Those below ran on 8-core virtual machines, except where the 32-core machine is named.
+None had a violation, not even under `timing:`.
+
+| Commit | Run | Checks |
+| --- | --- | --- |
+| 908de09 | Conformance, and `mixed` with seeds 101 to 104 | 1,590,820 |
+| 908de09 | `fanout` without the unique terms, seeds 100 (32-core machine) to 104 | 3,124,502 |
+| 859ff18 | `fanout`, seeds 105 to 108 | 2,527,649 |
+| 0e5efc4 | Both profiles, seeds 109 to 114 | 6,437,327 |
+| 071c85e | Conformance, and both profiles with seed 115, on the 32-core machine | 899,819 |
 
 ## Findings
 
