@@ -125,3 +125,15 @@ machines with the promise check. No run failed, and none had a violation.
 | 035a5e5 and 0e5efc4 | The 36 regression seeds | The same | As listed | | | |
 | 77810d9, which pads the log | 8077 to 8088 | Shared | 9: kills, reboots, old and full disks, `corrupt_log` | 192 | 1,892,446 | 62 s |
 | 071c85e | 8101 to 8140 | Shared, the last 24 on tmpfs | All | 603 | 5,803,194 | 44 s |
+
+### Acceptance, on 396ed31
+
+On 26 cores of the 32-core machine, 13 runs at a time, which saturated them.
+
+| Seeds | Kinds | Faults | Checks | Failed runs | Violations | Median run |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9001 to 9100 | All 33, and erasures | 1,575 | 15,428,795 | 0 | 0 | 56 s |
+| The 36 regression seeds | As listed | | | 0 | 0 | |
+
+Of the 100 runs, 83 had a split, 75 a step that adds, drains or replaces a node, and 62 both. The longest took 102 s. Every rule was exercised,
+`rollback_time` least, with 159 checks.

@@ -100,6 +100,26 @@ None had a violation, not even under `timing:`.
 | 0e5efc4 | Both profiles, seeds 109 to 114 | 6,437,327 |
 | 071c85e | Conformance, and both profiles with seed 115, on the 32-core machine | 899,819 |
 
+### Acceptance, on 396ed31
+
+On the 32-core machine, which chaos runs saturated meanwhile. No answer was wrong, and no `timing:` row had a violation.
+
+| Run | Checks | Violations |
+| --- | --- | --- |
+| Conformance | 1,529 | 0 |
+| `mixed`, seeds 201 to 206 | 2,610,275 | 0 |
+| `fanout`, seeds 201, 202 and 204 to 206 | 2,999,490 | 0 |
+| `fanout`, seed 203 | 339,597 | **2:** "no process exits by itself" and "run completes" |
+
+**Seed 203 failed, most probably because of the way it was started.** Two nodes that `old_disk_majority` had paused with SIGSTOP vanished without
+a line in their logs, so the cluster could not recover. The check ran in the background, and the shell that had started it ended within about a second of that pause.
+The same happens without genswitch: of two `sleep` processes under a background script, the stopped one died of SIGHUP when the shell ended and the
+running one lived. In the foreground both lived. The nodes' own exit signals were not recorded, so the cause is inferred. One diagnostic run of the
+same seed and binary, with the shell kept open, passed 599,326 checks; it does not replace the failed run. Neither the server nor the check was changed for it.
+
+**The checker crashed on the record of `mixed` seed 201.** It divided by zero when it scored a hit with the statistics of a possible state in which no
+title has a term. Such a state now explains no score, which can only reject more. The same record was checked again, and is in the table.
+
 ## Findings
 
 1. **One corrupt byte and a reboot of all nodes stop the cluster until an operator runs `recover`.** In seed 13 a text file's corruption

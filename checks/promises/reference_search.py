@@ -92,7 +92,8 @@ class FieldStatistics:
     def __init__(self, query: Query, fields: list[Terms]) -> None:
         self.uses_tfidf = query.generation == "g1"
         self.field_count = len(fields)
-        self.average_length = sum(map(len, fields)) / max(1, len(fields))
+        # A state without terms in this field cannot explain a hit that has some, so its score equals nothing.
+        self.average_length = sum(map(len, fields)) / max(1, len(fields)) or math.nan
         self.frequencies = {term: sum(term in terms for terms in fields) for term in query.scored_terms}
 
     def sum_weights(self, terms: Terms) -> float:
