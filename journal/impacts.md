@@ -83,3 +83,6 @@ Words, `and` and `or` now grow slowly within a partition. Phrases and paragraphs
 A phrase with few matches checks positions in every document that has all its words: 1,300 of 60,000 on average. A paragraph evaluates
 1,900 documents, because the sum of each term's best chunk bounds the best chunk of a long document poorly. Both need more in the index, such as
 postings of word pairs, or a mask of chunks for each posting. Each would add about a tenth to the index and slow the rebuild; neither was built.
+
+For a paragraph on a million short documents, the time is in accumulating postings. Probing lists up to 0.45, 0.6, 0.75 and 0.9 of the threshold gave 98, 104, 108 and 96
+queries per CPU-second, so the share stays at 0.6.
