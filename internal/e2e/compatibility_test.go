@@ -44,15 +44,15 @@ func startSingleNode(t *testing.T, directory string) *fixture {
 	return f
 }
 
+// The archives share their ports, so they run one after another.
 func TestDataDirectoriesOfEarlierVersionsOpen(t *testing.T) {
-	t.Parallel()
+	testcluster.RunInParallel(t)
 	paths, err := filepath.Glob(filepath.Join(archiveDirectory, "*.zip"))
 	if err != nil || len(paths) == 0 {
 		t.Fatalf("%s has no archive: %v", archiveDirectory, err)
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			testcluster.RunInParallel(t)
 			directory := testcluster.CreateDirectory(t)
 			archive, err := zip.OpenReader(path)
 			requireNoError(t, err)
