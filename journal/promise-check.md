@@ -119,6 +119,7 @@ same seed and binary, with the shell kept open, passed 599,326 checks; it does n
 
 **The checker crashed on the record of `mixed` seed 201.** It divided by zero when it scored a hit with the statistics of a possible state in which no
 title has a term. Such a state now explains no score, which can only reject more. The same record was checked again, and is in the table.
+A review of that fix found that `max` could drop the NaN of a later chunk, which the fix now keeps. That record was not checked a third time.
 
 ## Findings
 

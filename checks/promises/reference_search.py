@@ -83,8 +83,10 @@ class Query:
         chunks = FieldStatistics(
             self, [chunk for item in documents.values() for chunk in cut_chunks(self.generation, item["body"])])
         title_boost = 1 if self.generation == "g1" else 2
+        # The key makes max return NaN if any chunk has it.
         return {document_id: title_boost * titles.sum_weights(analyze_text(self.generation, content["title"]))
-                + max(map(chunks.sum_weights, cut_chunks(self.generation, content["body"])), default=0)
+                + max(map(chunks.sum_weights, cut_chunks(self.generation, content["body"])), default=0,
+                      key=lambda weight: (math.isnan(weight), weight))
                 for document_id, content in (scored or documents).items() if self.matches_document(content)}
 
 
