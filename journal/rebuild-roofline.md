@@ -28,6 +28,27 @@ the gate and the tail of the build. Reaching 25 needs a cheaper [request path](r
 | d5da79a | [Units built once and copied](who-builds.md), in [idle-priority workers](build-priority.md) | 6.36 (66 s) |
 | 8f99b02 | The cheaper gate, request path and analysis | 8.88 (47.5 s), with a guard broken in the gate |
 | 3d2641d | [A gate that leaves cores to requests](build-priority.md#the-gate) | 9.63 and 12.57 with every guard kept; 3.91 on a contended host |
+| 4c853a1 | [Impacts](impacts.md), [cheaper messages](messaging.md) and a cheaper gate | 17.7, 16.0 and 19.2; only the second kept every guard |
+
+## Stalls of writes
+
+**Unsolved.** Since the build takes 22 to 26 s, writes stall in it. Revocation p99 is 0.7 to 1.8 s where it was 25 ms, and up to 1.5% of the requests are refused. Query p99 stays
+under 75 ms. All runs are `standard` on 32-core machines, and none had a violation.
+
+| Machine | Commit | Create to cutover, s | Revocation p99, ms |
+| --- | --- | --- | --- |
+| A, with a warm-up of 15 s | 035a5e5 | 24 | 34 |
+| B | 4c853a1 | 24; 26; 22 | 1,395; 704; 1,319 |
+| C | 67d60c0 | 43 on a contended host; 24; 25 | 70; 1,182; 1,462 |
+| C, alternating with the row above | The same without the log's padding | 26; 25; 26 | 1,157; 1,787; 1,829 |
+| D, 1.2 million documents | 0860936's server | 29 | 63 |
+
+I first blamed the padding of the log, the only change to the write path between the first two rows. The fourth row rules it out. The contended run had no stall, but broke the
+query guard with 167 ms.
+
+The stalls appear only when the build writes about 550 MB/s or more, so the likely cause is that the disk, or its host's cache, then delays the log's fsyncs. The pacer cannot prevent that:
+it needs 100 finished waits for a verdict, and a stalled request reports only afterward. This is not confirmed. My probe of fsync latency waited for a line that the benchmark does not print, and so ran after each job.
+The next steps are to record the log's fsync times during a build, and to let the pacer see an fsync that is still running.
 
 ## Changes to the worker
 
