@@ -140,6 +140,8 @@ func (e *evaluator) addAllTerms(threshold float64) {
 			break
 		}
 		e.loadTerm(term)
+		// A term that a phrase has loaded leaves the rows of computeScores in the prefetcher.
+		e.prefetcher.LoadAll()
 		kept := e.remaining[:0]
 		for _, next := range e.remaining {
 			if occurrences := &next.occurrences[term.index]; occurrences.Positions.Count != 0 {
@@ -153,7 +155,6 @@ func (e *evaluator) addAllTerms(threshold float64) {
 		}
 		e.remaining = kept
 	}
-	e.prefetcher.LoadAll()
 }
 
 func (e *evaluator) addTerm(next *evaluation, term *termScorer, occurrences *segment.Occurrences) {

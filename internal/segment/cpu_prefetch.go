@@ -69,7 +69,7 @@ func (m *Impacts) AddChunks(p *Prefetcher, start, end uint32) {
 	if c.impacts == nil {
 		return
 	}
-	if p.addShare(c, m.Chunks, start, end); !m.IsDense && c.blockCount > 1 {
+	if p.addShare(c, m.Chunks, start, end); !m.IsDense {
 		tableSize := c.blockCount * skipEntrySize
 		p.addShare(c, c.data[:tableSize], start, end)
 		p.addShare(c, c.data[tableSize:c.getSkipField(0, skipPositionOffset)>>3], start, end)

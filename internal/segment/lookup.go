@@ -11,6 +11,9 @@ const NoTerm Term = math.MaxUint32
 // lookupBatchSize exceeds the number of cache misses that a core can have outstanding.
 const lookupBatchSize = 32
 
+// twoLineSpan bytes cover the cache line of their start and the next one.
+const twoLineSpan = cacheLineSize + 1
+
 // pendingLookup is one term in one segment. The blocks from first to first+count remain.
 type pendingLookup struct {
 	segment      *Segment
@@ -22,9 +25,8 @@ type pendingLookup struct {
 // TermFinder looks up many terms at once. A lookup is a chain of cache misses, so it takes each step
 // for a whole batch before the next one, and the misses of different lookups overlap.
 type TermFinder struct {
-	batch []pendingLookup
-	// loadedBits keeps the compiler from removing loads whose purpose is to fill the cache.
-	loadedBits byte
+	batch      []pendingLookup
+	prefetcher Prefetcher
 }
 
 // FindTerms appends the location of each term in the first segment, then in the second, and so on.
@@ -56,24 +58,21 @@ func (f *TermFinder) finishBatch(locations []Term) []Term {
 	for i := range f.batch {
 		if next := &f.batch[i]; next.count > 0 {
 			d := &next.segment.dictionary
-			f.loadedBits |= loadLines(d.entries, int(getUint32(d.blockOffsets, next.first)))
+			f.prefetcher.addRange(d.entries, int(getUint32(d.blockOffsets, next.first)), twoLineSpan)
 		}
 	}
+	f.prefetcher.LoadAll()
 	for i := range f.batch {
 		next := &f.batch[i]
 		locations = append(locations, next.segment.dictionary.findTerm(next.term, next.first))
 	}
 	for i, location := range locations[len(locations)-len(f.batch):] {
 		if location != NoTerm {
-			f.loadedBits |= loadLines(f.batch[i].segment.postings, int(location))
+			f.prefetcher.addRange(f.batch[i].segment.postings, int(location), twoLineSpan)
 		}
 	}
+	f.prefetcher.LoadAll()
 	clear(f.batch)
 	f.batch = f.batch[:0]
 	return locations
-}
-
-// loadLines brings the cache line of data[offset] and the next one into the CPU cache.
-func loadLines(data []byte, offset int) byte {
-	return data[offset] | data[min(offset+cacheLineSize, len(data)-1)]
 }
