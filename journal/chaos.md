@@ -56,7 +56,7 @@ reference, where 58 are usual; why none of them differed is not known. Each defe
 | Five times the traffic for `mix-generations` | Kept: 146 to 171 violations in each of 8 runs. |
 | Five power cuts in place of two | Rejected: 4 of 8 runs had not ended after 110 s. The cause was not traced. |
 | The traffic ends before the second cut | Kept: 6 to 159 lost writes in each of 12 runs. A later run of the whole suite still found none. |
-| The defect itself never syncs a batch. It used to sync once a second, so a cut right after a sync could lose nothing. That run's record was not kept, so this cause is inferred. | Kept, with the test unchanged: 2 to 295 lost writes in each of 28 runs. Three of them took 60 s longer, for a reason that was not traced. |
+| The defect itself never syncs a batch. It used to sync once a second, so a cut right after a sync could lose nothing. That run's record was not kept, so this cause is inferred. | Reverted. Alone it lost 2 to 295 writes in each of 28 runs, of which three took 60 s longer. One of three runs of the whole suite then hung until the limit of 240 s. That was not traced. **The test of this defect is still unreliable.** |
 
 | Seeds | Problem | Change |
 | --- | --- | --- |

@@ -44,7 +44,7 @@ func readFromLaggingReplica(j *injection) error {
 	}, func() error { return waitForWrites(400)(j) })
 }
 
-// cutPowerTwice loses unsynced writes even if one of the power losses directly follows their writeback.
+// cutPowerTwice loses unsynced writes even if one of the power losses directly follows a sync.
 // The traffic ends before the second, so that no later edit overwrites what it loses.
 func cutPowerTwice(j *injection) error {
 	return runInOrder(

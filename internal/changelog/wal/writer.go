@@ -36,6 +36,7 @@ type segmentWriter struct {
 	position     Position // Includes buffered bytes.
 	syncedLength int64
 	paddedLength int64
+	lastSyncTime time.Time
 	chargedBytes int64
 	header       [recordHeaderBytes]byte
 	// buffer receives a copy of every payload, because vfs.File.Write may modify its argument.
@@ -87,7 +88,7 @@ func (w *segmentWriter) syncFile() error {
 	if w.flushBuffer(); w.err == nil && w.syncedLength < w.position.Length {
 		w.padFile()
 		w.err = w.file.SyncData()
-		w.syncedLength = w.position.Length
+		w.syncedLength, w.lastSyncTime = w.position.Length, time.Now()
 	}
 	return w.err
 }
@@ -172,7 +173,7 @@ func (l *Log) writeBatch(batch []appendRequest) error {
 }
 
 func (l *Log) syncBatch() error {
-	if fault.IsPlanted(fault.AcknowledgeBeforeSync) {
+	if fault.IsPlanted(fault.AcknowledgeBeforeSync) && time.Since(l.writer.lastSyncTime) < time.Second {
 		l.writer.flushBuffer()
 		return l.writer.err
 	}
