@@ -21,7 +21,7 @@ documents, and each name cost a map entry, a string header and an allocation.
 
 Views are still immutable, and a write still copies one path of pages.
 
-`go test ./internal/catalog -bench .`, old and new alternately, three times each, on an 8-core virtual machine whose timings vary widely:
+`go test ./internal/node/replica/catalog -bench .`, old and new alternately, three times each, on an 8-core virtual machine whose timings vary widely:
 
 | 100,000 documents in | Heap before | Heap now | Apply before | Apply now |
 | --- | --- | --- | --- | --- |

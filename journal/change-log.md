@@ -7,7 +7,7 @@ memory and disk. etcd-io/raft supplies the protocol, but no storage, transport o
 
 ## Measurements
 
-`go test ./internal/changelog -run '^$' -bench . -count 3`. Three nodes in one process, gRPC over in-memory pipes, three logs
+`go test ./internal/node/changelog -run '^$' -bench . -count 3`. Three nodes in one process, gRPC over in-memory pipes, three logs
 on one virtual disk, a trivial state machine. The 32-core AMD EPYC machine was shared, at a load average of 33 to 40.
 Ranges cover three runs.
 

@@ -23,8 +23,8 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 
 ## Bugs found
 
-`internal/chaos/regression_test.go` lists these seeds, with the length of the table of kinds that reproduces their schedules:
-`go test ./internal/chaos -run Regression -regressions`. The focused tests always run.
+`internal/testing/chaos/regression_test.go` lists these seeds, with the length of the table of kinds that reproduces their schedules:
+`go test ./internal/testing/chaos -run Regression -regressions`. The focused tests always run.
 
 | Seeds | Symptom | Cause | Fix | Focused test |
 | --- | --- | --- | --- | --- |

@@ -16,7 +16,7 @@ while it writes its manifest.
 
 ## Measurements
 
-`go test ./internal/store -run xxx -bench Store -benchtime 1x -cpu 4 -corpus-seed N` loads synthetic documents in
+`go test ./internal/node/replica/store -run xxx -bench Store -benchtime 1x -cpu 4 -corpus-seed N` loads synthetic documents in
 batches of 100, reads them, makes as many Zipf-distributed single edits as there are documents, and reads again.
 Costs are CPU time of the process, compaction and collection included. Write amplification is bytes written to disk over
 compressed text bytes. The machine (32 vCPUs, AMD EPYC, ext4) was shared, with a load average of 130 to 320, so **CPU

@@ -41,7 +41,7 @@ them, it detected the defect in 3 of 3 runs. I did not measure the two changes s
 
 ## Cost
 
-`go test ./internal/e2e` took 126 s on 2 cores (`taskset`), one test at a time, on a shared 32-core machine
+`go test ./internal/testing/e2e` took 126 s on 2 cores (`taskset`), one test at a time, on a shared 32-core machine
 with a load average above 60.
 
 With all features, `go test ./...` passed in 13.5 minutes on 2 cores of that machine, which other work also used. The slowest packages were

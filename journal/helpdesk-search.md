@@ -15,7 +15,7 @@ The engine prunes by score bounds. A total and an order by attribute need every 
 
 All three features use a second evaluator, which builds a bitmap of matches for each segment. An ordinary query pays one branch.
 
-`go test ./internal/search -run xxx -bench Exhaustive`, 60 Zipf words a document, one segment, no permission check:
+`go test ./internal/engine/search -run xxx -bench Exhaustive`, 60 Zipf words a document, one segment, no permission check:
 
 | Query | 1,000 documents | 100,000 documents |
 | --- | --- | --- |
@@ -39,7 +39,7 @@ A total cannot use the fallback of a query whose user's memberships keep changin
 Offsets refer to the source, so `analyze` and `explain` need no second copy of the text. A snippet parses the body from its start up to the
 match, since an excerpt may begin inside a script. Storing the visible text would avoid that, but texts are shared by all generations.
 
-`go test ./internal/analysis -run xxx -bench AnalyzeHTML`, three elements in every 120 bytes:
+`go test ./internal/engine/analysis -run xxx -bench AnalyzeHTML`, three elements in every 120 bytes:
 
 | Body | Without `strip_html` | With it |
 | --- | --- | --- |
@@ -55,7 +55,7 @@ That gap of ten times remains. In a profile of the large body, the HTML tokenize
 - The first plan erased the home partition first, so that the feed would show the erasure at once. That removes memberships while documents
   remain elsewhere, and a user denied through a group could then read them. Home goes last.
 - Registers are deleted one by one and not by range: hashes can collide, their positions are scattered, and running queries still need the texts.
-  `go test ./internal/store -run xxx -bench EraseOrg` (store only, in memory): 0.5 ms for 100 documents, 210 ms for 100,000. The partition
+  `go test ./internal/node/replica/store -run xxx -bench EraseOrg` (store only, in memory): 0.5 ms for 100 documents, 210 ms for 100,000. The partition
   applies nothing else meanwhile; by extrapolation, about 1 s at the split limit of 500,000.
 
 ## Repair

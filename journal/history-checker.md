@@ -38,7 +38,7 @@ the documents were unchanging, and does not trust the workload's schedule, since
 
 ## Cost
 
-`go test ./internal/history -run '^$' -bench StandardProfile` checks a load of 1.5 million documents and five minutes of traffic,
+`go test ./internal/testing/history -run '^$' -bench StandardProfile` checks a load of 1.5 million documents and five minutes of traffic,
 without reference comparisons. The file is 169 MB. CPU time and peak memory include writing that file.
 
 | Version | Check | CPU | Peak memory |

@@ -12,7 +12,7 @@ So the cost of a query is the number of times that it waits for memory alone.
 Figures are from a shared 32-vCPU AMD EPYC guest at a load average of 45 to 70, where one core could be twice as slow as another. The figures of
 one comparison ran at the same time, once. Those marked *rotated* also changed cores twice a second, which makes differences of 3% repeatable.
 
-    go test ./internal/search -run '^$' -bench 'LargeOrg|Million' -cpu 1
+    go test ./internal/engine/search -run '^$' -bench 'LargeOrg|Million' -cpu 1
     go run ./benchmarks/peers query-engine genswitch --documents 1000000 --orgs 1 --mean-bytes 300 --queries 1000
 
 ## Design

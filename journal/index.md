@@ -7,7 +7,7 @@ Figures are for one thread on the real-text corpus (341 MB, 200 organizations) w
 AMD EPYC guest whose load average was 20 to 300. Identical runs differed by up to 75%, so alternatives ran at the same time
 where the text says so.
 
-    go test ./internal/search -run '^$' -bench . -cpu 1 -corpus FILE
+    go test ./internal/engine/search -run '^$' -bench . -cpu 1 -corpus FILE
 
 ## Postings per document or per chunk
 

@@ -26,7 +26,7 @@ them. That was wrong for 96 machines, where the log that I added shows up to 96 
 
 ## The gate
 
-`BenchmarkAudit` in `internal/replica`: 300,000 short documents, two generations, one core of a busy machine. The parts are from its profile.
+`BenchmarkAudit` in `internal/node/replica`: 300,000 short documents, two generations, one core of a busy machine. The parts are from its profile.
 
 | Part, ns a document | Before | After | Change |
 | --- | --- | --- | --- |

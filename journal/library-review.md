@@ -102,7 +102,7 @@ A model that had written none of the code read `changelog`, `wal`, `store`, `tex
 | --- | --- | --- |
 | etcd-io/raft 3.7.0 | `raft.go`, `rawnode.go`, `log.go`, `log_unstable.go` and `read_only.go`, nearly in full | With asynchronous writes, responses wait for all earlier appends, and only durable entries are applied. Entries and the commit index are one atomic append, so a restarted follower knows every membership change but the last to be committed. A snapshot counts as applied once its file is durable, and later entries queue behind its restore. `pendingReadIndexMessages` outlive a term, but are then answered with a new commit index and a new round. |
 | Pebble 2.1.7 | `applyInternal`, `commitWrite`, `makeRoomForWrite`, the write stall, `AsyncFlush`, `flush1` and `Close` | A flush takes a prefix of one queue, which holds memtables and large batches in commit order, and `DisableWAL` changes only log numbers. A large batch loses its data at commit, and nothing reads a batch afterwards. |
-| gRPC 1.86.0 | Windows, keepalives, `TCP_USER_TIMEOUT`, status trailers and header limits in `internal/transport` | Fixed windows are intended, and one stalled stream does not stall its connection. The announced limit of 8 KiB on headers is off; long errors, such as the gate's, travel in messages. |
+| gRPC 1.86.0 | Windows, keepalives, `TCP_USER_TIMEOUT`, status trailers and header limits in `internal/cluster/transport` | Fixed windows are intended, and one stalled stream does not stall its connection. The announced limit of 8 KiB on headers is off; long errors, such as the gate's, travel in messages. |
 
 | Mismatch | Effect | Fix | Test |
 | --- | --- | --- | --- |

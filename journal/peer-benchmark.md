@@ -6,7 +6,7 @@ single runs. "Idle" means an otherwise idle 32-core AMD EPYC machine, on which t
 ## One load generator
 
 A second generator for OpenSearch would have drifted from the first. Instead a gateway gives OpenSearch genswitch's HTTP API, and
-`internal/bench` drives both. The gateway also plays the application's database (memberships, versions, whole documents for an ACL
+`internal/testing/bench` drives both. The gateway also plays the application's database (memberships, versions, whole documents for an ACL
 change), free of charge. Evidence that both sides answer the same questions: 6.93 mean hits against 6.86 to 6.91 through the
 clusters, and identical means to three decimals in the engine comparison.
 

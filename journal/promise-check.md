@@ -139,7 +139,7 @@ A review of that fix found that `max` could drop the NaN of a later chunk, which
 
 ## Review of changes to the chaos tests
 
-Done last, from the history of `internal/chaos` only.
+Done last, from the history of `internal/testing/chaos` only.
 
 | Change | Verdict |
 | --- | --- |

@@ -3,7 +3,7 @@
 ## Problem
 
 Fault tests sample interleavings. The safety argument for a query that spans partitions has several cooperating mechanisms, and a
-wrong argument could need an interleaving that no run hits. `internal/model` searches all interleavings of a small instance, and
+wrong argument could need an interleaving that no run hits. `internal/testing/model` searches all interleavings of a small instance, and
 removes each mechanism in turn to show that the search can fail.
 
 It is a Go test and not a Spin model, so `go test ./...` runs it with no other tool. It models the design and shares no code with the
@@ -37,7 +37,7 @@ states the controller and both queries have finished.
 | The wait for every partition | The old generation after an acknowledged cutover | 13 | 217,710 |
 | One route for the organization | Two generations in one answer | 13 | 104,690 |
 
-`go test -v ./internal/model` prints each trace.
+`go test -v ./internal/testing/model` prints each trace.
 
 ## What it shows, and what it does not
 

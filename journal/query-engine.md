@@ -6,8 +6,8 @@ organizations of up to 255,000 documents, it was the largest cost of serving. [S
 Unless a section says otherwise, figures are CPU time of one thread on a shared 32-vCPU AMD EPYC guest, at a load average of 50 to 150.
 Identical runs differed by up to 50%, and there were no hardware counters. A pair of figures in one cell ran at the same time, once.
 
-    go test ./internal/search -run '^$' -bench LargeOrg -cpu 1    # 60,000 documents, 41 segments, the live load's queries and ACLs
-    go test ./internal/search -run '^$' -bench Search -cpu 1 -corpus FILE
+    go test ./internal/engine/search -run '^$' -bench LargeOrg -cpu 1    # 60,000 documents, 41 segments, the live load's queries and ACLs
+    go test ./internal/engine/search -run '^$' -bench Search -cpu 1 -corpus FILE
 
 ## What changed
 

@@ -40,7 +40,7 @@ instead of answering stale.
 The store has no write-ahead log of its own, so the split flushes it before the child's group exists. Otherwise a crash could leave a
 child log without its base state. The flush overlaps the work in memory.
 
-I guessed 100 to 200 ms for a partition of 500,000 documents. `BenchmarkSplit` in `internal/replica` gave 276 and 383 ms on a shared
+I guessed 100 to 200 ms for a partition of 500,000 documents. `BenchmarkSplit` in `internal/node/replica` gave 276 and 383 ms on a shared
 machine, and 611 to 894 ms after the catalog was packed (at another load, so the two are not a controlled comparison). The flush never
 showed: the work in memory always outlasted it. In the growth run below, one split took 0.6 to 1.6 s, and up to 2.8 s when siblings
 reached the limit together: a node-wide mutex applied them one after another. That mutex now covers only the store's batch, the

@@ -14,7 +14,7 @@ changed: a test runs eleven violations against both forms of the same history. T
 
 The check needs each hit's title hash, so the corpus gained `GetTitle`. A body is generated only for a GET or the feed.
 
-`go test ./internal/history -bench Check -benchtime 1x` (5 minutes of 1,800 queries and 850 edits a second; 8-core virtual machine):
+`go test ./internal/testing/history -bench Check -benchtime 1x` (5 minutes of 1,800 queries and 850 edits a second; 8-core virtual machine):
 
 | Documents | Check | File | Peak heap, with the writing of the file |
 | --- | --- | --- | --- |

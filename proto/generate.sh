@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Regenerates internal/pb from proto/*.proto. Requires protoc (Debian: protobuf-compiler).
+# Regenerates internal/base/pb from proto/*.proto. Requires protoc (Debian: protobuf-compiler).
 set -euo pipefail
 cd "$(dirname "$0")/.."
 module=$(go list -m)

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/benchmarks/peers/opensearch"
-	"github.com/genswitch/genswitch/internal/bench"
+	"github.com/genswitch/genswitch/internal/testing/bench"
 )
 
 // clusterRun is one side of a clusterComparison, with the values of its flags.

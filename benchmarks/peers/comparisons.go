@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/benchmarks/peers/opensearch"
-	"github.com/genswitch/genswitch/internal/bench"
-	"github.com/genswitch/genswitch/internal/history"
+	"github.com/genswitch/genswitch/internal/testing/bench"
+	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
 type measureFunc func(context.Context, bench.Config) (figures string, report *history.Report, err error)

@@ -19,7 +19,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/analysis"
-	"github.com/genswitch/genswitch/internal/search"
-	"github.com/genswitch/genswitch/internal/segment"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 const (

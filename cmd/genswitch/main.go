@@ -7,8 +7,8 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/genswitch/genswitch/internal/builder"
 	"github.com/genswitch/genswitch/internal/cli"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 )
 
 func main() {

@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 // analysisColumn is the result of one scheme.

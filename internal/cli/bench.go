@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/bench"
-	"github.com/genswitch/genswitch/internal/corpus"
-	"github.com/genswitch/genswitch/internal/history"
+	"github.com/genswitch/genswitch/internal/testing/bench"
+	"github.com/genswitch/genswitch/internal/testing/corpus"
+	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
 func newBenchCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/workload"
+	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
 func newBenchGeneratorCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/bench"
-	"github.com/genswitch/genswitch/internal/workload"
+	"github.com/genswitch/genswitch/internal/testing/bench"
+	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
 func newBenchGrowCommand() *cobra.Command {

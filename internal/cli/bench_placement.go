@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/bench"
+	"github.com/genswitch/genswitch/internal/testing/bench"
 )
 
 func newBenchResizeCommand() *cobra.Command {

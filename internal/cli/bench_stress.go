@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/bench"
+	"github.com/genswitch/genswitch/internal/testing/bench"
 )
 
 func newBenchOverloadCommand() *cobra.Command {

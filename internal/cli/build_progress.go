@@ -11,7 +11,7 @@ import (
 	"golang.org/x/term"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
 const (

@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/chaos"
-	"github.com/genswitch/genswitch/internal/fault"
-	"github.com/genswitch/genswitch/internal/localcluster"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/chaos"
 )
 
 func newChaosCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/history"
+	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
 func newCheckCommand() *cobra.Command {

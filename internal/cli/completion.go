@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 const completionTimeout = 2 * time.Second

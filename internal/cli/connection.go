@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/localcluster"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
 const (

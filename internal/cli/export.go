@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/transfer"
+	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
 const (

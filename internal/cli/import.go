@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/htmlindex"
 
-	"github.com/genswitch/genswitch/internal/transfer"
+	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
 type importFlags struct {

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/internal/node"
-	"github.com/genswitch/genswitch/internal/replica"
+	"github.com/genswitch/genswitch/internal/node/replica"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // partitioningFlags are the flags that init and up share.

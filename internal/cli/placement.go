@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/control"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/control"
 )
 
 // minDeadNodeTimeout is longer than an election and a round of status calls.

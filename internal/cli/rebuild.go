@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
-	"github.com/genswitch/genswitch/internal/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 const gateRetryInterval = time.Second

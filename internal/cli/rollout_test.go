@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 func TestSchemeFormsAreEquivalent(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/rollout"
+	"github.com/genswitch/genswitch/internal/base/rollout"
 )
 
 // stageFlags select the organizations of a cutover.

@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.yaml.in/yaml/v3"
 
-	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 const schemeFlagUsage = "the scheme: a YAML or JSON `FILE`, a preset, - for standard input, or a JSON object"

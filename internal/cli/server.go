@@ -14,7 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 const diagnosticHeaderTimeout = 10 * time.Second

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/genswitch/genswitch/internal/localcluster"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
 const defaultBasePort = 7700

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/localcluster"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 func TestNodeRestartsAtNewAddress(t *testing.T) {

@@ -7,14 +7,14 @@ import (
 	"sync"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/changelog"
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/control"
-	"github.com/genswitch/genswitch/internal/ctxtime"
-	"github.com/genswitch/genswitch/internal/dispatch"
-	"github.com/genswitch/genswitch/internal/keyspace"
-	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/control"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/control"
-	"github.com/genswitch/genswitch/internal/ctxtime"
-	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/node/control"
 )
 
 const (

@@ -10,12 +10,12 @@ import (
 
 	"google.golang.org/grpc"
 
-	"github.com/genswitch/genswitch/internal/changelog"
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/control"
-	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/replica"
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/control"
+	"github.com/genswitch/genswitch/internal/node/replica"
 )
 
 // logSegmentCount is the number of files that Config.LogRetentionBytes is divided into.

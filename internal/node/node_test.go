@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 func TestOnlyOneOfConcurrentInitializationsCreatesCluster(t *testing.T) {

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/genswitch/genswitch/internal/control"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/control"
 )
 
 func TestMapIsStoredAsDeltaUntilMuchHasChanged(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/access"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/access"
 )
 
 // accessRule says which tokens may call an endpoint. The zero value admits none.

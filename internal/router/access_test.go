@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/access"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/access"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 // The callers of TestEveryEndpointDeclaresAccess. Its requests name the organization "org".

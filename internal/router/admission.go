@@ -6,7 +6,7 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/admission"
+	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
 // requestClass selects a limiter. Classes share no capacity, so none can exhaust another's.

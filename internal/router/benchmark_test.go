@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/corpus"
+	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
 
 // BenchmarkBulkLine compares the strict decoder with encoding/json, and with the whole cost of a line.

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"sync"
 
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 const (

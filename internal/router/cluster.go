@@ -6,7 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
 //go:embed openapi.json

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/localcluster"
-	"github.com/genswitch/genswitch/internal/testcluster"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }

@@ -4,8 +4,8 @@ import (
 	"context"
 	"net/http"
 
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 type drainJSON struct {

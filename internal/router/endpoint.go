@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
 // Limits of request bodies. Each has room for its largest valid content with every byte escaped.

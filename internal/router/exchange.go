@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/admission"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/admission"
 )
 
 const (

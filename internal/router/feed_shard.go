@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
 const maxShardCount = 1024

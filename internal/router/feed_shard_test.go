@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/genswitch/genswitch/internal/keyspace"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
 func TestShardsCoverEveryKeyOnce(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // feedModel is the compacted logs of the partitions, with skewed clocks and frequent equal

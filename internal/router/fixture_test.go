@@ -17,9 +17,9 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/keyspace"
-	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/grpc"
 
-	"github.com/genswitch/genswitch/internal/analysis"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/dispatch"
-	"github.com/genswitch/genswitch/internal/document"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 // tokenExpansion estimates the memory of the tokens of one byte of text, at worst.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 const certificateReloadInterval = 10 * time.Second

@@ -12,7 +12,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 // Nothing is bound here: the addresses are only parsed.

@@ -6,7 +6,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // mirroredPerSecond bounds the queries that a router repeats on standby generations.

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 func TestMirrorRepeatsFewQueriesOnReadyStandby(t *testing.T) {

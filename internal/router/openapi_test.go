@@ -11,8 +11,8 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/clustermap"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 type openAPIDescription struct {

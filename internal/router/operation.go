@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/document"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 const (

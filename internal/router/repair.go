@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 type repairJSON struct {

@@ -11,7 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/genswitch/genswitch/internal/apierror"
+	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
 const (

@@ -14,14 +14,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/genswitch/genswitch/internal/access"
-	"github.com/genswitch/genswitch/internal/admission"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/compare"
-	"github.com/genswitch/genswitch/internal/console"
-	"github.com/genswitch/genswitch/internal/dispatch"
-	"github.com/genswitch/genswitch/internal/transport"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/cluster/access"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/load/admission"
+	"github.com/genswitch/genswitch/internal/router/compare"
+	"github.com/genswitch/genswitch/internal/router/console"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
-	"github.com/genswitch/genswitch/internal/document"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 func TestInvalidRequestsReachNoNode(t *testing.T) {

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/clustermap"
-	"github.com/genswitch/genswitch/internal/ctxtime"
-	"github.com/genswitch/genswitch/internal/dispatch"
-	"github.com/genswitch/genswitch/internal/pb"
-	"github.com/genswitch/genswitch/internal/rollout"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/rollout"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 )
 
 const generationRetryDelay = 20 * time.Millisecond

@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/keyspace"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // searchModel is splitOrg with two documents in each partition, which members of one group read.

@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // Scores tie often, and some partitions hold most of the best hits, so that many estimates are too high.

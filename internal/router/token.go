@@ -10,10 +10,10 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
-	"github.com/genswitch/genswitch/internal/access"
-	"github.com/genswitch/genswitch/internal/apierror"
-	"github.com/genswitch/genswitch/internal/ctxtime"
-	"github.com/genswitch/genswitch/internal/pb"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/access"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/analysis"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
 const (

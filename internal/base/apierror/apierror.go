@@ -1,0 +1,90 @@
+// Package apierror defines the errors that cross process boundaries, with their stable codes.
+package apierror
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// Code classifies an Error. With any code except Unavailable, a write was not applied.
+type Code string
+
+// Codes that the HTTP API returns.
+const (
+	InvalidRequest     Code = "invalid_request"
+	TooLarge           Code = "too_large"
+	Unauthenticated    Code = "unauthenticated"
+	Forbidden          Code = "forbidden"
+	NotFound           Code = "not_found"
+	GenerationGone     Code = "generation_gone"
+	OrgErased          Code = "org_erased"
+	VersionConflict    Code = "version_conflict"
+	GenerationExists   Code = "generation_exists"
+	GenerationNotReady Code = "generation_not_ready"
+	GenerationInUse    Code = "generation_in_use"
+	GateFailed         Code = "gate_failed"
+	NoRollbackTarget   Code = "no_rollback_target"
+	EpochConflict      Code = "epoch_conflict"
+	InsufficientDisk   Code = "insufficient_disk"
+	Overloaded         Code = "overloaded"
+	Unavailable        Code = "unavailable"
+)
+
+// Codes that tell a caller inside the cluster to try elsewhere.
+const (
+	// NotLeader means that the request needs the group's leader.
+	NotLeader Code = "not_leader"
+	// ReplicaNotReady means that the node has no such replica, or that the replica is catching up.
+	ReplicaNotReady Code = "replica_not_ready"
+	// WrongRange means that the partition does not hold the key: the caller's map is out of date.
+	WrongRange Code = "wrong_range"
+)
+
+// Error is a failure with a stable code. A gRPC handler can return it directly.
+type Error struct {
+	Code   Code
+	Detail string
+	// LeaderNodeID is the probable leader for NotLeader, or 0.
+	LeaderNodeID uint64
+}
+
+// New returns an Error with a formatted detail.
+func New(code Code, format string, arguments ...any) *Error {
+	return &Error{Code: code, Detail: fmt.Sprintf(format, arguments...)}
+}
+
+func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
+
+// GRPCStatus encodes e for the wire. gRPC would drop the code with a message that is not UTF-8.
+func (e *Error) GRPCStatus() *status.Status {
+	plain := status.New(codes.Aborted, strings.ToValidUTF8(e.Detail, "\uFFFD"))
+	detailed, err := plain.WithDetails(&pb.ErrorDetail{Code: string(e.Code), LeaderNodeId: e.LeaderNodeID})
+	if err != nil {
+		return plain
+	}
+	return detailed
+}
+
+// Convert returns the Error that the non-nil err wraps or encodes. Any other error, such as a
+// timeout or a broken connection, becomes Unavailable.
+func Convert(err error) *Error {
+	if typed, ok := errors.AsType[*Error](err); ok {
+		return typed
+	}
+	decoded := status.Convert(err)
+	for _, detail := range decoded.Details() {
+		if typed, ok := detail.(*pb.ErrorDetail); ok {
+			return &Error{Code: Code(typed.Code), Detail: decoded.Message(), LeaderNodeID: typed.LeaderNodeId}
+		}
+	}
+	return &Error{Code: Unavailable, Detail: decoded.Message()}
+}
+
+// HasCode reports whether err is non-nil and converts to code.
+func HasCode(err error, code Code) bool { return err != nil && Convert(err).Code == code }

@@ -1,0 +1,132 @@
+// Package document encodes a document's title and body. A router compresses them once, and they
+// stay compressed in the log, the store and snapshots.
+package document
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// MaxTextBytes limits the length of a title plus its body.
+const MaxTextBytes = 8 << 20
+
+const (
+	digestBytes      = 16
+	blockHeaderBytes = 3
+	// maxFrameBytes bounds what a snippet has to decompress. journal/request-path.md compares sizes.
+	maxFrameBytes = 16 << 10
+	// A shorter body would shrink by about a tenth, and need its own Huffman table at every read.
+	maxRawBodyBytes = 255
+)
+
+var errMalformedText = errors.New("stored text has a malformed title length")
+
+var getEncoder = sync.OnceValue(func() *zstd.Encoder {
+	// The log and the store have their own checksums.
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
+		zstd.WithSingleSegment(true), zstd.WithWindowSize(256<<10))
+	if err != nil {
+		panic(err)
+	}
+	return encoder
+})
+
+var getDecoder = sync.OnceValue(func() *zstd.Decoder {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxTextBytes))
+	if err != nil {
+		panic(err)
+	}
+	return decoder
+})
+
+// EncodeContent builds a content register value. The title stays uncompressed, so that a hit
+// without a snippet needs no decompression:
+//
+//	uvarint title length | title | zstd frames of the body (none for an empty body)
+func EncodeContent(title, body, attributes []byte) *pb.Content {
+	text := make([]byte, 0, binary.MaxVarintLen32+len(title)+len(body)/2+32)
+	text = append(binary.AppendUvarint(text, uint64(len(title))), title...)
+	digest := sha256.New()
+	digest.Write(text)
+	digest.Write(body)
+	switch {
+	case len(body) == 0:
+	case len(body) <= maxRawBodyBytes:
+		text = appendRawFrame(text, body)
+	default:
+		frameCount := (len(body) + maxFrameBytes - 1) / maxFrameBytes
+		for part := range slices.Chunk(body, (len(body)+frameCount-1)/frameCount) {
+			text = getEncoder().EncodeAll(part, text)
+		}
+	}
+	return &pb.Content{
+		Text:       text,
+		TextBytes:  uint32(len(title) + len(body)),
+		TextDigest: digest.Sum(nil)[:digestBytes],
+		Attributes: attributes,
+	}
+}
+
+// appendRawFrame appends a single-segment zstd frame with one uncompressed block (RFC 8878, 3.1.1).
+// The length of body must fit in one byte.
+func appendRawFrame(output, body []byte) []byte {
+	const magic, singleSegment, lastRawBlock = 0xFD2FB528, 1 << 5, 1
+	blockHeader := len(body)<<3 | lastRawBlock
+	output = append(binary.LittleEndian.AppendUint32(output, magic), singleSegment, byte(len(body)), byte(blockHeader), byte(blockHeader>>8), 0)
+	return append(output, body...)
+}
+
+// DecodeTitle returns the title of an encoded text, as a subslice, and the compressed body.
+func DecodeTitle(text []byte) (title, compressedBody []byte, err error) {
+	length, start := binary.Uvarint(text)
+	if start <= 0 || length > uint64(len(text)-start) {
+		return nil, nil, errMalformedText
+	}
+	return text[start : start+int(length)], text[start+int(length):], nil
+}
+
+// DecodeText returns the title of an encoded text, as a subslice, and its body, appended to
+// bodyBuffer.
+func DecodeText(text, bodyBuffer []byte) (title, body []byte, err error) {
+	title, compressedBody, err := DecodeTitle(text)
+	if err != nil || len(compressedBody) == 0 {
+		return title, bodyBuffer, err
+	}
+	if body, err = getDecoder().DecodeAll(compressedBody, bodyBuffer); err != nil {
+		return nil, nil, fmt.Errorf("decompress stored body: %w", err)
+	}
+	return title, body, nil
+}
+
+// DecodeExcerpt decompresses only the frames of compressedBody that overlap the body's bytes from
+// start to end. It appends them to buffer, and returns the offset in the body at which they begin.
+func DecodeExcerpt(compressedBody []byte, start, end int, buffer []byte) (excerpt []byte, excerptStart int, err error) {
+	first, limit := 0, 0 // the frames, in compressedBody
+	for offset := 0; limit < len(compressedBody) && offset < end; {
+		if offset <= start {
+			first, excerptStart = limit, offset
+		}
+		var header zstd.Header
+		if err := header.Decode(compressedBody[limit:]); err != nil {
+			return nil, 0, fmt.Errorf("frame header at offset %d of stored body: %w", limit, err)
+		}
+		if !header.HasFCS || !header.FirstBlock.Last || header.HasCheckSum {
+			limit = len(compressedBody) // The frame's end is not known without decoding it.
+			break
+		}
+		limit = min(limit+header.HeaderSize+blockHeaderBytes+header.FirstBlock.CompressedSize, len(compressedBody))
+		offset += int(header.FrameContentSize)
+	}
+	if excerpt, err = getDecoder().DecodeAll(compressedBody[first:limit], buffer); err != nil {
+		return nil, 0, fmt.Errorf("decompress stored body: %w", err)
+	}
+	return excerpt, excerptStart, nil
+}

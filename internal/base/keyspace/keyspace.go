@@ -1,0 +1,137 @@
+// Package keyspace defines the identifiers that place data: keys, key ranges, partitions and log
+// positions.
+package keyspace
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// PartitionID identifies a partition and its Raft group. The first partition is 1.
+type PartitionID uint32
+
+// Key places a register. Hashes can collide, so a Key never identifies one.
+type Key struct {
+	OrgHash      uint64
+	DocumentHash uint64
+}
+
+// Range is the keys from First to Last, inclusive.
+type Range struct {
+	First, Last Key
+}
+
+// FullRange is the whole key space.
+var FullRange = Range{Last: Key{math.MaxUint64, math.MaxUint64}}
+
+// HashName hashes an organization name or a document ID. The function is part of the disk format.
+func HashName(name string) uint64 { return xxh3.HashString(name) }
+
+// GetDocumentKey returns the key of a document's content and ACL.
+func GetDocumentKey(org, id string) Key { return Key{HashName(org), HashName(id)} }
+
+// GetHomeKey returns the first key of org. Its partition holds the organization's memberships.
+func GetHomeKey(org string) Key { return Key{OrgHash: HashName(org)} }
+
+// GetOrgRange returns the range of all keys of org.
+func GetOrgRange(org string) Range {
+	orgHash := HashName(org)
+	return Range{Key{orgHash, 0}, Key{orgHash, math.MaxUint64}}
+}
+
+// GetOperationKey returns the key of the register that operation writes.
+func GetOperationKey(operation *pb.Operation) Key {
+	switch operation.Kind {
+	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, pb.OperationKind_OPERATION_KIND_RESET_MEMBER:
+		return GetHomeKey(operation.Org)
+	case pb.OperationKind_OPERATION_KIND_ERASE_ORG:
+		// A split takes the end of a range, so a partition that holds this key holds all of the range.
+		return DecodeKey(operation.Range.GetLast())
+	default:
+		return GetDocumentKey(operation.Org, operation.Id)
+	}
+}
+
+// Compare returns -1, 0 or 1 as k is before, equal to or after other.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(cmp.Compare(k.OrgHash, other.OrgHash), cmp.Compare(k.DocumentHash, other.DocumentHash))
+}
+
+// GetNext returns the key after k. The last key wraps to the first.
+func (k Key) GetNext() Key {
+	if k.DocumentHash == math.MaxUint64 {
+		return Key{OrgHash: k.OrgHash + 1}
+	}
+	return Key{k.OrgHash, k.DocumentHash + 1}
+}
+
+// GetPrevious returns the key before k. The first key wraps to the last.
+func (k Key) GetPrevious() Key {
+	if k.DocumentHash == 0 {
+		return Key{k.OrgHash - 1, math.MaxUint64}
+	}
+	return Key{k.OrgHash, k.DocumentHash - 1}
+}
+
+// Encode returns the wire form of k.
+func (k Key) Encode() *pb.Key { return &pb.Key{OrgHash: k.OrgHash, DocumentHash: k.DocumentHash} }
+
+// DecodeKey is the inverse of Key.Encode.
+func DecodeKey(encoded *pb.Key) Key { return Key{encoded.GetOrgHash(), encoded.GetDocumentHash()} }
+
+func (k Key) String() string { return fmt.Sprintf("%016x%016x", k.OrgHash, k.DocumentHash) }
+
+// Contains reports whether key is in r.
+func (r Range) Contains(key Key) bool { return r.First.Compare(key) <= 0 && key.Compare(r.Last) <= 0 }
+
+// Overlaps reports whether r and other have a key in common.
+func (r Range) Overlaps(other Range) bool {
+	return r.First.Compare(other.Last) <= 0 && other.First.Compare(r.Last) <= 0
+}
+
+// IsCoveredBy reports whether parts, given in key order, cover every key of r exactly once.
+func (r Range) IsCoveredBy(parts []Range) bool {
+	if len(parts) == 0 || !parts[0].Contains(r.First) || !parts[len(parts)-1].Contains(r.Last) {
+		return false
+	}
+	for i := 1; i < len(parts); i++ {
+		if parts[i-1].Last == FullRange.Last || parts[i-1].Last.GetNext() != parts[i].First {
+			return false
+		}
+	}
+	return true
+}
+
+func (r Range) String() string { return r.First.String() + "-" + r.Last.String() }
+
+// Encode returns the wire form of r.
+func (r Range) Encode() *pb.KeyRange {
+	return &pb.KeyRange{First: r.First.Encode(), Last: r.Last.Encode()}
+}
+
+// DecodeRange is the inverse of Range.Encode.
+func DecodeRange(encoded *pb.KeyRange) Range {
+	return Range{DecodeKey(encoded.GetFirst()), DecodeKey(encoded.GetLast())}
+}
+
+// CutSuffix returns what remains of r without suffix, which must end where r does and start after it.
+func (r Range) CutSuffix(suffix Range) (remainder Range, isSuffix bool) {
+	return Range{r.First, suffix.First.GetPrevious()}, suffix.Last == r.Last && suffix.First != r.First && r.Contains(suffix.First)
+}
+
+// GetDocumentHashes returns the first and the last document hash that r holds of an organization
+// that it overlaps.
+func (r Range) GetDocumentHashes(orgHash uint64) (first, last uint64) {
+	if last = math.MaxUint64; r.Last.OrgHash == orgHash {
+		last = r.Last.DocumentHash
+	}
+	if r.First.OrgHash == orgHash {
+		first = r.First.DocumentHash
+	}
+	return first, last
+}

@@ -1,0 +1,110 @@
+package transfer
+
+import (
+	"bufio"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/statefile"
+)
+
+const checkpointMagic statefile.Magic = "GSIC"
+
+// checkpoint describes the prefix of the input whose records are all written or refused.
+type checkpoint struct {
+	Summary ImportSummary `json:"summary"`
+	// Checksum covers the records of the prefix as they were sent, and so the options too.
+	Checksum string `json:"xxh3"`
+	// RefusedBytes is the size of the file of refused lines for the prefix.
+	RefusedBytes int64 `json:"refused_bytes"`
+}
+
+// MarshalVT and UnmarshalVT implement statefile.Message.
+func (c *checkpoint) MarshalVT() ([]byte, error)    { return json.Marshal(c) }
+func (c *checkpoint) UnmarshalVT(data []byte) error { return json.Unmarshal(data, c) }
+
+// readCheckpoint returns the empty prefix if path does not exist.
+func readCheckpoint(path string) (saved checkpoint, err error) {
+	if err := statefile.Read(vfs.Default, path, checkpointMagic, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return saved, fmt.Errorf("%w; run without --resume to start again", err)
+	}
+	return saved, nil
+}
+
+func removeFile(path string) error {
+	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Refusal is a line of the file of refused lines. The file is NDJSON whatever the input, so no
+// spreadsheet or terminal interprets Text.
+type Refusal struct {
+	Line   int64  `json:"line"`
+	Code   string `json:"code"`
+	Detail string `json:"detail"`
+	Text   string `json:"text,omitempty"`
+}
+
+// refusalFile exists only once a line has been refused.
+type refusalFile struct {
+	path      string
+	file      *os.File
+	buffer    *bufio.Writer
+	byteCount int64
+}
+
+// truncate keeps the first byteCount bytes of what an earlier import wrote.
+func (f *refusalFile) truncate(byteCount int64) error {
+	info, err := os.Stat(f.path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular():
+		return fmt.Errorf("the file of refused lines, %s, is not a regular file", f.path)
+	case byteCount == 0:
+		return os.Remove(f.path)
+	}
+	f.byteCount = min(byteCount, info.Size())
+	return os.Truncate(f.path, f.byteCount)
+}
+
+func (f *refusalFile) appendRefusal(refusal Refusal) (err error) {
+	if f.file == nil {
+		if f.file, err = os.OpenFile(f.path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600); err != nil {
+			return err
+		}
+		f.buffer = bufio.NewWriter(f.file)
+	}
+	encoder := json.NewEncoder(f.buffer)
+	encoder.SetEscapeHTML(false)
+	return encoder.Encode(refusal)
+}
+
+// syncFile makes the refusals durable and updates byteCount.
+func (f *refusalFile) syncFile() (err error) {
+	if f.file == nil {
+		return nil
+	}
+	if err := errors.Join(f.buffer.Flush(), f.file.Sync()); err != nil {
+		return err
+	}
+	f.byteCount, err = f.file.Seek(0, io.SeekEnd)
+	return err
+}
+
+func (f *refusalFile) Close() error {
+	if f.file == nil {
+		return nil
+	}
+	return errors.Join(f.syncFile(), f.file.Close())
+}

@@ -1,0 +1,279 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/statefile"
+)
+
+const (
+	checkpointInterval = time.Second
+	maxSampleRefusals  = 5
+)
+
+// ImportOptions configure Import.
+type ImportOptions struct {
+	SourceOptions
+	// Concurrency is the number of bulk requests in flight, at least 1.
+	Concurrency int
+	// CheckpointPath exists while an import is incomplete, and RefusedPath if it refused a line.
+	CheckpointPath, RefusedPath string
+	// Resume skips the records that the checkpoint covers, if there is one.
+	Resume bool
+	// OnProgress, if not nil, is called after each batch. inputBytes is the offset in the input.
+	OnProgress func(summary ImportSummary, inputBytes int64)
+}
+
+// ImportSummary counts the records of a prefix of the input, those before a resumption included.
+type ImportSummary struct {
+	// RecordCount is the sum of the next four counts.
+	RecordCount     int64 `json:"record_count"`
+	AppliedCount    int64 `json:"applied_count"`
+	DuplicateCount  int64 `json:"duplicate_count"`
+	SupersededCount int64 `json:"superseded_count"`
+	RefusedCount    int64 `json:"refused_count"`
+	// NoReadersCount counts the plain documents written without an allow list.
+	NoReadersCount int64 `json:"no_readers_count"`
+	// ResumedCount is the number of records that were skipped because of the checkpoint.
+	ResumedCount int64 `json:"resumed_count"`
+	// FirstRefusals are the first refused lines, without their text.
+	FirstRefusals []Refusal `json:"first_refusals,omitempty"`
+}
+
+type countingReader struct {
+	input     io.Reader
+	byteCount atomic.Int64
+}
+
+func (r *countingReader) Read(destination []byte) (int, error) {
+	count, err := r.input.Read(destination)
+	r.byteCount.Add(int64(count))
+	return count, err
+}
+
+// importer has one goroutine that reads batches, one for each batch in flight, and the caller's,
+// which commits batches in input order.
+type importer struct {
+	api     *client.Client
+	options ImportOptions
+	input   countingReader
+
+	// The committing goroutine owns the remaining fields.
+	committed      checkpoint
+	refusals       refusalFile
+	checkpointTime time.Time
+}
+
+// Import writes the records of input. A refused line is not an error. After an error, the summary
+// and the checkpoint cover the records that are certainly done, and a read of input may be pending.
+// A backup in a seekable input is verified before the first write.
+func Import(ctx context.Context, api *client.Client, input io.Reader, options ImportOptions) (_ ImportSummary, err error) {
+	if err := verifySeekableBackup(input, &options.SourceOptions); err != nil {
+		return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
+	}
+	m := &importer{api: api, options: options, input: countingReader{input: input}, refusals: refusalFile{path: options.RefusedPath}, checkpointTime: time.Now()}
+	if options.Resume {
+		m.committed, err = readCheckpoint(options.CheckpointPath)
+		m.committed.Summary.ResumedCount = m.committed.Summary.RecordCount
+	} else {
+		err = removeFile(options.CheckpointPath)
+	}
+	if err != nil {
+		return ImportSummary{}, err
+	}
+	if err := m.refusals.truncate(m.committed.RefusedBytes); err != nil {
+		return ImportSummary{}, err
+	}
+	if err = m.runPipeline(ctx); err != nil {
+		return m.committed.Summary, errors.Join(err, m.saveCheckpoint(), m.refusals.Close())
+	}
+	if err := m.refusals.Close(); err != nil {
+		return m.committed.Summary, err
+	}
+	return m.committed.Summary, removeFile(options.CheckpointPath)
+}
+
+func verifySeekableBackup(input io.Reader, options *SourceOptions) error {
+	seeker, canSeek := input.(io.Seeker)
+	if !canSeek || options.Format != FormatNDJSON {
+		return nil
+	}
+	offset, err := seeker.Seek(0, io.SeekCurrent)
+	// A pipe is a Seeker that always fails.
+	if isPipe := err != nil; isPipe {
+		return nil
+	}
+	if err := verifyBackup(input, options); err != nil {
+		return err
+	}
+	_, err = seeker.Seek(offset, io.SeekStart)
+	return err
+}
+
+func (m *importer) runPipeline(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// With the batch that is being committed, Concurrency are in flight.
+	batches := make(chan *batch, m.options.Concurrency-1)
+	var readErr error
+	resumed := m.committed
+	// A read of standard input cannot be interrupted, so nothing waits for this goroutine after an error.
+	go func() {
+		defer close(batches)
+		readErr = m.readInput(ctx, resumed, batches)
+	}()
+	for {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case next, isOpen := <-batches:
+			if !isOpen {
+				return readErr
+			}
+			if err := m.commitBatch(next); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (m *importer) readInput(ctx context.Context, resumed checkpoint, batches chan<- *batch) error {
+	text, decompressor, err := m.options.openText(&m.input)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = decompressor.Close() }()
+	var records source = &ndjsonSource{options: &m.options.SourceOptions, input: text}
+	if m.options.Format == FormatCSV {
+		if records, err = newCSVSource(text, &m.options.SourceOptions); err != nil {
+			return err
+		}
+	}
+	var digest lineDigest
+	if err := skipRecords(records, &digest, resumed); err != nil {
+		return err
+	}
+	var previous *batch
+	for current := newBatch(); ; {
+		next, readErr := records.readRecord()
+		if len(current.records) > 0 && (readErr != nil || !current.canAppend(&next)) {
+			current.checksum = digest.formatChecksum()
+			if err := m.startBatch(ctx, previous, current, batches); err != nil {
+				return err
+			}
+			previous, current = current, newBatch()
+		}
+		if readErr == io.EOF {
+			return nil
+		} else if readErr != nil {
+			return readErr
+		}
+		digest.addLine(next.line)
+		current.records, current.isOrdered = append(current.records, next), next.isOrdered
+		current.byteCount += len(next.text)
+	}
+}
+
+func skipRecords(records source, digest *lineDigest, resumed checkpoint) error {
+	for digest.lineCount < resumed.Summary.RecordCount {
+		next, err := records.readRecord()
+		if err == io.EOF {
+			break
+		} else if err != nil {
+			return err
+		}
+		digest.addLine(next.line)
+	}
+	if resumed.Summary.RecordCount > 0 && digest.formatChecksum() != resumed.Checksum {
+		return fmt.Errorf("the first %d records or the options differ from those of the checkpoint; run without --resume to start again", resumed.Summary.RecordCount)
+	}
+	return nil
+}
+
+// startBatch starts the write of current. An ordered batch overlaps with no other.
+func (m *importer) startBatch(ctx context.Context, previous, current *batch, batches chan<- *batch) error {
+	if previous != nil && (previous.isOrdered || current.isOrdered) {
+		select {
+		case <-previous.committed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	select {
+	case batches <- current:
+		go func() { current.written <- current.writeRecords(ctx, m.api) }()
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (m *importer) commitBatch(next *batch) error {
+	if err := <-next.written; err != nil {
+		return err
+	}
+	summary := m.committed.Summary
+	for i := range next.records {
+		if err := m.countRecord(&summary, &next.records[i]); err != nil {
+			return err
+		}
+	}
+	m.committed.Summary, m.committed.Checksum = summary, next.checksum
+	// A resumed import must not repeat the writes before an erasure or a repair.
+	if next.isOrdered || time.Since(m.checkpointTime) >= checkpointInterval {
+		if err := m.saveCheckpoint(); err != nil {
+			return err
+		}
+	}
+	close(next.committed)
+	if m.options.OnProgress != nil {
+		m.options.OnProgress(summary, m.input.byteCount.Load())
+	}
+	return nil
+}
+
+func (m *importer) countRecord(summary *ImportSummary, done *record) error {
+	summary.RecordCount++
+	switch outcome := done.outcome; {
+	case outcome.Status != http.StatusOK:
+		refusal := Refusal{Line: done.lineNumber, Code: outcome.Code, Detail: outcome.Detail}
+		if summary.RefusedCount++; len(summary.FirstRefusals) < maxSampleRefusals {
+			summary.FirstRefusals = append(summary.FirstRefusals, refusal)
+		}
+		refusal.Text = string(done.text)
+		return m.refusals.appendRefusal(refusal)
+	case outcome.Result == client.ResultApplied || outcome.ACLResult == client.ResultApplied:
+		summary.AppliedCount++
+	case outcome.Result == client.ResultSuperseded:
+		summary.SupersededCount++
+	default:
+		summary.DuplicateCount++
+	}
+	if done.hasNoReaders {
+		summary.NoReadersCount++
+	}
+	return nil
+}
+
+func (m *importer) saveCheckpoint() error {
+	if m.committed.Summary.RecordCount == 0 {
+		return nil
+	}
+	if err := m.refusals.syncFile(); err != nil {
+		return err
+	}
+	m.committed.RefusedBytes, m.checkpointTime = m.refusals.byteCount, time.Now()
+	if err := statefile.Write(vfs.Default, m.options.CheckpointPath, checkpointMagic, &m.committed); err != nil {
+		return fmt.Errorf("save the checkpoint (--checkpoint chooses its path): %w", err)
+	}
+	return nil
+}

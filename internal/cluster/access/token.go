@@ -1,0 +1,98 @@
+// Package access signs and verifies bearer tokens, and bounds how long a router may rely on its
+// copy of the token registry.
+package access
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/hex"
+	"hash"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const tokenPrefix = "gs1_"
+
+var tokenEncoding = base64.RawURLEncoding.Strict()
+
+// Signer converts between claims and bearer tokens, which have the form
+//
+//	"gs1_" base64url(pb.TokenClaims | HMAC-SHA256(pb.TokenClaims))
+//
+// It is safe for concurrent use.
+type Signer struct{ macs sync.Pool }
+
+// NewSigner takes a key that all routers of a cluster share.
+func NewSigner(key []byte) *Signer {
+	return &Signer{macs: sync.Pool{New: func() any { return hmac.New(sha256.New, key) }}}
+}
+
+func (s *Signer) computeMAC(payload []byte) []byte {
+	mac := s.macs.Get().(hash.Hash)
+	defer s.macs.Put(mac)
+	mac.Reset()
+	mac.Write(payload)
+	return mac.Sum(nil)
+}
+
+// SignClaims returns the bearer token for claims.
+func (s *Signer) SignClaims(claims *pb.TokenClaims) (string, error) {
+	payload, err := claims.MarshalVT()
+	if err != nil {
+		return "", err
+	}
+	return tokenPrefix + tokenEncoding.EncodeToString(append(payload, s.computeMAC(payload)...)), nil
+}
+
+// VerifyToken returns the claims of token, or nil unless SignClaims returned it under the same key.
+// It checks neither expiry nor revocation.
+func (s *Signer) VerifyToken(token string) *pb.TokenClaims {
+	encoded, hasPrefix := strings.CutPrefix(token, tokenPrefix)
+	data, err := tokenEncoding.DecodeString(encoded)
+	if !hasPrefix || err != nil || len(data) < sha256.Size {
+		return nil
+	}
+	payload, mac := data[:len(data)-sha256.Size], data[len(data)-sha256.Size:]
+	claims := &pb.TokenClaims{}
+	if !hmac.Equal(mac, s.computeMAC(payload)) || claims.UnmarshalVT(payload) != nil {
+		return nil
+	}
+	return claims
+}
+
+// GenerateTokenID returns 16 random hexadecimal digits.
+func GenerateTokenID() string {
+	var id [8]byte
+	_, _ = rand.Read(id[:]) // It never fails.
+	return hex.EncodeToString(id[:])
+}
+
+// IsExpired reports whether claims have an expiry time that is not after now.
+func IsExpired(claims *pb.TokenClaims, now time.Time) bool {
+	return claims.ExpiryTime != 0 && now.Unix() >= claims.ExpiryTime
+}
+
+// CoversOrg reports whether org is within the scope of claims.
+func CoversOrg(claims *pb.TokenClaims, org string) bool {
+	return len(claims.Orgs) == 0 || slices.Contains(claims.Orgs, org)
+}
+
+// FindRecord returns the index of id in records, which are in ID order, or where to insert it.
+func FindRecord(records []*pb.TokenRecord, id string) (index int, isFound bool) {
+	return slices.BinarySearchFunc(records, id, func(record *pb.TokenRecord, id string) int { return strings.Compare(record.Claims.GetId(), id) })
+}
+
+// IsRevoked judges claims by the registry in clusterMap. A token that is newer than the map is not
+// revoked, so it works on every router at once. Any other needs a record: a lost record denies.
+func IsRevoked(claims *pb.TokenClaims, clusterMap *pb.ClusterMap) bool {
+	if index, isFound := FindRecord(clusterMap.Tokens, claims.Id); isFound {
+		return clusterMap.Tokens[index].RevocationRevision != 0
+	}
+	return claims.MapVersion <= clusterMap.Version
+}

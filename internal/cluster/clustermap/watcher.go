@@ -1,0 +1,195 @@
+package clustermap
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+const (
+	// pollWait is how long a node holds a poll when it has nothing newer.
+	pollWait = 2 * time.Second
+	// firstPollWait is shorter, since another seed may have a map already.
+	firstPollWait = 250 * time.Millisecond
+	// pollSlack is how much longer a node may take before the next one is asked.
+	pollSlack  = time.Second
+	retryDelay = 50 * time.Millisecond
+	// One in fallbackPollInterval polls goes to a node outside the control group, even without a failure.
+	fallbackPollInterval = 16
+	// historyLength is the number of earlier maps from which a node can send a delta.
+	historyLength = 32
+)
+
+// Watcher holds the newest map that the process has seen. Every node serves its own copy, so a
+// Watcher starts and keeps working without the control group.
+type Watcher struct {
+	pool   *transport.Pool
+	seeds  []string
+	logger *slog.Logger
+
+	// mutex serializes replacements of current and protects the fields after it.
+	mutex   sync.Mutex
+	current atomic.Pointer[Map]
+	// changed is closed and replaced whenever current is.
+	changed chan struct{}
+	// history holds the maps before current, oldest first. They share their unchanged parts.
+	history []earlierMap
+}
+
+// earlierMap caches the delta to the current map, so that all callers share one computation.
+type earlierMap struct {
+	encoded *pb.ClusterMap
+	delta   *pb.MapDelta
+}
+
+// NewWatcher returns a Watcher that Run feeds from the nodes at seeds and those in the map.
+func NewWatcher(pool *transport.Pool, seeds []string, logger *slog.Logger) *Watcher {
+	return &Watcher{pool: pool, seeds: seeds, logger: logger, changed: make(chan struct{})}
+}
+
+// GetMap returns the newest map, or nil before the first.
+func (w *Watcher) GetMap() *Map { return w.current.Load() }
+
+// SubscribeToMap returns the result of GetMap, and a channel that is closed once there is a newer one.
+func (w *Watcher) SubscribeToMap() (*Map, <-chan struct{}) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.GetMap(), w.changed
+}
+
+// WaitForMap returns a map whose version is greater than afterVersion. With 0, it returns any.
+func (w *Watcher) WaitForMap(ctx context.Context, afterVersion uint64) (*Map, error) {
+	for {
+		current, changed := w.SubscribeToMap()
+		if current != nil && current.Version > afterVersion {
+			return current, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// OfferMap adopts a committed map if it is newer than the current one. It refuses a map that is
+// invalid or belongs to another cluster.
+func (w *Watcher) OfferMap(encoded *pb.ClusterMap) error {
+	offered, err := w.GetMap().decodeNext(encoded)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if current := w.GetMap(); current != nil {
+		if current.Encoded.ClusterId != encoded.ClusterId {
+			return fmt.Errorf("the map belongs to cluster %016x, expected %016x", encoded.ClusterId, current.Encoded.ClusterId)
+		}
+		if offered.Version <= current.Version {
+			return nil
+		}
+		w.history = append(slices.Delete(w.history, 0, max(0, len(w.history)+1-historyLength)), earlierMap{encoded: current.Encoded})
+		for i := range w.history {
+			w.history[i].delta = nil
+		}
+	}
+	w.current.Store(offered)
+	close(w.changed)
+	w.changed = make(chan struct{})
+	return nil
+}
+
+// ServeMap answers Node.WatchMap.
+func (w *Watcher) ServeMap(ctx context.Context, request *pb.WatchMapRequest) *pb.WatchMapResponse {
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(request.WaitMilliseconds)*time.Millisecond)
+	defer cancel()
+	if _, err := w.WaitForMap(ctx, request.KnownVersion); err != nil {
+		return &pb.WatchMapResponse{}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	current := w.GetMap().Encoded
+	for i := range w.history {
+		if known := &w.history[i]; known.encoded.Version == request.KnownVersion && known.encoded.Nonce == request.KnownNonce {
+			if known.delta == nil {
+				known.delta = ComputeDelta(known.encoded, current)
+			}
+			return &pb.WatchMapResponse{Delta: known.delta}
+		}
+	}
+	return &pb.WatchMapResponse{Map: current}
+}
+
+// Run polls one node after another until ctx ends.
+func (w *Watcher) Run(ctx context.Context) {
+	for round, failureCount := rand.IntN(1<<20), 0; ctx.Err() == nil; round++ {
+		if address := w.chooseAddress(round, failureCount); address != "" && w.pollNode(ctx, address) {
+			failureCount = 0
+			continue
+		}
+		failureCount++
+		select {
+		case <-time.After(retryDelay):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// chooseAddress asks control members, since they learn of a change first and few connections result.
+// Other nodes and the seeds are asked too, in case the known members are all gone or out of date.
+func (w *Watcher) chooseAddress(round, failureCount int) string {
+	current := w.GetMap()
+	isFallback := round%fallbackPollInterval == 0 || failureCount%3 == 2
+	switch {
+	case current == nil && len(w.seeds) == 0:
+		return ""
+	case current == nil:
+		return w.seeds[round%len(w.seeds)]
+	case !isFallback:
+		return current.Control.Replicas[round%len(current.Control.Replicas)].Address
+	case len(w.seeds) > 0 && rand.IntN(2) == 0:
+		return w.seeds[rand.IntN(len(w.seeds))]
+	default:
+		return current.Nodes[rand.IntN(len(current.Nodes))].Address
+	}
+}
+
+// pollNode reports whether the next poll may follow at once.
+func (w *Watcher) pollNode(ctx context.Context, address string) bool {
+	var known *pb.ClusterMap
+	wait := firstPollWait
+	if current := w.GetMap(); current != nil {
+		known, wait = current.Encoded, pollWait
+	}
+	encoded, err := FetchMap(ctx, w.pool, address, known, wait)
+	if err != nil || encoded == nil {
+		return err == nil
+	}
+	if err := w.OfferMap(encoded); err != nil {
+		w.logger.Warn("ignoring a cluster map", "address", address, "error", err)
+		return false
+	}
+	return true
+}
+
+// FetchMap returns the map of the node at address, or nil if that node has none past known within
+// wait. known may be nil.
+func FetchMap(ctx context.Context, pool *transport.Pool, address string, known *pb.ClusterMap, wait time.Duration) (*pb.ClusterMap, error) {
+	request := &pb.WatchMapRequest{KnownVersion: known.GetVersion(), KnownNonce: known.GetNonce(), WaitMilliseconds: uint32(wait.Milliseconds())}
+	response, err := transport.Call(ctx, pool, address, wait+pollSlack, pb.NewNodeClient,
+		func(ctx context.Context, client pb.NodeClient) (*pb.WatchMapResponse, error) {
+			return client.WatchMap(ctx, request)
+		})
+	if response.GetDelta() != nil {
+		return ApplyDelta(known, response.Delta)
+	}
+	return response.GetMap(), err
+}

@@ -1,0 +1,74 @@
+package dispatch
+
+import (
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// minLookupInterval separates the lookups of one group. All its calls share them: a lookup for each
+// call would add load in proportion to latency, and keep an overloaded cluster overloaded.
+const minLookupInterval = lookupInterval / 2
+
+// leaderLookup asks the replicas of one group, in turn, who leads.
+type leaderLookup struct {
+	mutex       sync.Mutex
+	startTime   time.Time
+	lookupCount int
+	// done is closed when the newest lookup has ended.
+	done chan struct{}
+	// confirmedLeader said at confirmedTime that it leads.
+	confirmedLeader clustermap.NodeID
+	confirmedTime   time.Time
+}
+
+func (d *Dispatcher) getLookup(id keyspace.PartitionID) *leaderLookup {
+	known, found := d.lookups.Load(id)
+	if !found {
+		known, _ = d.lookups.LoadOrStore(id, &leaderLookup{})
+	}
+	return known.(*leaderLookup)
+}
+
+// startLookup starts a lookup unless a recent one exists. Once done is closed, its result is in d.leaders.
+func (d *Dispatcher) startLookup(id keyspace.PartitionID, replicas []clustermap.Node) (done <-chan struct{}) {
+	l := d.getLookup(id)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.startTime) >= minLookupInterval {
+		l.startTime, l.done = time.Now(), make(chan struct{})
+		l.lookupCount++
+		go d.runLookup(id, l, replicas[l.lookupCount%len(replicas)], l.done)
+	}
+	return l.done
+}
+
+func (d *Dispatcher) runLookup(id keyspace.PartitionID, l *leaderLookup, source clustermap.Node, done chan<- struct{}) {
+	defer close(done)
+	response, err := clustermap.DescribeNode(d.ctx, d.pool, source.Address, &pb.DescribeNodeRequest{GroupIds: []uint32{uint32(id)}})
+	if err != nil && d.ctx.Err() == nil {
+		d.suspectNode(source)
+	}
+	for _, group := range response.GetGroups() {
+		leader := clustermap.NodeID(group.LeaderNodeId)
+		d.recordLeader(id, leader)
+		if leader == source.ID {
+			l.mutex.Lock()
+			l.confirmedLeader, l.confirmedTime = leader, time.Now()
+			l.mutex.Unlock()
+		}
+	}
+}
+
+// getConfirmedLeader returns the node that said within confirmationTimeout that it leads, or 0.
+func (l *leaderLookup) getConfirmedLeader() clustermap.NodeID {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if time.Since(l.confirmedTime) > confirmationTimeout {
+		return 0
+	}
+	return l.confirmedLeader
+}

@@ -1,0 +1,293 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/growstack"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+const (
+	// earlyHedgeDelay is when a silent read is repeated elsewhere, if there is credit for it.
+	earlyHedgeDelay = 60 * time.Millisecond
+	// lateHedgeDelay is when it is repeated regardless.
+	lateHedgeDelay = 700 * time.Millisecond
+	// hedgeCost limits early hedges to one read in 20, so that they cannot multiply an overload.
+	hedgeCost      = 20
+	maxHedgeCredit = 100 * hedgeCost
+)
+
+// Target is one partition of a read.
+type Target struct {
+	PartitionID keyspace.PartitionID
+	// NodeID, if not 0, is tried first unless it is suspected. CallReplicas sets it to the node that replied.
+	NodeID clustermap.NodeID
+}
+
+// Batch is a node's answer for some targets of a read.
+type Batch[Reply any] struct {
+	// Replies has an element for each target that was asked for.
+	Replies []Reply
+	// NodeLoad is the node's recent number of concurrent searches, or 0 if it reported none.
+	NodeLoad float32
+}
+
+// CallAnyReplica runs a read on the least loaded replica of a partition, with retries and hedging
+// on the others. The error is an *apierror.Error. It is Overloaded only if all replicas said so.
+func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID,
+	call func(context.Context, pb.DataClient) (Reply, error),
+) (Reply, error) {
+	return CallPreferredReplica(ctx, d, id, nil, call)
+}
+
+// CallPreferredReplica is CallReplicas for one partition.
+func CallPreferredReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID, isPreferred func(Reply) bool,
+	call func(context.Context, pb.DataClient) (Reply, error),
+) (reply Reply, err error) {
+	replies, err := CallReplicas(ctx, d, []Target{{PartitionID: id}}, isPreferred, func(ctx context.Context, client pb.DataClient, _ []int) (Batch[Reply], error) {
+		reply, err := call(ctx, client)
+		return Batch[Reply]{Replies: []Reply{reply}}, err
+	})
+	if err == nil {
+		reply = replies[0]
+	}
+	return reply, err
+}
+
+// CallReplicas is CallAnyReplica for each of targets, and fails if one of them does. call reads
+// the targets with the given indexes from one node. First attempts share calls; retries and hedges do
+// not, so that one partition cannot fail another twice. A reply that isPreferred rejects, such as a
+// stale one, is held back briefly while another replica is asked. That counts as an early hedge.
+func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Target, isPreferred func(Reply) bool,
+	call func(ctx context.Context, client pb.DataClient, indexes []int) (Batch[Reply], error),
+) ([]Reply, error) {
+	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
+	defer cancel()
+	if d.hedgeCredit.Load() < maxHedgeCredit {
+		d.hedgeCredit.Add(int64(len(targets)))
+	}
+	assignments, err := d.assignTargets(targets)
+	if err != nil {
+		return nil, err
+	}
+	c := readCall[Reply]{
+		dispatcher: d, call: call, isPreferred: isPreferred, targets: targets, pendingCount: len(targets),
+		states: make([]targetState, len(targets)), replies: make([]Reply, len(targets)),
+		results: make(chan batchResult[Reply], len(assignments)),
+	}
+	now := time.Now()
+	c.timer, c.timerTime = time.NewTimer(earlyHedgeDelay), now.Add(earlyHedgeDelay)
+	defer c.timer.Stop()
+	for _, assigned := range assignments {
+		c.startAttempt(ctx, assigned, now)
+	}
+	for c.pendingCount > 0 && err == nil {
+		select {
+		case result := <-c.results:
+			err = c.handleResult(ctx, result)
+		case <-c.timer.C:
+			err = c.handleTimer(ctx)
+		case <-ctx.Done():
+			err = c.handleTimeout()
+		}
+	}
+	return c.replies, err
+}
+
+// readCall is the state of one CallReplicas. Only the calling goroutine uses its methods.
+type readCall[Reply any] struct {
+	dispatcher  *Dispatcher
+	call        func(context.Context, pb.DataClient, []int) (Batch[Reply], error)
+	isPreferred func(Reply) bool
+	// targets, states and replies are parallel.
+	targets      []Target
+	states       []targetState
+	replies      []Reply
+	pendingCount int
+	results      chan batchResult[Reply]
+	// timer fires at timerTime, which is at or before every wakeTime. A zero timerTime means that it has fired.
+	timer     *time.Timer
+	timerTime time.Time
+}
+
+type targetState struct {
+	// running is in the order of starting. failed and overloadCount cover one round over the replicas.
+	running, failed []clustermap.Node
+	overloadCount   int
+	lastErr         *apierror.Error
+	retryDelay      time.Duration
+	// At wakeTime, a further attempt starts if it is past hedgeTime or there is credit.
+	wakeTime, hedgeTime time.Time
+	// heldNode, if its ID is not 0, gave a reply that is not preferred, which is used at wakeTime.
+	heldNode clustermap.Node
+	isDone   bool
+}
+
+type batchResult[Reply any] struct {
+	attemptResult[Batch[Reply]]
+	indexes []int
+}
+
+func (c *readCall[Reply]) scheduleWake(state *targetState, wakeTime time.Time) {
+	if state.wakeTime = wakeTime; c.timerTime.IsZero() || wakeTime.Before(c.timerTime) {
+		c.timerTime = wakeTime
+		c.timer.Reset(time.Until(wakeTime))
+	}
+}
+
+// startAttempt starts an attempt, whose result is dropped once ctx ends.
+func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment, now time.Time) {
+	for _, index := range assigned.indexes {
+		state := &c.states[index]
+		state.running, state.hedgeTime = append(state.running, assigned.node), now.Add(lateHedgeDelay)
+		c.scheduleWake(state, now.Add(earlyHedgeDelay))
+	}
+	d, call, results := c.dispatcher, c.call, c.results
+	peer, weight := d.getPeer(assigned.node.ID), int64(len(assigned.indexes))
+	peer.runningCount.Add(weight)
+	go func() {
+		growstack.GrowStack()
+		result := runAttempt(ctx, d, assigned.node, transport.InteractiveTraffic, func(ctx context.Context, connection grpc.ClientConnInterface) (Batch[Reply], error) {
+			batch, err := call(ctx, pb.NewDataClient(connection), assigned.indexes)
+			if err == nil && len(batch.Replies) != len(assigned.indexes) {
+				err = apierror.New(apierror.Unavailable, "node %s returned %d replies, expected %d", assigned.node.ID, len(batch.Replies), len(assigned.indexes))
+			}
+			return batch, err
+		})
+		peer.runningCount.Add(-weight)
+		peer.recordLoad(result.reply.NodeLoad)
+		if len(result.reply.Replies) > 0 {
+			peer.recordPaging(result.reply.Replies[0])
+		}
+		select {
+		case results <- batchResult[Reply]{result, assigned.indexes}:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// startNextAttempt tries a further replica of one target, or schedules the next round over them.
+func (c *readCall[Reply]) startNextAttempt(ctx context.Context, index int) error {
+	state := &c.states[index]
+	replicas, err := c.dispatcher.getReplicas(c.targets[index].PartitionID)
+	if err != nil {
+		return err
+	}
+	if node, found := c.dispatcher.chooseNode(replicas, state.running, state.failed); found {
+		c.startAttempt(ctx, assignment{node, []int{index}}, time.Now())
+		return nil
+	}
+	if state.overloadCount >= len(replicas) {
+		return state.lastErr
+	}
+	state.failed, state.overloadCount, state.hedgeTime = nil, 0, time.Time{}
+	state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
+	c.scheduleWake(state, time.Now().Add(state.retryDelay))
+	return nil
+}
+
+func (c *readCall[Reply]) handleResult(ctx context.Context, result batchResult[Reply]) error {
+	for i, index := range result.indexes {
+		switch state := &c.states[index]; {
+		case state.isDone:
+		case state.heldNode.ID != 0:
+			if result.err == nil && c.isPreferred(result.reply.Replies[i]) {
+				c.dispatcher.suspectNode(state.heldNode)
+				c.replies[index], c.targets[index].NodeID = result.reply.Replies[i], result.node.ID
+			}
+			c.finishTarget(state)
+		case result.err == nil:
+			c.acceptReply(ctx, index, result.node, result.reply.Replies[i])
+		default:
+			if err := c.handleFailure(ctx, index, result.node, result.err); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (c *readCall[Reply]) finishTarget(state *targetState) {
+	state.isDone = true
+	c.pendingCount--
+}
+
+func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clustermap.Node, reply Reply) {
+	d, state := c.dispatcher, &c.states[index]
+	for _, overtaken := range state.running[:slices.Index(state.running, node)] {
+		d.suspectNode(overtaken)
+	}
+	c.replies[index], c.targets[index].NodeID = reply, node.ID
+	if c.isPreferred != nil && !c.isPreferred(reply) {
+		if replicas, err := d.getReplicas(c.targets[index].PartitionID); err == nil {
+			if other, found := d.chooseNode(replicas, state.running, nil); found && !d.getPeer(other.ID).suspected.Load() && d.spendHedgeCredit() {
+				state.heldNode = node
+				c.startAttempt(ctx, assignment{other, []int{index}}, time.Now())
+				return
+			}
+		}
+	}
+	c.finishTarget(state)
+}
+
+func (c *readCall[Reply]) handleFailure(ctx context.Context, index int, node clustermap.Node, err *apierror.Error) error {
+	state := &c.states[index]
+	switch err.Code {
+	case apierror.Overloaded:
+		state.overloadCount++
+	case apierror.Unavailable, apierror.ReplicaNotReady, apierror.NotLeader:
+	default:
+		return err
+	}
+	state.running, state.failed, state.lastErr = removeNode(state.running, node), append(state.failed, node), err
+	return c.startNextAttempt(ctx, index)
+}
+
+func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
+	now := time.Now()
+	c.timerTime = time.Time{}
+	for index := range c.states {
+		switch state := &c.states[index]; {
+		case state.isDone:
+		case state.wakeTime.After(now):
+			c.scheduleWake(state, state.wakeTime)
+		case state.heldNode.ID != 0:
+			c.finishTarget(state)
+		case state.hedgeTime.After(now) && !c.dispatcher.spendHedgeCredit():
+			c.scheduleWake(state, state.hedgeTime)
+		default:
+			if err := c.startNextAttempt(ctx, index); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// handleTimeout fails unless every target has some reply.
+func (c *readCall[Reply]) handleTimeout() error {
+	for index := range c.states {
+		if state := &c.states[index]; !state.isDone && state.heldNode.ID == 0 {
+			return buildTimeoutError(c.targets[index].PartitionID, state.lastErr)
+		}
+	}
+	c.pendingCount = 0
+	return nil
+}
+
+// spendHedgeCredit may overdraw by one hedge for each concurrent caller.
+func (d *Dispatcher) spendHedgeCredit() bool {
+	if d.hedgeCredit.Load() < hedgeCost {
+		return false
+	}
+	d.hedgeCredit.Add(-hedgeCost)
+	return true
+}

@@ -1,0 +1,118 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// targetReply names the target that a reply is for, and the node that sent it.
+type targetReply struct {
+	index  int
+	nodeID uint64
+}
+
+func listAllTargets() []Target {
+	targets := make([]Target, partitionCount)
+	for i := range targets {
+		targets[i].PartitionID = keyspace.PartitionID(i + 1)
+	}
+	return targets
+}
+
+// readAll reads every partition, and checks that each reply is at its target. isReady fails a call by returning false.
+func (f *fixture) readAll(isPreferred func(targetReply) bool, isReady func(targetReply) bool) []targetReply {
+	f.t.Helper()
+	targets := listAllTargets()
+	replies, err := CallReplicas(f.t.Context(), f.Dispatcher, targets, isPreferred, func(ctx context.Context, client pb.DataClient, indexes []int) (batch Batch[targetReply], err error) {
+		response, err := client.Search(ctx, &pb.SearchRequest{})
+		for _, index := range indexes {
+			batch.Replies = append(batch.Replies, targetReply{index, response.GetGenerationId()})
+			if err == nil && isReady != nil && !isReady(targetReply{index, response.GenerationId}) {
+				err = apierror.New(apierror.ReplicaNotReady, "")
+			}
+		}
+		return batch, err
+	})
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	for i, reply := range replies {
+		if reply.index != i || clustermap.NodeID(reply.nodeID) != targets[i].NodeID {
+			f.t.Fatalf("target %d is %+v, and has the reply %+v", i, targets[i], reply)
+		}
+	}
+	return replies
+}
+
+// No node can serve all partitions, so a call that is retried whole would never succeed.
+func TestFailedBatchIsRetriedForEachPartition(t *testing.T) {
+	f := startFixture(t)
+	f.readAll(nil, func(reply targetReply) bool { return reply.nodeID == uint64(reply.index%3+1) })
+}
+
+func TestSilentBatchIsHedged(t *testing.T) {
+	f := startFixture(t)
+	f.nodes[1].silent.Store(true)
+	f.nodes[2].silent.Store(true)
+	f.readAll(nil, nil)
+}
+
+func TestOnlyRejectedRepliesOfABatchAreRepeated(t *testing.T) {
+	f := startFixture(t)
+	rejectionCounts := make([]int, partitionCount)
+	f.readAll(func(reply targetReply) bool {
+		rejectionCounts[reply.index]++
+		return reply.index != 0
+	}, nil)
+	if maxCount := slices.Max(rejectionCounts[1:]); maxCount != 1 {
+		t.Errorf("a preferred reply was examined %d times, expected once", maxCount)
+	}
+}
+
+func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
+	f := startFixture(t)
+	countTargets := func(targets []Target) (countsByNode map[clustermap.NodeID]int, callCount int) {
+		assignments, err := f.assignTargets(targets)
+		if err != nil {
+			t.Fatal(err)
+		}
+		countsByNode = map[clustermap.NodeID]int{}
+		for _, assigned := range assignments {
+			countsByNode[assigned.node.ID] += len(assigned.indexes)
+		}
+		return countsByNode, len(assignments)
+	}
+	targets := listAllTargets()
+	if _, callCount := countTargets(targets); callCount != partitionCount/maxBatchTargetCount {
+		t.Errorf("callCount is %d, expected %d", callCount, partitionCount/maxBatchTargetCount)
+	}
+	f.getPeer(1).runningCount.Store(10)
+	f.getPeer(2).runningCount.Store(10)
+	if counts, _ := countTargets(targets); counts[3] != partitionCount {
+		t.Errorf("counts are %v, expected all on the idle node 3", counts)
+	}
+	targets[0].NodeID, targets[1].NodeID = 1, 2
+	f.getPeer(2).suspected.Store(true)
+	if counts, _ := countTargets(targets); counts[1] != 1 || counts[2] != 0 {
+		t.Errorf("counts are %v, expected one on the preferred node 1, and none on the suspected node 2", counts)
+	}
+}
+
+func TestReportedLoadFades(t *testing.T) {
+	var p peer
+	p.recordLoad(8)
+	p.reportTime.Add(int64(loadReportLifetime))
+	if load := p.estimateLoad(); load < 8 {
+		t.Errorf("load is %g after a report of 8", load)
+	}
+	p.reportTime.Add(-2 * int64(loadReportLifetime))
+	if load := p.estimateLoad(); load != 0 {
+		t.Errorf("load is %g after the report's lifetime, expected 0", load)
+	}
+}

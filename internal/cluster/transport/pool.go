@@ -1,0 +1,155 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	grpccredentials "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/genswitch/genswitch/internal/base/fault"
+)
+
+// Traffic selects one of the connections to a peer, so that small requests never wait in a socket
+// buffer behind large ones.
+type Traffic int
+
+const (
+	// InteractiveTraffic is queries, permission changes and control calls.
+	InteractiveTraffic Traffic = iota
+	// BulkTraffic is anything that carries much text.
+	BulkTraffic
+	// SegmentTraffic is copies of segments, which must not delay replication.
+	SegmentTraffic
+)
+
+var errPoolClosed = errors.New("the connection pool is closed")
+
+type connectionKey struct {
+	address string
+	traffic Traffic
+}
+
+// Pool holds one lazily established connection for each address and kind of traffic.
+type Pool struct {
+	credentials      *Credentials
+	options          []grpc.DialOption
+	keepaliveTimeout time.Duration
+	// ctx ends at Close, and with it the links of multiplexed calls.
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	mutex       sync.RWMutex
+	connections map[connectionKey]*multiplexedConnection // nil once closed
+}
+
+// NewPool returns a pool that connects only to holders of credentials.
+func NewPool(credentials *Credentials) *Pool {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return &Pool{
+		credentials: credentials, keepaliveTimeout: keepaliveTimeout, ctx: ctx, cancel: cancel,
+		connections: map[connectionKey]*multiplexedConnection{},
+		options: []grpc.DialOption{
+			grpc.WithTransportCredentials(grpccredentials.NewTLS(credentials.buildTLSConfig())),
+			grpc.WithContextDialer(dialTCP),
+			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
+			grpc.WithInitialWindowSize(streamWindowBytes),
+			grpc.WithInitialConnWindowSize(connectionWindowBytes),
+			grpc.WithKeepaliveParams(keepalive.ClientParameters{Time: keepaliveInterval, Timeout: keepaliveTimeout}),
+			grpc.WithIdleTimeout(idleConnectionTimeout),
+			grpc.WithConnectParams(grpc.ConnectParams{
+				Backoff:           backoff.Config{BaseDelay: 20 * time.Millisecond, Multiplier: 1.6, Jitter: 0.2, MaxDelay: 300 * time.Millisecond},
+				MinConnectTimeout: handshakeTimeout,
+			}),
+		},
+	}
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := (&net.Dialer{Timeout: connectTimeout, Control: setRetransmissionTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return wrapSocket(fault.WrapConnection(address, connection)), nil
+}
+
+// Dial returns the interactive connection to address. It does not block.
+func (p *Pool) Dial(address string) (grpc.ClientConnInterface, error) {
+	return p.DialTraffic(address, InteractiveTraffic)
+}
+
+// DialTraffic returns the connection to address for one kind of traffic. It does not block.
+func (p *Pool) DialTraffic(address string, traffic Traffic) (grpc.ClientConnInterface, error) {
+	connection, err := p.getConnection(address, traffic)
+	if err != nil {
+		return nil, err
+	}
+	return connection.ClientConn, nil
+}
+
+// DialMultiplexed is DialTraffic for frequent unary calls, which then share one Link.
+func (p *Pool) DialMultiplexed(address string, traffic Traffic) (grpc.ClientConnInterface, error) {
+	connection, err := p.getConnection(address, traffic)
+	if err != nil {
+		return nil, err
+	}
+	return connection, nil
+}
+
+func (p *Pool) getConnection(address string, traffic Traffic) (*multiplexedConnection, error) {
+	key := connectionKey{address, traffic}
+	p.mutex.RLock()
+	connection := p.connections[key]
+	p.mutex.RUnlock()
+	if connection != nil {
+		return connection, nil
+	}
+
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.connections == nil {
+		return nil, errPoolClosed
+	}
+	if connection := p.connections[key]; connection != nil {
+		return connection, nil
+	}
+	// With the passthrough resolver, every reconnection resolves the host name again.
+	client, err := grpc.NewClient("passthrough:///"+address, p.options...)
+	if err != nil {
+		return nil, err
+	}
+	p.connections[key] = &multiplexedConnection{ClientConn: client, pool: p, address: address}
+	return p.connections[key], nil
+}
+
+// Close closes all connections and fails their calls.
+func (p *Pool) Close() {
+	p.cancel(errPoolClosed)
+	p.mutex.Lock()
+	connections := p.connections
+	p.connections = nil
+	p.mutex.Unlock()
+	for _, connection := range connections {
+		// Close fails only for a connection that is closed already.
+		_ = connection.Close()
+	}
+}
+
+// Call runs call with a client of the node at address, within timeout.
+func Call[Client, Reply any](ctx context.Context, pool *Pool, address string, timeout time.Duration,
+	newClient func(grpc.ClientConnInterface) Client, call func(context.Context, Client) (Reply, error),
+) (Reply, error) {
+	connection, err := pool.Dial(address)
+	if err != nil {
+		var none Reply
+		return none, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return call(ctx, newClient(connection))
+}

@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+// MaxMessageBytes bounds one request or reply.
+const MaxMessageBytes = 64 << 20
+
+const (
+	streamWindowBytes     = 8 << 20
+	connectionWindowBytes = 32 << 20
+	// keepaliveInterval is the least that gRPC clients allow. Keepalives only free dead
+	// connections; package dispatch avoids a silent peer much sooner.
+	keepaliveInterval = 10 * time.Second
+	keepaliveTimeout  = 5 * time.Second
+	connectTimeout    = 3 * time.Second
+	// handshakeTimeout is as long as a silent peer is tolerated later. A busy process that fails
+	// its handshakes only gets more of them.
+	handshakeTimeout = keepaliveInterval + keepaliveTimeout
+	// A client sends keepalives only during calls, and closes a connection after idleConnectionTimeout
+	// without one. So a server need not probe sooner, and hundreds of idle routers cost it nothing.
+	idleConnectionTimeout = 2 * time.Minute
+)
+
+// Listen listens on the TCP address. An address without a host, such as ":7710", means loopback.
+func Listen(address string) (net.Listener, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, fmt.Errorf("listen address %q: %w", address, err)
+	}
+	if host == "" {
+		host = "127.0.0.1"
+	}
+	return net.Listen("tcp", net.JoinHostPort(host, port))
+}
+
+// Server is a gRPC server whose unary methods can also be called through Pool.DialMultiplexed.
+type Server struct {
+	*grpc.Server
+	multiplexer *multiplexer
+	links       *linkAcceptor
+}
+
+// RegisterLinkService makes the server run serve for each link of protocol. The link ends when serve returns.
+func (s *Server) RegisterLinkService(protocol string, serve func(*Link)) {
+	s.links.services[protocol] = serve
+}
+
+// Stop closes all connections and waits for running handlers.
+func (s *Server) Stop() {
+	s.links.closeLinks()
+	s.Server.Stop()
+	s.links.running.Wait()
+}
+
+// RegisterService implements grpc.ServiceRegistrar.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, service any) {
+	s.Server.RegisterService(description, service)
+	for _, method := range description.Methods {
+		s.multiplexer.methods["/"+description.ServiceName+"/"+method.MethodName] = unaryMethod{service, method.Handler}
+	}
+}
+
+// chainInterceptors runs interceptors in order, and recovers panics.
+func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnaryServerInterceptor {
+	return func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+		defer RecoverPanic(info.FullMethod, &err)
+		for _, interceptor := range slices.Backward(interceptors) {
+			next := handler
+			handler = func(ctx context.Context, request any) (any, error) { return interceptor(ctx, request, info, next) }
+		}
+		return handler(ctx, request)
+	}
+}
+
+// NewServer returns a server that accepts only holders of credentials. A handler's panic fails its
+// request, not the process.
+func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *Server {
+	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors)}
+	links := newLinkAcceptor(credentials)
+	links.services[callProtocol] = calls.serveLink
+	server := grpc.NewServer(
+		grpc.Creds(links),
+		grpc.ForceServerCodecV2(codec{}),
+		grpc.MaxRecvMsgSize(MaxMessageBytes),
+		grpc.InitialWindowSize(streamWindowBytes),
+		grpc.InitialConnWindowSize(connectionWindowBytes),
+		grpc.ConnectionTimeout(handshakeTimeout),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: idleConnectionTimeout, Timeout: keepaliveTimeout}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),
+		grpc.WaitForHandlers(true),
+		grpc.UnaryInterceptor(calls.interceptor),
+		grpc.StreamInterceptor(func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+			defer RecoverPanic(info.FullMethod, &err)
+			return handler(server, stream)
+		}),
+	)
+	return &Server{server, calls, links}
+}
+
+// RecoverPanic, when deferred by a goroutine of a handler, turns a panic into *err.
+func RecoverPanic(method string, err *error) {
+	if value := recover(); value != nil {
+		slog.Error("RPC handler panicked", "method", method, "panic", value, "stack", string(debug.Stack()))
+		*err = apierror.New(apierror.Unavailable, "the handler of %s panicked", method)
+	}
+}

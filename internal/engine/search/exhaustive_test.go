@@ -1,0 +1,168 @@
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/testing/reference"
+)
+
+// checkCountAndSort compares the count, and the first pages in an order with many ties, with matches.
+func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Options, matches []reference.Hit) {
+	t.Helper()
+	count := 0
+	for _, view := range s.views {
+		part, err := view.NewLookup(query).CountMatches(t.Context(), options)
+		requireNoError(t, err)
+		count += part
+	}
+	if count != len(matches) {
+		t.Fatalf("count=%d, expected %d", count, len(matches))
+	}
+	getKey := func(id string) string { return id[len(id)-1:] }
+	compareIDs := func(left, right string) int {
+		return cmp.Or(cmp.Compare(getKey(left), getKey(right)), cmp.Compare(left, right))
+	}
+	expected := slices.SortedFunc(slices.Values(matches), func(left, right reference.Hit) int { return compareIDs(left.ID, right.ID) })
+	var key []byte
+	options.GetSortKey = func(ordinal Ordinal) []byte {
+		key = append(key[:0], getKey(s.documents[ordinal].ID)...)
+		return key
+	}
+	for page := 0; page < 2 && len(expected) > 0; page++ {
+		var hits []Hit
+		for _, view := range s.views {
+			part, err := view.NewLookup(query).Search(t.Context(), options)
+			requireNoError(t, err)
+			hits = append(hits, part...)
+		}
+		slices.SortFunc(hits, func(left, right Hit) int { return compareIDs(left.ID, right.ID) })
+		length := min(options.Limit, len(expected))
+		if len(hits) < length || !slices.Equal(convertHits(hits[:length]), expected[:length]) {
+			t.Fatalf("page=%d: sorted hits=%v, expected %v", page, hits, expected[:length])
+		}
+		last := hits[length-1]
+		expected, options.After = expected[length:], &After{ID: last.ID, SortKey: last.SortKey}
+	}
+}
+
+func TestPrefixMatchesAndScores(t *testing.T) {
+	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple","filters":["lowercase","stop_english","stem_english"]},"scorer":{"type":"bm25","title_boost":2}}`)
+	view := buildIndex(scheme, reference.Document{ID: "a", Title: "Printer", Body: "printing theme"},
+		reference.Document{ID: "b", Body: "The principal"}, reference.Document{ID: "c", Title: "prints"}).GetView()
+	for text, expected := range map[string]string{
+		"PRIN*": "[{a 3} {c 2} {b 1}]", "printing*": "[{c 2} {a 1}]", "the*": "[{a 1}]", "prin* the*": "[{a 4}]",
+		"prin** -print*": "[{b 1}]", "*": "[]", "-prin*": "[]", `"prin*"`: "[]", "x*": "[]",
+	} {
+		if actual := fmt.Sprint(convertHits(searchView(t, view, ParseQuery(scheme, text, false), Options{Limit: 10}))); actual != expected {
+			t.Errorf("query=%q: hits=%s, expected %s", text, actual, expected)
+		}
+	}
+}
+
+func TestHTMLSnippetIsVisibleText(t *testing.T) {
+	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple","filters":["lowercase"],"strip_html":true},"chunker":{"type":"paragraph"}}`)
+	filler := strings.Repeat(`<p class="hidden">lorem &amp; ipsum</p><script>hidden()</script>`, 300)
+	document := reference.Document{ID: "d", Title: "<b>Menu</b>", Body: filler + "<p>The <b>ca</b>f&eacute; is &lt;open&gt;</p>" + filler}
+	view := buildIndex(scheme, document).GetView()
+	for text, expected := range map[string][]string{"café": {"café"}, "CAF*": {"café"}, "<open>": {"open"}, "menu": nil} {
+		query := ParseQuery(scheme, text, false)
+		snippet, ranges := query.BuildSnippet(searchView(t, view, query, Options{Limit: 1})[0], []byte(document.Body), 0)
+		var highlights []string
+		for _, highlight := range ranges {
+			highlights = append(highlights, snippet[highlight[0]:highlight[1]])
+		}
+		if !slices.Equal(highlights, expected) || strings.Contains(snippet, "hidden") || !strings.Contains(snippet, "lorem & ipsum") {
+			t.Errorf("query=%q: snippet=%q, highlights=%q, expected visible text and %q", text, snippet, highlights, expected)
+		}
+	}
+	if hits := searchView(t, view, ParseQuery(scheme, "hidden script amp b", true), Options{Limit: 1}); len(hits) > 0 {
+		t.Errorf("hits=%v, expected markup not to match", hits)
+	}
+}
+
+// markup converts generated text to HTML with the same visible words.
+var markup = strings.NewReplacer("\n\n", `</p><p id="vpn">`, "\n", "<br>", "é", "&eacute;", "ok", "<b>ok</b>", ", ", ",<script>reset</script> ", "東", "&#x6771;")
+
+// Markup must change no score, and the snippet must be that of the visible text.
+func TestRandomHTMLMatchesReference(t *testing.T) {
+	hitCount := 0
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 3))
+		scheme := generateScheme(t, random)
+		scheme.Analyzer.StripHTML = true
+		var pages, visibleDocuments []reference.Document
+		for i := range 40 {
+			document := generateDocument(random, fmt.Sprint(i))
+			pages = append(pages, reference.Document{ID: document.ID, Title: markup.Replace(document.Title), Body: markup.Replace(document.Body)})
+			document.Body = strings.TrimSpace(document.Body)
+			visibleDocuments = append(visibleDocuments, document)
+		}
+		view := buildIndex(scheme, pages...).GetView()
+		references := []*reference.Index{reference.NewIndex(scheme, pages), reference.NewIndex(scheme.WithoutHTML(), visibleDocuments)}
+		for range 20 {
+			text, matchAny := generateQuery(random), random.IntN(2) == 0
+			query := ParseQuery(scheme, text, matchAny)
+			hits := searchView(t, view, query, Options{Limit: 5})
+			for _, index := range references {
+				if err := reference.CompareHits(index.Search(text, matchAny), convertHits(hits), 5); err != nil {
+					t.Fatalf("seed=%d, query=%q: %v", seed, text, err)
+				}
+			}
+			for _, hit := range hits {
+				snippet, highlights := query.BuildSnippet(hit, []byte(pages[hit.Ordinal].Body), 0)
+				checkHighlights(t, ParseQuery(scheme.WithoutHTML(), text, matchAny), hit, visibleDocuments[hit.Ordinal].Body, snippet, highlights)
+				hitCount++
+			}
+		}
+	}
+	if hitCount < 100 {
+		t.Errorf("hitCount=%d, expected at least 100", hitCount)
+	}
+}
+
+func BenchmarkExhaustiveSearch(b *testing.B) {
+	scheme := mustParseScheme(b, analysis.InitialSchemeJSON)
+	for _, documentCount := range []int{1000, 100_000} {
+		words, documents := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 2, 500_000), make([]reference.Document, documentCount)
+		for i := range documents {
+			var body []byte
+			for range 60 {
+				rank := words.Uint64()
+				body = fmt.Appendf(body, "%c%d ", 'a'+rank%20, rank)
+			}
+			documents[i] = reference.Document{ID: fmt.Sprint("d", i), Body: string(body)}
+		}
+		view := buildIndex(scheme, documents...).GetView()
+		var key [4]byte
+		// Each document precedes all earlier ones, which is the worst order.
+		getSortKey := func(ordinal Ordinal) []byte {
+			key = [4]byte{^byte(ordinal >> 24), ^byte(ordinal >> 16), ^byte(ordinal >> 8), ^byte(ordinal)}
+			return key[:]
+		}
+		for _, mode := range []string{"top:a0", "top:a*", "top:a12*", "top:b1 a*", "sort:a0", "count:a0"} {
+			b.Run(fmt.Sprintf("documents=%d/%s", documentCount, mode), func(b *testing.B) {
+				kind, text, _ := strings.Cut(mode, ":")
+				lookup := view.NewLookup(ParseQuery(scheme, text, false))
+				statistics, err := lookup.CollectStatistics()
+				options := Options{Statistics: statistics, Limit: 11}
+				if kind == "sort" {
+					options.GetSortKey = getSortKey
+				}
+				for err == nil && b.Loop() {
+					if kind == "count" {
+						_, err = lookup.CountMatches(b.Context(), options)
+					} else {
+						_, err = lookup.Search(b.Context(), options)
+					}
+				}
+				requireNoError(b, err)
+			})
+		}
+	}
+}

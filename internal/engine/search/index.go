@@ -1,0 +1,224 @@
+// Package search keeps the segments of one organization in one generation, and answers ranked
+// queries over them.
+//
+// Statistics count live documents only, and a document's score is computed in an order that depends
+// only on the query and the statistics. So scores are bit-identical for every segment layout.
+package search
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+// Ordinal is the caller's dense document number within the organization. It may be reused after
+// its document has been removed.
+type Ordinal uint32
+
+// NoOrdinal marks a document that is dead when its segment is added.
+const NoOrdinal Ordinal = math.MaxUint32
+
+// membership relates a segment's documents to the index. Views share it with the index.
+type membership struct {
+	id            uint64    // unique in the process
+	ordinals      []Ordinal // by document; immutable
+	deleteNumbers deleteNumbers
+}
+
+var lastMembershipID atomic.Uint64
+
+// snapshot is the state of one segment at one time.
+type snapshot struct {
+	*membership
+	segment *segment.Segment
+	deleted []uint32 // a prefix of the append-only delete list
+	slot    uint32   // index in Index.slots plus 1; 0 if the segment is not in the index
+}
+
+func (s *snapshot) isLive(document uint32) bool {
+	// A delete number of 0 wraps around to the highest value.
+	return len(s.deleted) == 0 || s.deleteNumbers.loadNumber(document)-1 >= uint32(len(s.deleted))
+}
+
+// member is the current state of one segment of an Index.
+type member struct {
+	snapshot
+	live  segment.Counts
+	total segment.Counts
+	// firstLookupCount is the index's count of lookups when the segment was added.
+	firstLookupCount uint64
+	isMerging        bool
+	isCorrupt        bool
+	// tableError is the first failure to read the document table. live is wrong from then on.
+	tableError error
+}
+
+func newMember(s *segment.Segment, ordinals []Ordinal) *member {
+	shared := &membership{lastMembershipID.Add(1), ordinals, newDeleteNumbers(len(ordinals))}
+	totals := s.GetTotals()
+	return &member{snapshot: snapshot{membership: shared, segment: s}, live: totals, total: totals}
+}
+
+// deleteDocument marks a live document as dead.
+func (m *member) deleteDocument(document uint32) {
+	m.deleted = append(m.deleted, document)
+	m.deleteNumbers.storeNumber(document, uint32(len(m.deleted)))
+	counts := segment.Counts{Documents: 1}
+	m.readTable(func() { counts = m.segment.GetCounts(int(document)) })
+	m.live.Subtract(counts)
+}
+
+// readTable calls read unless the segment's document table has been unreadable before.
+func (m *member) readTable(read func()) {
+	if m.tableError == nil {
+		m.tableError = m.segment.ReadTable(read)
+	}
+}
+
+// Index is the mutable set of an organization's segments. It holds 8 bytes of heap per document,
+// and up to 4 more as deletes spread over a segment.
+// It is not safe for concurrent use, but its views are.
+type Index struct {
+	slots     []*member // nil elements are free; every member has a live document
+	locations locationTable
+	view      *View // nil after a change
+	lookups   *lookupCounter
+	// unpaidLookupCount is the last count of lookups at which no merge had paid for itself.
+	unpaidLookupCount uint64
+}
+
+// NewIndex returns an empty index.
+func NewIndex() *Index { return &Index{lookups: new(lookupCounter)} }
+
+// Add inserts s, whose document i has ordinals[i], or is dead if that is NoOrdinal. Each document
+// replaces any earlier one with its ordinal. Add does not retain ordinals.
+func (x *Index) Add(s *segment.Segment, ordinals []Ordinal) {
+	if len(ordinals) != s.GetDocumentCount() {
+		panic(fmt.Sprintf("search: len(ordinals)=%d, expected documentCount=%d", len(ordinals), s.GetDocumentCount()))
+	}
+	m := newMember(s, slices.Clone(ordinals))
+	x.attachMember(m)
+	for document, ordinal := range ordinals {
+		if ordinal == NoOrdinal {
+			m.deleteDocument(uint32(document))
+			continue
+		}
+		x.Remove(ordinal)
+		x.setLocation(ordinal, m.slot, uint32(document))
+	}
+	if m.live.Documents == 0 {
+		x.detachMember(m)
+	}
+}
+
+// Remove deletes the document with ordinal, if there is one.
+func (x *Index) Remove(ordinal Ordinal) {
+	m, document := x.findDocument(ordinal)
+	if m == nil {
+		return
+	}
+	x.setLocation(ordinal, 0, 0)
+	m.deleteDocument(document)
+	if m.live.Documents == 0 {
+		x.detachMember(m)
+	}
+}
+
+// GetTextTimestamp returns the text timestamp of the document with ordinal, or 0 if there is none
+// or its segment is unreadable.
+func (x *Index) GetTextTimestamp(ordinal Ordinal) (timestamp uint64) {
+	if m, document := x.findDocument(ordinal); m != nil {
+		m.readTable(func() { timestamp = m.segment.GetTextTimestamp(int(document)) })
+	}
+	return timestamp
+}
+
+// ReplaceSegment substitutes replacement, which has the same bytes, for old. It does nothing if old
+// is no longer in the index, and may be called while old is being merged.
+func (x *Index) ReplaceSegment(old, replacement *segment.Segment) {
+	if m := x.findMember(old); m != nil && m.tableError == nil {
+		m.segment, x.view = replacement, nil
+	}
+}
+
+// RemoveSegment drops s without reading it, and returns the ordinals of its live documents. An
+// unfinished merge of s will be discarded.
+func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
+	m := x.findMember(s)
+	if m == nil {
+		return nil
+	}
+	var lost []Ordinal
+	for document, ordinal := range m.ordinals {
+		if m.isLive(uint32(document)) {
+			x.setLocation(ordinal, 0, 0)
+			lost = append(lost, ordinal)
+		}
+	}
+	m.isCorrupt = true
+	x.detachMember(m)
+	return lost
+}
+
+// GetView returns an immutable view of the current documents, in time proportional to the number of
+// segments.
+func (x *Index) GetView() *View {
+	if x.view == nil {
+		x.view = &View{segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)), locations: x.locations.packed, lookups: x.lookups}
+		for _, m := range x.slots {
+			if m != nil {
+				x.view.segments = append(x.view.segments, m.snapshot)
+				x.view.sources = append(x.view.sources, m.segment)
+				x.view.counts.Add(m.live)
+				x.view.tableError = cmp.Or(x.view.tableError, m.tableError)
+			}
+		}
+	}
+	return x.view
+}
+
+func (x *Index) setLocation(ordinal Ordinal, slot, document uint32) {
+	x.locations.setLocation(ordinal, documentLocation{slot, document})
+	x.view = nil
+}
+
+func (x *Index) findDocument(ordinal Ordinal) (*member, uint32) {
+	found := x.locations.getLocation(ordinal)
+	if found.slot == 0 {
+		return nil, 0
+	}
+	return x.slots[found.slot-1], found.document
+}
+
+func (x *Index) findMember(s *segment.Segment) *member {
+	for _, m := range x.slots {
+		if m != nil && m.segment == s {
+			return m
+		}
+	}
+	return nil
+}
+
+func (x *Index) attachMember(m *member) {
+	index := slices.Index(x.slots, nil)
+	if index < 0 {
+		index, x.slots = len(x.slots), append(x.slots, nil)
+	}
+	x.slots[index], m.slot, x.view = m, uint32(index+1), nil
+	m.firstLookupCount = x.lookups.count.Load()
+}
+
+// detachMember frees m's slot, if it has one. No location may refer to the slot afterwards.
+func (x *Index) detachMember(m *member) {
+	if m.slot == 0 {
+		return
+	}
+	x.slots[m.slot-1], m.slot, x.view = nil, 0, nil
+	for len(x.slots) > 0 && x.slots[len(x.slots)-1] == nil {
+		x.slots = x.slots[:len(x.slots)-1]
+	}
+}

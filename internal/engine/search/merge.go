@@ -1,0 +1,173 @@
+package search
+
+import (
+	"math/bits"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+// Parameters of the tiered merge policy. Sizes are estimates of live bytes.
+const (
+	tierFactorBits = 3
+	// segmentsPerTier is the ratio between the sizes of two tiers, and the number of segments at which
+	// a tier is merged.
+	segmentsPerTier = 1 << tierFactorBits
+	// firstTierBytes is the size below which segments are not distinguished.
+	firstTierBytes = 32 << 10
+	tierCount      = 5
+	// From firstLargeTier (2 MiB) up, a segment costs a query little beyond its postings, so a tier
+	// is merged later. A build's segments are then seldom rewritten.
+	firstLargeTier       = 3
+	segmentsPerLargeTier = 48
+	maxMergeInputs       = 16
+	maxMergeBytes        = 128 << 20
+	// maxDeadFraction is the dead share of a segment's size above which it is rewritten.
+	maxDeadFraction = 1.0 / 3
+	// tokensPerDocumentRow is the number of tokens that take as much space as a document's table row.
+	tokensPerDocumentRow = 24
+)
+
+// Merge is a planned merge. Its life is PlanMerge, optionally Run, and FinishMerge.
+type Merge struct {
+	members []*member  // accessed only under the caller's lock
+	inputs  []snapshot // members as they were when the merge was planned
+	output  *member    // nil until Run has succeeded
+	numbers [][]uint32 // output number of each input's documents
+}
+
+func (m *member) estimateLiveFraction() float64 {
+	estimateSize := func(counts segment.Counts) float64 {
+		return float64(counts.Documents*tokensPerDocumentRow + counts.TitleTokens + counts.ChunkTokens)
+	}
+	return min(estimateSize(m.live)/estimateSize(m.total), 1)
+}
+
+func (m *member) estimateLiveBytes() int {
+	return int(float64(m.segment.GetSize()) * m.estimateLiveFraction())
+}
+
+// getTier returns the tier of m, or tierCount if m is too large to be merged with its equal.
+func (m *member) getTier() int {
+	size := m.estimateLiveBytes()
+	if size > maxMergeBytes/2 {
+		return tierCount
+	}
+	return (bits.Len(uint(size/firstTierBytes)) + tierFactorBits - 1) / tierFactorBits
+}
+
+func getMergeThreshold(tier int) int {
+	if tier >= firstLargeTier {
+		return segmentsPerLargeTier
+	}
+	return segmentsPerTier
+}
+
+// PlanMerge returns the most urgent merge, or nil if none is due. The caller must pass it to
+// FinishMerge; until then its inputs are excluded from other merges.
+func (x *Index) PlanMerge() *Merge {
+	var segmentCounts [tierCount + 1]int
+	var sparse *member
+	for _, m := range x.slots {
+		if m == nil || m.isMerging {
+			continue
+		}
+		tier := m.getTier()
+		segmentCounts[tier]++
+		if m.estimateLiveFraction() < 1-maxDeadFraction {
+			sparse = m
+		}
+	}
+	for tier := range tierCount {
+		if segmentCounts[tier] >= getMergeThreshold(tier) {
+			return x.planTierMerge(tier)
+		}
+	}
+	if sparse == nil {
+		return x.planPaidMerge()
+	}
+	merge := &Merge{}
+	merge.addInput(sparse)
+	return merge
+}
+
+func (x *Index) planTierMerge(tier int) *Merge {
+	merge, byteCount := &Merge{}, 0
+	for _, m := range x.slots {
+		if m != nil && !m.isMerging && m.getTier() == tier &&
+			len(merge.inputs) < maxMergeInputs && byteCount+m.estimateLiveBytes() <= maxMergeBytes {
+			merge.addInput(m)
+			byteCount += m.estimateLiveBytes()
+		}
+	}
+	return merge
+}
+
+func (m *Merge) addInput(input *member) {
+	input.isMerging = true
+	m.members, m.inputs = append(m.members, input), append(m.inputs, input.snapshot)
+}
+
+// GetInputBytes returns the total size of the input segments.
+func (m *Merge) GetInputBytes() int {
+	byteCount := 0
+	for _, input := range m.inputs {
+		byteCount += input.segment.GetSize()
+	}
+	return byteCount
+}
+
+// Run builds the merged segment on the heap. It may run concurrently with any use of the Index. A
+// damaged input causes a *segment.CorruptionError.
+func (m *Merge) Run() error { return m.RunWith(segment.Merge) }
+
+// RunWith is Run with a function that has the results of segment.Merge.
+func (m *Merge) RunWith(mergeSegments func([]segment.MergeInput) (*segment.Segment, [][]uint32, error)) error {
+	inputs := make([]segment.MergeInput, len(m.inputs))
+	for i, input := range m.inputs {
+		inputs[i] = segment.MergeInput{Segment: input.segment, Deleted: input.deleted}
+	}
+	merged, numbers, err := mergeSegments(inputs)
+	if err != nil {
+		return err
+	}
+	ordinals := make([]Ordinal, merged.GetDocumentCount())
+	for i, input := range m.inputs {
+		for document, number := range numbers[i] {
+			if number != segment.NoDocument {
+				ordinals[number] = input.ordinals[document]
+			}
+		}
+	}
+	m.output, m.numbers = newMember(merged, ordinals), numbers
+	return nil
+}
+
+// FinishMerge replaces the inputs of merge by its output, with the deletes made since PlanMerge. If
+// Run failed or was not called, or an input was removed by RemoveSegment, it only releases the inputs.
+func (x *Index) FinishMerge(merge *Merge) {
+	output := merge.output
+	for _, m := range merge.members {
+		m.isMerging = false
+		if m.isCorrupt {
+			output = nil
+		}
+	}
+	if output == nil {
+		return
+	}
+	for i, m := range merge.members {
+		for _, document := range m.deleted[len(merge.inputs[i].deleted):] {
+			output.deleteDocument(merge.numbers[i][document])
+		}
+		x.detachMember(m)
+	}
+	if output.live.Documents == 0 {
+		return
+	}
+	x.attachMember(output)
+	for document, ordinal := range output.ordinals {
+		if output.isLive(uint32(document)) {
+			x.setLocation(ordinal, output.slot, uint32(document))
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package search
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+func addDocuments(index *Index, builder *segment.Builder, random *rand.Rand, ordinals ...Ordinal) *segment.Segment {
+	for _, ordinal := range ordinals {
+		builder.Add(segment.Document{ID: fmt.Sprint(ordinal), TextTimestamp: 1, Body: []byte(generateText(random, 300))})
+	}
+	s := builder.Finish()
+	index.Add(s, ordinals)
+	return s
+}
+
+func collectOrdinals(index *Index) []Ordinal {
+	var ordinals []Ordinal
+	for document := range index.GetView().GetDocuments() {
+		ordinals = append(ordinals, document.Ordinal)
+	}
+	slices.Sort(ordinals)
+	return ordinals
+}
+
+func TestMergesBoundSegmentsAndDeadDocuments(t *testing.T) {
+	t.Parallel()
+	index, builder, random := NewIndex(), segment.NewBuilder(mustParseScheme(t, analysis.InitialSchemeJSON)), rand.New(rand.NewPCG(1, 1))
+	for range 5000 {
+		addDocuments(index, builder, random, Ordinal(random.IntN(1000)))
+		runMerges(t, index)
+		view, storedCount := index.GetView(), 0
+		for s := range view.GetSegments() {
+			storedCount += s.GetDocumentCount()
+		}
+		if len(view.segments) >= 3*segmentsPerTier || storedCount > 2*int(view.counts.Documents) {
+			t.Fatalf("segmentCount=%d, storedCount=%d, liveCount=%d, expected fewer", len(view.segments), storedCount, view.counts.Documents)
+		}
+	}
+}
+
+func TestChangesDuringMerge(t *testing.T) {
+	for _, test := range []struct {
+		name                 string
+		change               func(index *Index, first *segment.Segment)
+		expectedOrdinals     []Ordinal
+		expectedSegmentCount int
+	}{
+		{"none", func(*Index, *segment.Segment) {}, []Ordinal{0, 1, 2, 3, 4, 5, 6, 7}, 1},
+		{"input emptied", func(index *Index, _ *segment.Segment) { index.Remove(3) }, []Ordinal{0, 1, 2, 4, 5, 6, 7}, 1},
+		{"ordinal replaced", func(index *Index, first *segment.Segment) { index.Add(first, []Ordinal{5}) }, []Ordinal{0, 1, 2, 3, 4, 5, 6, 7}, 2},
+		{"input mapped", func(index *Index, first *segment.Segment) { index.ReplaceSegment(first, copyToFile(t, first)) }, []Ordinal{0, 1, 2, 3, 4, 5, 6, 7}, 1},
+		{"input corrupt", func(index *Index, first *segment.Segment) { index.RemoveSegment(first) }, []Ordinal{1, 2, 3, 4, 5, 6, 7}, 7},
+		{"all removed", func(index *Index, _ *segment.Segment) {
+			for ordinal := range Ordinal(segmentsPerTier) {
+				index.Remove(ordinal)
+			}
+		}, nil, 0},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			index, builder, random := NewIndex(), segment.NewBuilder(mustParseScheme(t, analysis.InitialSchemeJSON)), rand.New(rand.NewPCG(1, 1))
+			first := addDocuments(index, builder, random, 0)
+			for ordinal := Ordinal(1); ordinal < segmentsPerTier; ordinal++ {
+				addDocuments(index, builder, random, ordinal)
+			}
+			index.FinishMerge(index.PlanMerge()) // releases the inputs
+			merge := index.PlanMerge()
+			if index.PlanMerge() != nil {
+				t.Fatal("a second merge was planned, expected its inputs to be excluded")
+			}
+			test.change(index, first)
+			requireNoError(t, merge.Run())
+			index.FinishMerge(merge)
+			if ordinals, count := collectOrdinals(index), len(index.GetView().segments); !slices.Equal(ordinals, test.expectedOrdinals) || count != test.expectedSegmentCount {
+				t.Errorf("ordinals=%v, segmentCount=%d, expected %v and %d", ordinals, count, test.expectedOrdinals, test.expectedSegmentCount)
+			}
+		})
+	}
+}
+
+func TestQueriesMakeMergesDue(t *testing.T) {
+	scheme := mustParseScheme(t, analysis.InitialSchemeJSON)
+	index, builder, random := NewIndex(), segment.NewBuilder(scheme), rand.New(rand.NewPCG(1, 1))
+	for ordinal := range Ordinal(3) {
+		addDocuments(index, builder, random, ordinal)
+	}
+	view, query := index.GetView(), ParseQuery(scheme, "vpn token", true)
+	searchView(t, view, query, Options{Limit: 1})
+	if view.ClaimMergeCheck() || index.PlanMerge() != nil {
+		t.Fatal("a merge is due after one query, expected none")
+	}
+	for range lookupsPerMergeCheck / 2 {
+		searchView(t, view, query, Options{Limit: 1})
+	}
+	if first, second := view.ClaimMergeCheck(), view.ClaimMergeCheck(); !first || second {
+		t.Fatalf("ClaimMergeCheck=%t, then %t, expected true only once", first, second)
+	}
+	runMerges(t, index)
+	addDocuments(index, builder, random, 3)
+	runMerges(t, index)
+	if count := len(index.GetView().segments); count != 2 {
+		t.Errorf("segmentCount=%d, expected 2: the merged one, and the new one that no query has read", count)
+	}
+}

@@ -1,0 +1,90 @@
+package search
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"unicode/utf8"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/testing/reference"
+)
+
+// checkSnippet requires a short part of body whose highlights are tokens of the query's terms, and
+// at least one highlight if body has such a token.
+func checkSnippet(t testing.TB, query *Query, hit Hit, body string) {
+	t.Helper()
+	excerptStart, excerptEnd := hit.GetExcerptRange()
+	snippet, highlights := query.BuildSnippet(hit, []byte(body[excerptStart:min(excerptEnd, len(body))]), excerptStart)
+	checkHighlights(t, query, hit, body, snippet, highlights)
+}
+
+func checkHighlights(t testing.TB, query *Query, hit Hit, body, snippet string, highlights [][2]int) {
+	t.Helper()
+	if !strings.Contains(body, snippet) || !utf8.ValidString(snippet) || len(snippet) > maxMatchBytes+utf8.UTFMax {
+		t.Fatalf("snippet=%q, expected a short part of body=%q", snippet, body)
+	}
+	var matches []byteRange
+	for _, token := range query.scheme.Analyze([]byte(body)) {
+		if query.isScoredTerm([]byte(token.Term)) {
+			matches = append(matches, byteRange{token.Start, min(token.End, alignToRune([]byte(body), token.Start+maxMatchBytes))})
+		}
+	}
+	if len(matches) == 0 && strings.HasPrefix(body, snippet) && len(highlights) == 0 {
+		return
+	}
+	for start := range len(body) - len(snippet) + 1 {
+		if len(highlights) > 0 && strings.HasPrefix(body[start:], snippet) &&
+			slices.Equal(highlights, buildHighlights(matches, byteRange{start, start + len(snippet)})) {
+			return
+		}
+	}
+	t.Fatalf("hit=%+v, snippet=%q, highlights=%v, expected a non-empty run of %v in body=%q", hit, snippet, highlights, matches, body)
+}
+
+func TestSnippetShowsMatchInBestChunk(t *testing.T) {
+	filler := strings.Repeat("lorem ipsum dolor ", 300)
+	for _, test := range []struct {
+		name, scheme, query, title, body string
+		expectedText                     string
+		expectedHighlights               []string
+	}{
+		{"short body", analysis.BenchmarkSchemeJSON, "reset", "", "Resetting it, I reset.", "Resetting it, I reset.", []string{"Resetting", "reset"}},
+		{"best window", analysis.BenchmarkSchemeJSON, "vpn token", "", "vpn " + filler + "my VPN tokens " + filler, "my VPN tokens", []string{"VPN", "tokens"}},
+		{"phrase", analysis.InitialSchemeJSON, `"vpn token"`, "", "token vpn " + filler + "a vpn token " + filler, "a vpn token", []string{"vpn", "token"}},
+		{"end of body", analysis.InitialSchemeJSON, "vpn", "vpn", filler + "vpn", "dolor vpn", []string{"vpn"}},
+		{"title only", analysis.BenchmarkSchemeJSON, "vpn", "vpn", "First words " + filler, "First words", nil},
+		{"empty body", analysis.BenchmarkSchemeJSON, "vpn", "vpn", "", "", nil},
+		{"excluded phrase", analysis.InitialSchemeJSON, `vpn -"ipsum lorem"`, "", "lorem vpn ipsum", "lorem vpn ipsum", []string{"vpn"}},
+		{"bigrams", analysis.BenchmarkSchemeJSON, "東京都", "", strings.Repeat("日本語", 500) + "東京都" + strings.Repeat("日本語", 500), "語東京都日", []string{"東京都"}},
+		{"part of a word", analysis.InitialSchemeJSON, "set", "", strings.Repeat("reset,", 200) + "set," + strings.Repeat("settle,", 200), "reset,set,settle", []string{"set"}},
+		{"distant tokens", analysis.InitialSchemeJSON, "vpn", "", "a" + strings.Repeat(".", 9000) + "vpn" + strings.Repeat(".", 9000) + "b", "..vpn..", []string{"vpn"}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			scheme := mustParseScheme(t, test.scheme)
+			query := ParseQuery(scheme, test.query, false)
+			view := buildIndex(scheme, reference.Document{ID: "d", Title: test.title, Body: test.body}).GetView()
+			hit := searchView(t, view, query, Options{Limit: 1})[0]
+			checkSnippet(t, query, hit, test.body)
+			snippet, ranges := query.BuildSnippet(hit, []byte(test.body), 0)
+			var highlights []string
+			for _, highlight := range ranges {
+				highlights = append(highlights, snippet[highlight[0]:highlight[1]])
+			}
+			if !strings.Contains(snippet, test.expectedText) || !slices.Equal(highlights, test.expectedHighlights) {
+				t.Errorf("snippet=%q, highlights=%q, expected %q and %q", snippet, highlights, test.expectedText, test.expectedHighlights)
+			}
+		})
+	}
+}
+
+func TestSnippetAcceptsAnyRange(t *testing.T) {
+	query, body := ParseQuery(mustParseScheme(t, analysis.BenchmarkSchemeJSON), "é", false), strings.Repeat("日本 é ", 40)
+	for start := uint32(0); start < uint32(len(body))+10; start++ {
+		for _, end := range []uint32{0, start + 1, 1 << 31} {
+			if snippet, _ := query.BuildSnippet(Hit{ChunkStart: start, ChunkEnd: end}, []byte(body), 0); snippet == "" || !utf8.ValidString(snippet) {
+				t.Fatalf("start=%d, end=%d: snippet=%q, expected valid text", start, end, snippet)
+			}
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package segment
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+var testSchemes = map[string]string{
+	"document": analysis.InitialSchemeJSON,
+	"window": `{"analyzer":{"tokenizer":"simple","filters":["stop_english"]},` +
+		`"chunker":{"type":"window","size":9,"overlap":5},"scorer":{"type":"bm25"}}`,
+	"paragraph": `{"analyzer":{"tokenizer":"whitespace","filters":[]},"chunker":{"type":"paragraph"},"scorer":{"type":"bm25"}}`,
+	"gapless window": `{"analyzer":{"tokenizer":"simple","filters":[]},` +
+		`"chunker":{"type":"window","size":9,"overlap":5},"scorer":{"type":"bm25"}}`,
+}
+
+func requireNoError(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func mustParseScheme(t testing.TB, name string) *analysis.Scheme {
+	t.Helper()
+	scheme, err := analysis.ParseScheme([]byte(testSchemes[name]))
+	requireNoError(t, err)
+	return scheme
+}
+
+// generateText has stop words, terms that share long prefixes, zero bytes and terms of 255 bytes.
+func generateText(random *rand.Rand, maxWordCount int) []byte {
+	prefixes := []string{"", "", "", "", "", "", "a\x00", "sharedpr", "sharedprefixofsixteen", strings.Repeat("x", 253)}
+	var text []byte
+	for range random.IntN(maxWordCount + 1) {
+		text = append(text, prefixes[random.IntN(len(prefixes))]...)
+		for range 1 + random.IntN(3) {
+			text = append(text, "athe"[random.IntN(4)])
+		}
+		text = append(text, []string{" ", " ", " ", " ", "\x00 ", "\n\n"}[random.IntN(6)]...)
+	}
+	return text
+}
+
+func generateDocuments(seed uint64, count, maxWordCount int) []Document {
+	random, documents := rand.New(rand.NewPCG(seed, 1)), make([]Document, count)
+	for i := range documents {
+		documents[i] = Document{
+			ID: fmt.Sprintf("document-%d", i), KeyHash: random.Uint64(), TextTimestamp: random.Uint64(),
+			Title: generateText(random, 3), Body: generateText(random, 1+random.IntN(maxWordCount)),
+		}
+	}
+	return documents
+}
+
+func buildSegment(builder *Builder, documents []Document) *Segment {
+	for _, document := range documents {
+		builder.Add(document)
+	}
+	return builder.Finish()
+}
+
+func encodeFile(t testing.TB, entries ...Entry) []byte {
+	t.Helper()
+	var content bytes.Buffer
+	requireNoError(t, WriteFile(&content, entries))
+	return content.Bytes()
+}
+
+func writeTemporaryFile(t testing.TB, content []byte) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "segments")
+	requireNoError(t, os.WriteFile(path, content, 0o600))
+	return path
+}
+
+// decodeSegment runs every decoder over s.
+func decodeSegment(s *Segment) error {
+	for document := range s.GetDocumentCount() {
+		s.GetID(document)
+		s.GetCounts(document)
+	}
+	return s.Read(func() error {
+		var cursor Cursor
+		var layout Layout
+		var impacts Impacts
+		for terms := (termIterator{dictionary: &s.dictionary}); terms.advance(); {
+			findTerm(s, terms.getTerm())
+			cursor.Reset(s, terms.location)
+			impacts.Load(&cursor, &s.saturations)
+			for document := cursor.Seek(0); document != NoDocument; document = cursor.Seek(document + 1) {
+				occurrences := cursor.GetOccurrences()
+				occurrences.ComputeTermCounts(s, document, &layout)
+			}
+		}
+		return nil
+	})
+}
+
+func findTerm(s *Segment, term []byte) (location Term, found bool) {
+	location = new(TermFinder).FindTerms(nil, []*Segment{s}, [][]byte{term})[0]
+	return location, location != NoTerm
+}

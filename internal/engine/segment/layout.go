@@ -1,0 +1,271 @@
+package segment
+
+import "github.com/genswitch/genswitch/internal/engine/analysis"
+
+// checkpointInterval is the number of body positions between two stored byte offsets. It bounds the
+// text that a snippet has to analyze.
+const checkpointInterval = 32
+
+// chunksPerSparseRun is the number of chunks for each position from which they are not all visited.
+const chunksPerSparseRun = 4
+
+// Columns of a chunk table, in stored order.
+const (
+	chunkStartColumn = iota
+	chunkEndColumn
+	chunkLengthColumn
+	chunkPositionColumnCount
+)
+
+// Layout maps the positions of one document to its chunks and to byte ranges of its body. It is
+// reused between documents.
+//
+// A document is regular if no filter removed a token, and its chunks start at equal intervals and
+// are equally long, except the last. Its chunks are computed from its lengths, so scoring it does
+// not touch its record, which would usually be a cache miss.
+type Layout struct {
+	// BodyStart is the position of the body's position 0. Lower positions are in the title.
+	BodyStart uint32
+
+	table      *documentTable
+	document   uint32
+	chunkCount int
+	// The token counts of a regular document's body, which is otherwise 0, and of its longest chunk.
+	regularLength, maxChunkLength uint32
+
+	// From the record, which Reset loads only for an irregular document.
+	checkpointCount int
+	chunkPositions  packedArray // start, end and length columns; starts and ends never decrease
+	byteOffsets     packedArray // chunk start column, chunk end column, checkpoints
+	chunks          []uint32    // chunkPositions unpacked; empty until it is needed
+
+	positions       []uint32
+	runs            []chunkRun
+	frequencyDeltas []uint32
+	frequencies     []ChunkFrequency
+}
+
+// chunkRun is the chunks that contain a position. It is never empty, and end is exclusive.
+type chunkRun struct{ start, end uint32 }
+
+// ChunkFrequency describes the occurrences of a term in one chunk.
+type ChunkFrequency struct {
+	Chunk     uint32
+	Length    uint32 // tokens in the chunk
+	Frequency uint32 // at least 1
+}
+
+func countRegularChunks(bodyLength, maxChunkLength, stride uint32) int {
+	return 1 + int((bodyLength-maxChunkLength+stride-1)/stride)
+}
+
+// computeRegularLength returns the token count of body if the document is regular, and otherwise 0.
+func computeRegularLength(title, body *analysis.Field, maxChunkLength, stride uint32) uint32 {
+	length := getPositionCount(body)
+	if int(getPositionCount(title)) != len(title.Terms) || int(length) != len(body.Terms) ||
+		len(body.Chunks) != countRegularChunks(length, maxChunkLength, stride) {
+		return 0
+	}
+	for i, chunk := range body.Chunks {
+		if start := i * int(stride); chunk.StartToken != start || chunk.EndToken != min(start+int(maxChunkLength), int(length)) {
+			return 0
+		}
+	}
+	return length
+}
+
+func (w *documentWriter) appendLayout(bodyStart uint32, body *analysis.Field, positionWidth, offsetWidth uint) {
+	chunkCount := len(body.Chunks)
+	checkpointCount := (getPositionCount(body) + checkpointInterval - 1) / checkpointInterval
+	w.records.appendUvarint(uint64(bodyStart))
+	w.records.appendUvarint(uint64(checkpointCount))
+	w.records.appendUvarint(uint64(offsetWidth))
+
+	w.column = resize(w.column, chunkPositionColumnCount*chunkCount)
+	for i, chunk := range body.Chunks {
+		w.column[chunkStartColumn*chunkCount+i] = bodyStart + body.Positions[chunk.StartToken]
+		w.column[chunkEndColumn*chunkCount+i] = bodyStart + body.Positions[chunk.EndToken-1] + 1
+		w.column[chunkLengthColumn*chunkCount+i] = uint32(chunk.EndToken - chunk.StartToken)
+	}
+	w.records.appendValues(w.column, positionWidth)
+
+	offsets := w.column[:2*chunkCount]
+	for i, chunk := range body.Chunks {
+		offsets[chunkStartColumn*chunkCount+i] = body.Starts[chunk.StartToken]
+		offsets[chunkEndColumn*chunkCount+i] = body.Ends[chunk.EndToken-1]
+	}
+	// Positions increase strictly, so each checkpoint's token is at most checkpointInterval after
+	// the previous one, and exactly that far if no token was removed.
+	token := 0
+	for checkpoint := range checkpointCount {
+		token = min(token, len(body.Positions)-1)
+		for token > 0 && body.Positions[token-1] >= checkpoint*checkpointInterval {
+			token--
+		}
+		offsets = append(offsets, body.Starts[token])
+		token += checkpointInterval
+	}
+	w.records.appendValues(offsets, offsetWidth)
+	w.column = offsets
+}
+
+// Reset makes l describe a document of s.
+func (l *Layout) Reset(s *Segment, document uint32) {
+	l.table, l.document, l.regularLength = &s.documents, document, s.documents.getRegularLength(document)
+	if l.regularLength == 0 {
+		l.loadRecord()
+		return
+	}
+	l.BodyStart, l.maxChunkLength = s.documents.getLengths(document)
+	l.setChunkCount(uint64(countRegularChunks(l.regularLength, l.maxChunkLength, l.table.chunkStride)))
+}
+
+// setChunkCount keeps a damaged count from sizing an allocation. A chunk takes at least 2 bits of
+// its record, so a valid count is unchanged.
+func (l *Layout) setChunkCount(count uint64) {
+	l.chunkCount = int(min(count, 4*uint64(len(l.table.records))))
+}
+
+func (l *Layout) loadRecord() {
+	r := l.table.getRecord(int(l.document))
+	bodyStart, offset := readUvarint(r.data, r.layoutOffset)
+	checkpointCount, offset := readUvarint(r.data, offset)
+	offsetWidth, offset := readUvarint(r.data, offset)
+	l.setChunkCount(r.chunkCount)
+	l.BodyStart, l.checkpointCount = uint32(bodyStart), int(uint32(checkpointCount))
+	l.chunkPositions = packedArray{data: r.data, bitOffset: 8 * uint(offset)}
+	if l.regularLength == 0 {
+		l.chunkPositions.width = uint(l.table.positionWidths[l.document])
+	}
+	l.byteOffsets = l.chunkPositions.getFollowing(chunkPositionColumnCount*l.chunkCount, uint(offsetWidth))
+	l.chunks = l.chunks[:0]
+}
+
+// Release drops l's references to its segment and keeps its buffers.
+func (l *Layout) Release() { l.table, l.chunkPositions.data, l.byteOffsets.data = nil, nil, nil }
+
+// getRecordBytes returns the document's whole record.
+func (l *Layout) getRecordBytes() []byte {
+	l.loadRecord()
+	end := l.byteOffsets.getFollowing(2*l.chunkCount+l.checkpointCount, 0)
+	return end.data[:(end.bitOffset+7)>>3]
+}
+
+// GetChunkCount returns the number of chunks in the body.
+func (l *Layout) GetChunkCount() int { return l.chunkCount }
+
+// GetPositionRange returns the half-open range of the chunk's positions.
+func (l *Layout) GetPositionRange(chunk uint32) (start, end uint32) {
+	if l.regularLength == 0 {
+		return l.chunkPositions.get(chunkStartColumn*l.chunkCount + int(chunk)), l.chunkPositions.get(chunkEndColumn*l.chunkCount + int(chunk))
+	}
+	offset := chunk * l.table.chunkStride
+	return l.BodyStart + offset, l.BodyStart + min(offset+l.maxChunkLength, l.regularLength)
+}
+
+// GetByteRange returns a range of the body, inside the chunk and about checkpointInterval positions
+// long at most, in which the token at position starts. The chunk must contain position.
+func (l *Layout) GetByteRange(chunk, position uint32) (start, end uint32) {
+	l.loadRecord()
+	checkpoint := int((position - l.BodyStart) / checkpointInterval)
+	start = max(l.byteOffsets.get(chunkStartColumn*l.chunkCount+int(chunk)), l.byteOffsets.get(2*l.chunkCount+checkpoint))
+	end = l.byteOffsets.get(chunkEndColumn*l.chunkCount + int(chunk))
+	if checkpoint+1 < l.checkpointCount {
+		// Tokens that a filter made from one character share their start.
+		end = min(end, l.byteOffsets.get(2*l.chunkCount+checkpoint+1)+1)
+	}
+	return start, end
+}
+
+// ComputeChunkFrequencies returns an element for each chunk that contains a position of list, in
+// chunk order. The result is valid until the next call.
+func (l *Layout) ComputeChunkFrequencies(list *Positions) []ChunkFrequency {
+	l.positions = list.unpack(l.positions)
+	if l.regularLength != 0 {
+		l.frequencies = l.computeRegularFrequencies(l.positions)
+	} else {
+		l.frequencies = l.computeIrregularFrequencies(l.positions)
+	}
+	return l.frequencies
+}
+
+// computeRegularFrequencies marks where each position's run of chunks starts and ends, and then sums
+// the marks. Neither loop has a branch that depends on the positions.
+func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency {
+	for len(positions) > 0 && positions[0] < l.BodyStart {
+		positions = positions[1:]
+	}
+	stride, size, lastChunk := l.table.chunkStride, l.maxChunkLength, uint32(l.chunkCount-1)
+	// In one loop, each load would wait for the divisions that address the stores before it.
+	l.runs = resize(l.runs, len(positions))
+	runs := l.runs[:len(positions)]
+	for i, position := range positions {
+		offset := position - l.BodyStart
+		runs[i] = chunkRun{(max(offset+stride, size) - size) / stride, min(offset/stride, lastChunk) + 1}
+	}
+	if len(runs)*chunksPerSparseRun < l.chunkCount {
+		return l.countSparseRuns(runs)
+	}
+	l.frequencyDeltas = resize(l.frequencyDeltas, l.chunkCount+1)
+	deltas := l.frequencyDeltas
+	clear(deltas)
+	for _, run := range runs {
+		start, end := deltas[run.start], deltas[run.end]
+		deltas[run.start], deltas[run.end] = start+1, end-1
+	}
+	frequencies := resize(l.frequencies, l.chunkCount)
+	var count, frequency uint32
+	for chunk, delta := range deltas[:l.chunkCount] {
+		frequency += delta
+		frequencies[count] = ChunkFrequency{uint32(chunk), min(size, l.regularLength-uint32(chunk)*stride), frequency}
+		count += -frequency >> 31 // 1 unless frequency is 0
+	}
+	return frequencies[:count]
+}
+
+// countSparseRuns visits only the chunks of runs, whose starts and ends never decrease.
+func (l *Layout) countSparseRuns(runs []chunkRun) []ChunkFrequency {
+	frequencies, first := l.frequencies[:0], 0 // runs[first:] end after the current chunk
+	for last, run := range runs {
+		end := run.end
+		if last+1 < len(runs) {
+			end = min(end, runs[last+1].start)
+		}
+		for chunk := run.start; chunk < end; chunk++ {
+			for runs[first].end <= chunk {
+				first++
+			}
+			length := min(l.maxChunkLength, l.regularLength-chunk*l.table.chunkStride)
+			frequencies = append(frequencies, ChunkFrequency{chunk, length, uint32(last - first + 1)})
+		}
+	}
+	return frequencies
+}
+
+func (l *Layout) computeIrregularFrequencies(positions []uint32) []ChunkFrequency {
+	chunkCount := l.chunkCount
+	if len(l.chunks) == 0 {
+		l.chunks = resize(l.chunks, chunkPositionColumnCount*chunkCount)
+		l.chunkPositions.unpack(l.chunks)
+	}
+	starts := l.chunks[chunkStartColumn*chunkCount:][:chunkCount]
+	ends := l.chunks[chunkEndColumn*chunkCount:][:chunkCount]
+	lengths := l.chunks[chunkLengthColumn*chunkCount:][:chunkCount]
+	frequencies := l.frequencies[:0]
+	first, last := 0, 0 // positions[first:last] are in the current chunk
+	for chunk, end := range ends {
+		for first < len(positions) && positions[first] < starts[chunk] {
+			first++
+		}
+		if first == len(positions) {
+			break
+		}
+		for last < len(positions) && positions[last] < end {
+			last++
+		}
+		if last > first {
+			frequencies = append(frequencies, ChunkFrequency{uint32(chunk), lengths[chunk], uint32(last - first)})
+		}
+	}
+	return frequencies
+}

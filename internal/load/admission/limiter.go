@@ -1,0 +1,233 @@
+// Package admission bounds concurrent work, and shares it fairly among organizations.
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+// Usage counts requests and the bytes that they hold.
+type Usage struct {
+	RequestCount, ByteCount int64
+}
+
+func (u Usage) add(other Usage) Usage {
+	return Usage{u.RequestCount + other.RequestCount, u.ByteCount + other.ByteCount}
+}
+
+func (u Usage) scale(numerator, denominator int64) Usage {
+	return Usage{u.RequestCount * numerator / denominator, u.ByteCount * numerator / denominator}
+}
+
+func (u Usage) exceeds(limit Usage) bool {
+	return u.RequestCount > limit.RequestCount || u.ByteCount > limit.ByteCount
+}
+
+// Config configures a Limiter.
+type Config struct {
+	// Refusal is the detail of the error apierror.Overloaded.
+	Refusal string
+	// Capacity bounds the running requests.
+	Capacity Usage
+	// MinRequestCount, if not 0, lets Capacity.RequestCount fall that far while requests are slow.
+	// They then wait here, where they cost nothing and delay no other class.
+	MinRequestCount int64
+	// OrgRequestCount, if not 0, replaces an organization's share of Capacity.RequestCount.
+	OrgRequestCount int64
+	// QueueCapacity bounds the waiting requests. With a ByteCount of 0, waiting holds no bytes.
+	QueueCapacity Usage
+	MaxWait       time.Duration
+	// While any of YieldsTo is congested, the limiter refuses everything.
+	YieldsTo []*Limiter
+}
+
+// Limiter bounds the requests of one class. One organization gets at most three quarters of the
+// capacity and half of the queue. Freed capacity goes to the waiting organization with the fewest
+// running requests, and within an organization in order of arrival.
+type Limiter struct {
+	// mutex protects config.Capacity, config.OrgRequestCount, the fields below, and those of orgState and Ticket.
+	mutex        sync.Mutex
+	config       Config
+	used, queued Usage
+	// requestLimit is the unrounded config.Capacity.RequestCount.
+	requestLimit, maxRequestLimit float64
+	// orgs holds the organizations that have a running or waiting request.
+	orgs map[string]*orgState
+	// waiting holds the organizations with waiters, least recently served first.
+	waiting []*orgState
+}
+
+type orgState struct {
+	name         string
+	used, queued Usage
+	// requestLimit is the adaptive bound on used.RequestCount.
+	requestLimit float64
+	waiters      []*Ticket
+}
+
+// NewLimiter returns an idle limiter.
+func NewLimiter(config Config) *Limiter {
+	limit := float64(config.Capacity.RequestCount)
+	return &Limiter{config: config, requestLimit: limit, maxRequestLimit: limit, orgs: map[string]*orgState{}}
+}
+
+func (l *Limiter) getOrgCapacity() Usage {
+	capacity := l.config.Capacity.scale(3, 4)
+	if l.config.OrgRequestCount > 0 {
+		capacity.RequestCount = l.config.OrgRequestCount
+	}
+	return capacity
+}
+
+// isCongested needs more than one organization can hold, so that one flood blocks no other class.
+func (l *Limiter) isCongested() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.waiting) > 1 || l.used.exceeds(l.getOrgCapacity().add(l.config.Capacity).scale(1, 2))
+}
+
+// HasWaiters reports whether the capacity is holding a request back.
+func (l *Limiter) HasWaiters() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.waiting) > 0
+}
+
+// SetByteCapacity changes Config.Capacity.ByteCount. Running requests keep what they hold.
+func (l *Limiter) SetByteCapacity(byteCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.config.Capacity.ByteCount = byteCount
+	l.admitWaiters()
+}
+
+// SetOrgRequestCount changes Config.OrgRequestCount.
+func (l *Limiter) SetOrgRequestCount(requestCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.config.OrgRequestCount = requestCount
+	l.admitWaiters()
+}
+
+func (l *Limiter) buildRefusal() error {
+	return apierror.New(apierror.Overloaded, "%s", l.config.Refusal)
+}
+
+// Acquire admits a request of org that holds byteCount bytes, or fails with Overloaded within
+// Config.MaxWait. A request is charged at most an organization's capacity, so any can run alone.
+func (l *Limiter) Acquire(ctx context.Context, org string, byteCount int64) (*Ticket, error) {
+	if slices.ContainsFunc(l.config.YieldsTo, (*Limiter).isCongested) {
+		return nil, l.buildRefusal()
+	}
+	t := l.enqueueTicket(org, byteCount)
+	if t == nil {
+		return nil, l.buildRefusal()
+	}
+	if t.admitted == nil {
+		return t, nil
+	}
+	select {
+	case <-t.admitted:
+		return t, nil
+	case <-time.After(l.config.MaxWait):
+	case <-ctx.Done():
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index := slices.Index(t.org.waiters, t)
+	if index < 0 {
+		return t, nil
+	}
+	l.removeWaiter(t.org, index)
+	l.forgetIfIdle(t.org)
+	l.admitWaiters()
+	return nil, l.buildRefusal()
+}
+
+// enqueueTicket returns a running ticket, one that may have to wait, or nil if the queue is full.
+func (l *Limiter) enqueueTicket(name string, byteCount int64) *Ticket {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	org := l.orgs[name]
+	if org == nil {
+		org = &orgState{name: name, requestLimit: l.maxRequestLimit}
+		l.orgs[name] = org
+	}
+	t := &Ticket{limiter: l, org: org, byteCount: byteCount}
+	if charge := t.getRunningUsage(); len(l.waiting) == 0 && l.hasOrgRoom(org, charge) && l.hasRoom(charge) {
+		l.startTicket(t)
+		return t
+	}
+	// The first waiter of an organization is exempt from its share, so a request of any size can wait.
+	amount, limit := t.getQueuedUsage(), l.config.QueueCapacity
+	if l.queued.add(Usage{RequestCount: 1}).exceeds(limit) || len(org.waiters) > 0 && org.queued.add(amount).exceeds(limit.scale(1, 2)) {
+		l.forgetIfIdle(org)
+		return nil
+	}
+	t.admitted = make(chan struct{})
+	l.queued, org.queued = l.queued.add(amount), org.queued.add(amount)
+	if org.waiters = append(org.waiters, t); len(org.waiters) == 1 {
+		l.waiting = append(l.waiting, org)
+		l.admitWaiters()
+	}
+	return t
+}
+
+func (l *Limiter) hasRoom(amount Usage) bool { return !l.used.add(amount).exceeds(l.config.Capacity) }
+
+func (l *Limiter) hasOrgRoom(org *orgState, amount Usage) bool {
+	used := org.used.add(amount)
+	return used.RequestCount <= int64(org.requestLimit) && !used.exceeds(l.getOrgCapacity())
+}
+
+func (l *Limiter) addUsage(org *orgState, amount Usage) {
+	l.used, org.used = l.used.add(amount), org.used.add(amount)
+}
+
+func (l *Limiter) startTicket(t *Ticket) {
+	charge := t.getRunningUsage()
+	t.byteCount, t.startTime = charge.ByteCount, time.Now()
+	l.addUsage(t.org, charge)
+}
+
+// removeWaiter also moves org to the end of l.waiting if index is 0.
+func (l *Limiter) removeWaiter(org *orgState, index int) {
+	amount := org.waiters[index].getQueuedUsage().scale(-1, 1)
+	l.queued, org.queued = l.queued.add(amount), org.queued.add(amount)
+	org.waiters = slices.Delete(org.waiters, index, index+1)
+	if index == 0 {
+		l.waiting = slices.DeleteFunc(l.waiting, func(other *orgState) bool { return other == org })
+		if len(org.waiters) > 0 {
+			l.waiting = append(l.waiting, org)
+		}
+	}
+}
+
+// admitWaiters stops at the first choice that does not fit, so small requests cannot starve a large one.
+func (l *Limiter) admitWaiters() {
+	for {
+		var next *orgState
+		for _, org := range l.waiting {
+			if (next == nil || org.used.RequestCount < next.used.RequestCount) && l.hasOrgRoom(org, org.waiters[0].getRunningUsage()) {
+				next = org
+			}
+		}
+		if next == nil || !l.hasRoom(next.waiters[0].getRunningUsage()) {
+			return
+		}
+		t := next.waiters[0]
+		l.removeWaiter(next, 0)
+		l.startTicket(t)
+		close(t.admitted)
+	}
+}
+
+func (l *Limiter) forgetIfIdle(org *orgState) {
+	if org.used.RequestCount == 0 && len(org.waiters) == 0 {
+		delete(l.orgs, org.name)
+	}
+}

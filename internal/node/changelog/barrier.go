@@ -1,0 +1,192 @@
+package changelog
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// roundTimeoutTicks bounds how long callers wait for one round, and so the number of rounds.
+const roundTimeoutTicks = 6 * electionTicks
+
+// One in broadcastInterval of a leader's rounds asks all followers, to find the fastest again.
+const broadcastInterval = 8
+
+// readRound is one ReadIndex request, shared by all callers that arrived before it was first sent.
+type readRound struct {
+	creationTick int64
+	// requestContext identifies the round among all nodes and restarts.
+	requestContext []byte
+	// The last transmission. A round may be sent many times: any response to it is valid.
+	requestTick   int64
+	requestTerm   uint64
+	requestLeader memberID
+	readIndex     uint64
+	// done is closed once err is set.
+	done chan struct{}
+	err  error
+}
+
+func (r *readRound) finishRound(err error) {
+	r.err = err
+	close(r.done)
+}
+
+// readBarrier moves rounds from collecting through requested to confirmed. One round at a time is
+// requested, so the cost in messages does not grow with the rate of queries.
+type readBarrier struct {
+	nonce, roundCount, readCount uint64
+	collecting, requested        *readRound
+	// confirmed holds the rounds that wait for their readIndex to be applied.
+	confirmed []*readRound
+	// lastResponder sent the last heartbeat response, and fastestFollower the last that confirmed a round.
+	lastResponder, fastestFollower memberID
+	// soleRecipient, if set, is the only member that gets the heartbeats of Raft's next output.
+	soleRecipient memberID
+}
+
+// WaitForReadBarrier returns nil once this replica has applied every entry that was committed before
+// the call. It works on any replica and depends on no clock. It returns apierror.ReplicaNotReady if
+// another replica is likely to do better.
+func (g *Group) WaitForReadBarrier(ctx context.Context) error {
+	var round *readRound
+	reason := "is stopped"
+	g.update(func() {
+		if reason = g.findUnreadableReason(); reason != "" {
+			return
+		}
+		if g.barrier.collecting == nil {
+			g.barrier.collecting = &readRound{creationTick: g.tick, done: make(chan struct{})}
+		}
+		round = g.barrier.collecting
+		g.barrier.readCount++
+	})
+	if round == nil {
+		return g.newNotReadyError(reason)
+	}
+	select {
+	case <-round.done:
+		return round.err
+	case <-ctx.Done():
+		return apierror.New(apierror.Unavailable, "read barrier of group %d: %v", g.id, ctx.Err())
+	}
+}
+
+func (g *Group) findUnreadableReason() string {
+	switch {
+	case g.proof != nil:
+		return "has not proven that its disk is current"
+	case g.isEmpty() || g.isRestoring():
+		return "is loading a snapshot"
+	case !g.isLeader() && g.tick-g.leaderContactTick > leaderlessTicks:
+		return "has no leader"
+	}
+	return ""
+}
+
+// canRequestReadIndex guards a case that Raft does not: a sole voter answers with its commit index
+// even before it has committed in its term, and after a restart that index may be too low.
+func (g *Group) canRequestReadIndex() bool {
+	if !g.isLeader() {
+		return g.leader != 0
+	}
+	return len(g.state.Membership.Voters) > 1 || g.log.getTerm(g.state.CommitIndex) == g.state.Term
+}
+
+// requestReadIndex starts the next round, or repeats the current one if its request may be lost.
+func (g *Group) requestReadIndex() {
+	b := &g.barrier
+	if b.requested == nil && b.collecting == nil || !g.canRequestReadIndex() {
+		return
+	}
+	if b.requested == nil {
+		b.requested, b.collecting = b.collecting, nil
+		b.roundCount++
+		requestContext := binary.LittleEndian.AppendUint64(make([]byte, 0, 16), b.nonce)
+		b.requested.requestContext = binary.LittleEndian.AppendUint64(requestContext, b.roundCount)
+	}
+	round := b.requested
+	if round.requestLeader != g.leader || round.requestTerm != g.state.Term || g.tick-round.requestTick >= retryTicks {
+		if round.requestLeader != 0 {
+			g.wakeAllReplicas()
+		} else if b.roundCount%broadcastInterval != 0 && g.formsMajorityWith(b.fastestFollower) {
+			// If it does not answer, the next periodic heartbeat asks all followers.
+			b.soleRecipient = b.fastestFollower
+		}
+		round.requestLeader, round.requestTerm, round.requestTick = g.leader, g.state.Term, g.tick
+		g.node.ReadIndex(round.requestContext)
+	}
+}
+
+// formsMajorityWith reports whether this replica leads, and needs only follower for a majority.
+func (g *Group) formsMajorityWith(follower memberID) bool {
+	voters := g.state.Membership.GetVoters()
+	return g.isLeader() && follower != g.memberID && len(voters)/2+1 <= 2 &&
+		slices.Contains(voters, uint64(follower)) && slices.Contains(voters, uint64(g.memberID))
+}
+
+// answerReadIndex answers a follower's request at once if the two of them are a majority, and
+// reports whether it did. The request carries the term that the follower had after its round began,
+// so it proves what a heartbeat response would: no later term had a leader by then. This takes two
+// messages in place of six.
+func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage) bool {
+	if !g.formsMajorityWith(sender) || request.LogTerm != g.state.Term || g.log.getTerm(g.state.CommitIndex) != g.state.Term {
+		return false
+	}
+	response := convertToRaftMessage(g.memberID, sender, &pb.RaftProtocolMessage{
+		Type: int32(raftpb.MsgReadIndexResp), Term: g.state.Term, Index: g.state.CommitIndex, Entries: request.Entries,
+	})
+	g.deliverMessage(response)
+	return true
+}
+
+func (b *readBarrier) confirmRound(readState raft.ReadState, appliedIndex uint64) {
+	if b.requested != nil && bytes.Equal(readState.RequestCtx, b.requested.requestContext) {
+		b.requested.readIndex, b.fastestFollower = readState.Index, b.lastResponder
+		b.confirmed, b.requested = append(b.confirmed, b.requested), nil
+		b.releaseRounds(appliedIndex)
+	}
+}
+
+func (b *readBarrier) releaseRounds(appliedIndex uint64) {
+	count := 0
+	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= appliedIndex; count++ {
+		b.confirmed[count].finishRound(nil)
+	}
+	b.confirmed = slices.Delete(b.confirmed, 0, count)
+}
+
+func (b *readBarrier) failRounds(err error) {
+	for _, round := range append(b.confirmed, b.requested, b.collecting) {
+		if round != nil {
+			round.finishRound(err)
+		}
+	}
+	b.confirmed, b.requested, b.collecting = nil, nil, nil
+}
+
+// expireRounds fails all rounds if the replica has become unreadable or the oldest has timed out.
+func (g *Group) expireRounds() {
+	b := &g.barrier
+	oldest := b.collecting
+	if len(b.confirmed) > 0 {
+		oldest = b.confirmed[0]
+	} else if b.requested != nil {
+		oldest = b.requested
+	}
+	if oldest == nil {
+		return
+	}
+	if reason := g.findUnreadableReason(); reason != "" {
+		b.failRounds(g.newNotReadyError(reason))
+	} else if g.tick-oldest.creationTick > roundTimeoutTicks {
+		b.failRounds(g.newNotReadyError("is too far behind its leader"))
+	}
+}

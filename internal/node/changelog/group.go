@@ -1,0 +1,217 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// Group is this node's replica of one Raft group.
+//
+// It has no goroutine of its own. Whoever brings an event calls update, which sends the
+// resulting messages and queues the work of the write-ahead log and the apply goroutine. Unexported methods
+// require mutex unless they call update.
+type Group struct {
+	host         *Host
+	id           GroupID
+	memberID     memberID
+	logger       *slog.Logger
+	stateMachine StateMachine
+	// context is canceled when the replica stops.
+	context context.Context
+	cancel  context.CancelFunc
+
+	// syncMutex keeps StateMachine.Sync apart from Restore and Destroy.
+	syncMutex sync.Mutex
+	// applyMutex serializes all other calls to the state machine. appliedIndex changes only with
+	// both applyMutex and mutex held.
+	applyMutex sync.Mutex
+
+	mutex     sync.Mutex
+	isStopped bool
+	node      *raft.RawNode
+	// state is durable once pendingWrites is empty, except for its commit index. Its membership is
+	// replaced, never modified, and equals the configuration of node.
+	state         *pb.RaftReplicaState
+	log           groupLog
+	pendingWrites []*pendingWrite
+	role          raft.StateType
+	leader        memberID
+	peers         map[memberID]*peerState
+
+	// tick stands still while the replica is quiescent. isScheduled means that the host will offer it
+	// the next one.
+	tick                     int64
+	isQuiescent, isScheduled bool
+	// activityTick is when this replica last wrote or was woken.
+	activityTick int64
+	// leaderContactTick is when this replica last was the leader or heard from one.
+	leaderContactTick int64
+	// Until earlyCampaignEndTick, the preferred leader does not wait for an election timeout.
+	earlyCampaignEndTick int64
+	// failoverTick, if not 0, is when this replica campaigns to succeed a stopped leader.
+	failoverTick int64
+
+	appliedIndex uint64
+	applyQueue   []applyTask
+	isApplying   bool
+	// incomingSnapshot is set from the first byte of a snapshot until the end of its restore.
+	incomingSnapshot *incomingSnapshot
+
+	// admissionTurns holds a channel of capacity 1 for each Class. It is immutable.
+	admissionTurns [ClassUrgent + 1]chan struct{}
+
+	proposals proposalQueue
+	backlog   backlogSizes
+	barrier   readBarrier
+	placement placement
+	// proof is set while state.Unproven is.
+	proof *diskProof
+}
+
+func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlot, stateMachine StateMachine, appliedIndex uint64) (*Group, error) {
+	g := &Group{
+		host: host, id: id, memberID: memberID(state.MemberId), stateMachine: stateMachine,
+		logger: host.config.Logger.With("group", id),
+		state:  state, log: groupLog{wal: host.wal, state: state}, appliedIndex: appliedIndex,
+		peers: map[memberID]*peerState{}, earlyCampaignEndTick: electionTicks,
+		barrier: readBarrier{nonce: drawNonzeroBits(64)},
+	}
+	for class := range g.admissionTurns {
+		g.admissionTurns[class] = make(chan struct{}, 1)
+	}
+	for i, slot := range slots {
+		g.log.putSlot(state.TruncatedIndex+1+uint64(i), slot)
+	}
+	if state.Unproven {
+		g.proof = newDiskProof()
+	}
+	var err error
+	g.node, err = raft.NewRawNode(&raft.Config{
+		ID: state.MemberId, Storage: &g.log, Applied: appliedIndex, Logger: raftLogger{g.logger},
+		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		MaxSizePerMsg: maxAppendBytes, MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
+		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, ReadOnlyOption: raft.ReadOnlySafe,
+		DisableProposalForwarding: true, StepDownOnRemoval: true,
+	})
+	if err != nil {
+		return nil, err
+	}
+	g.context, g.cancel = context.WithCancel(host.context)
+	return g, nil
+}
+
+// update runs change with mutex held, and then dispatches Raft's output. It returns false, without
+// running change, if the replica is stopped.
+func (g *Group) update(change func()) (isRunning bool) {
+	isRunning = g.updateWithoutFlush(change)
+	g.host.messenger.flushMessages()
+	return isRunning
+}
+
+// updateWithoutFlush is update for a caller that handles a batch of events and then calls flushMessages.
+func (g *Group) updateWithoutFlush(change func()) (isRunning bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.isStopped {
+		return false
+	}
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+		case logFailure:
+			g.stopReplica()
+			g.host.reportFatalError(fmt.Errorf("group %d: %w", g.id, failure.err))
+		default:
+			// Raft's state is undefined now, and the RPC server would recover the panic.
+			g.stopReplica()
+			g.host.reportFatalError(fmt.Errorf("group %d: panic: %v", g.id, failure))
+			panic(failure)
+		}
+	}()
+	change()
+	g.processReady()
+	if !g.isStopped {
+		g.scheduleTick()
+	}
+	return true
+}
+
+func (g *Group) stopReplica() {
+	g.isStopped = true
+	g.cancel()
+	g.role, g.leader, g.applyQueue = raft.StateFollower, 0, nil
+	g.abandonProposals("the replica stopped")
+	g.barrier.failRounds(g.newNotReadyError("is stopped"))
+	g.publishBacklog(backlogSizes{})
+}
+
+func (g *Group) newNotReadyError(reason string) error {
+	return apierror.New(apierror.ReplicaNotReady, "the replica of group %d on node %d %s", g.id, g.host.config.NodeID, reason)
+}
+
+func (g *Group) isLeader() bool { return g.role == raft.StateLeader }
+
+// isInitialized is false until a replica created by a leader has accepted its first snapshot.
+func (g *Group) isInitialized() bool { return g.state.Membership != nil }
+
+func (g *Group) isRestoring() bool { return g.appliedIndex < g.state.TruncatedIndex }
+
+func (g *Group) advanceTick() {
+	g.tick++
+	if g.isLeader() {
+		g.leaderContactTick = g.tick
+	}
+	if !g.isInitialized() && g.tick-g.leaderContactTick > inactiveTicks {
+		g.removeReplica() // The leader that asked for this replica never added it, or has removed it.
+		return
+	}
+	g.updateQuiescence()
+	g.queryPeers()
+	if g.isAwaitingPeers() {
+		return
+	}
+	g.expireProposals()
+	g.expireRounds()
+	if g.isLeader() {
+		g.convergePlacement()
+	}
+	g.node.Tick()
+	g.campaignEarly()
+}
+
+// campaignEarly shortens the first election after a start, and that after a leader has stopped.
+// Pre-vote makes it harmless if the group already has a leader.
+func (g *Group) campaignEarly() {
+	voters := g.state.Membership.GetVoters()
+	isStarting := g.tick < g.earlyCampaignEndTick && len(voters) > 0 && memberID(voters[0]) == g.memberID
+	if (isStarting || g.isFailoverDue()) && g.leader == 0 && g.role != raft.StateCandidate && g.proof == nil {
+		_ = g.node.Campaign() // Raft ignores a campaign that it cannot start.
+	}
+}
+
+// stepRaft passes a message to Raft. Its only errors mean that it ignored the message.
+func (g *Group) stepRaft(message *raftpb.Message) { _ = g.node.Step(message) }
+
+// GetStatus returns the state of the group as this replica sees it.
+func (g *Group) GetStatus() GroupStatus {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	membership := g.state.Membership
+	return GroupStatus{
+		ID: g.id, Leader: g.leader.getNodeID(), IsLeader: g.isLeader(),
+		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
+		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
+		PlacementVersion: membership.GetPlacementVersion(),
+		Unproven:         g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()),
+		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
+	}
+}

@@ -1,0 +1,267 @@
+package changelog
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/wal"
+)
+
+// ErrCorrupt means that acknowledged log data is damaged. The node must discard its data directory
+// and rejoin under a new NodeID.
+var ErrCorrupt = wal.ErrCorrupt
+
+var errHostStopped = apierror.New(apierror.Unavailable, "the change log is stopped")
+
+// Host runs the replicas of one node.
+//
+// Lock order: Group.syncMutex, Group.applyMutex, lifecycleMutex, Group.mutex, Host.mutex.
+type Host struct {
+	config    Config
+	mark      highWaterMark
+	wal       *wal.Log
+	messenger *messenger
+	backlog   nodeBacklog
+	schedule  tickSchedule
+	// writeCount counts the log appends of all groups and the chunks of incoming snapshots.
+	writeCount atomic.Uint64
+	// isStopping is set by HandOverLeadership.
+	isStopping   atomic.Bool
+	isRecovering atomic.Bool
+	// tickDelay and totalDelay are of type time.Duration; see recordTickDelay.
+	tickDelay, totalDelay atomic.Int64
+	// lowestClass is the lowest Class for which the disk has space.
+	lowestClass atomic.Int32
+	// isBehindMark means that Open found a mark that the log does not contain.
+	isBehindMark bool
+	// Semaphores that bound concurrent snapshot transfers.
+	outgoingSnapshots, incomingSnapshots chan struct{}
+	// snapshotLimiter paces the bytes of all outgoing snapshots.
+	snapshotLimiter *rate.Limiter
+
+	// context is canceled by Close or a fatal error.
+	context    context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	stopOnce   sync.Once
+
+	// lifecycleMutex serializes the creation of replicas.
+	lifecycleMutex sync.Mutex
+
+	mutex sync.Mutex
+	// groupAdded holds a signal from the registration of a group until a caller takes it.
+	groupAdded chan struct{}
+	// groups is replaced, under mutex, and never modified.
+	groups atomic.Pointer[map[GroupID]*Group]
+	// tombstones holds the last state of each removed replica. No group is also in groups.
+	tombstones map[GroupID]*pb.RaftReplicaState
+}
+
+// Open recovers the write-ahead log in config.Directory and starts all its groups.
+func Open(config Config) (*Host, error) {
+	if config.NodeID == 0 || config.NodeID != newMemberID(config.NodeID, 0).getNodeID() {
+		return nil, fmt.Errorf("NodeID %d is not a nonzero value of 40 bits", config.NodeID)
+	}
+	h := &Host{
+		config:            config.fillDefaults(),
+		outgoingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
+		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
+		tombstones:        map[GroupID]*pb.RaftReplicaState{},
+		groupAdded:        make(chan struct{}, 1),
+		schedule:          tickSchedule{suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)},
+	}
+	h.context, h.cancel = context.WithCancel(context.Background())
+	h.messenger = newMessenger(h)
+	h.snapshotLimiter = rate.NewLimiter(rate.Limit(h.config.SnapshotBytesPerSecond), snapshotChunkBytes)
+	h.groups.Store(&map[GroupID]*Group{})
+	if err := h.recoverReplicas(); err != nil {
+		return nil, errors.Join(err, h.Close())
+	}
+	h.startGoroutine(h.runTicks)
+	h.startPeriodicTask(h.compactLog)
+	h.measureDiskSpace()
+	h.startPeriodicTask(h.measureDiskSpace)
+	return h, nil
+}
+
+func (h *Host) recoverReplicas() (err error) {
+	if h.mark, err = openMark(h.config.MarkDirectory, h.config.NodeID); err != nil {
+		return fmt.Errorf("open high-water mark: %w", err)
+	}
+	replicas := replayedReplicas{}
+	h.wal, err = wal.Open(wal.Config{
+		FS: h.config.FS, Directory: h.config.Directory, SegmentBytes: h.config.SegmentBytes,
+		OnSync: h.mark.writePosition, OnBatchEnd: h.messenger.flushMessages, OnError: h.reportFatalError,
+	}, replicas.replayRecord)
+	if err != nil {
+		return err
+	}
+	position, hasMark := h.mark.readPosition()
+	isProven := hasMark && h.wal.ContainsPosition(position) || fault.IsPlanted(fault.VoteFromOldDisk)
+	h.isBehindMark = hasMark && !isProven
+	if !isProven && len(replicas) > 0 {
+		h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "has_mark", hasMark)
+		if err := h.markReplicasUnproven(replicas); err != nil {
+			return err
+		}
+	}
+	if isProven {
+		// The log can end past the mark. Raft acknowledges those entries without another write.
+		if err := h.waitUntilDurable(h.appendRecords()); err != nil {
+			return err
+		}
+	}
+	if err := h.removeUnusedSnapshotFiles(replicas); err != nil {
+		return err
+	}
+	if err := h.preloadStateMachines(replicas); err != nil {
+		return err
+	}
+	// No group runs until all are open, so a state machine is never applied to if Open fails.
+	var groups []*Group
+	// A fork has a greater ID than its parent. It goes first, so that a removed parent finds it.
+	for _, groupID := range slices.Backward(slices.Sorted(maps.Keys(replicas))) {
+		group, err := h.reopenReplica(groupID, replicas[groupID])
+		if err != nil {
+			return fmt.Errorf("open group %d: %w", groupID, err)
+		}
+		if group != nil {
+			groups = append(groups, group)
+			h.registerGroup(group)
+		}
+	}
+	for _, group := range groups {
+		if err := group.createForks(); err != nil {
+			return err
+		}
+		group.update(func() { group.adoptMembership(group.findCommittedMembership()) })
+	}
+	return nil
+}
+
+// GetGroup returns the local replica of a group, or nil.
+func (h *Host) GetGroup(groupID GroupID) *Group { return (*h.groups.Load())[groupID] }
+
+// GetGroups returns the local replicas, ordered by ID.
+func (h *Host) GetGroups() []*Group {
+	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(a, b *Group) int { return cmp.Compare(a.id, b.id) })
+}
+
+// GetGroupAddedSignal returns a channel for one receiver, which is ready if a replica has been opened
+// or created since the last receive.
+func (h *Host) GetGroupAddedSignal() <-chan struct{} { return h.groupAdded }
+
+// SetRecovering says whether the state machines are still busy with the work that follows a start.
+// Meanwhile the replicas vote and can be elected, but no leader transfers its group to them.
+func (h *Host) SetRecovering(isRecovering bool) { h.isRecovering.Store(isRecovering) }
+
+// IsRecovering returns the last value of SetRecovering.
+func (h *Host) IsRecovering() bool { return h.isRecovering.Load() }
+
+// Close stops all groups and waits for calls into their state machines, which it does not close.
+func (h *Host) Close() (err error) {
+	h.stopOnce.Do(h.cancelContext)
+	// An apply goroutine takes lifecycleMutex to create a fork, so it is not held while waiting for one.
+	h.lifecycleMutex.Lock()
+	h.stopGroups()
+	h.lifecycleMutex.Unlock()
+	h.goroutines.Wait()
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	if h.wal != nil {
+		err = h.wal.Close()
+	}
+	err = errors.Join(err, h.mark.closeFile())
+	h.mark.file = nil
+	return err
+}
+
+// cancelContext holds mutex so that startGoroutine never races with goroutines.Wait.
+func (h *Host) cancelContext() {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.cancel()
+}
+
+func (h *Host) stopGroups() {
+	for _, group := range h.GetGroups() {
+		group.update(group.stopReplica)
+	}
+}
+
+// reportFatalError stops the host. The caller may hold any lock except Host.mutex.
+func (h *Host) reportFatalError(err error) {
+	h.stopOnce.Do(func() {
+		h.cancelContext()
+		go func() {
+			h.stopGroups()
+			h.config.OnFatalError(err)
+		}()
+	})
+}
+
+// startGoroutine runs task, unless the host is stopped. Close waits for it.
+func (h *Host) startGoroutine(task func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.context.Err() == nil {
+		h.goroutines.Go(task)
+	}
+}
+
+// startPeriodicTask repeats task every retryTicks, or less often while nothing is written.
+func (h *Host) startPeriodicTask(task func()) {
+	h.startGoroutine(func() {
+		for tickCount, lastWriteCount := retryTicks, uint64(0); h.waitForTicks(tickCount); {
+			task()
+			writeCount := h.writeCount.Load()
+			if tickCount = retryTicks; writeCount == lastWriteCount {
+				tickCount = electionTicks
+			}
+			lastWriteCount = writeCount
+		}
+	})
+}
+
+func (h *Host) convertToDuration(tickCount int) time.Duration {
+	return time.Duration(tickCount) * h.config.TickInterval
+}
+
+// waitForTicks returns false if the host stops first.
+func (h *Host) waitForTicks(tickCount int) bool {
+	select {
+	case <-time.After(h.convertToDuration(tickCount)):
+		return true
+	case <-h.context.Done():
+		return false
+	}
+}
+
+// appendRecords queues records, and returns a channel that is closed once they and all earlier
+// records are durable.
+func (h *Host) appendRecords(records ...wal.Record) <-chan struct{} {
+	durable := make(chan struct{})
+	h.wal.Append(records, func([]wal.Location) { close(durable) })
+	return durable
+}
+
+func (h *Host) waitUntilDurable(durable <-chan struct{}) error {
+	select {
+	case <-durable:
+		return nil
+	case <-h.context.Done():
+		return errHostStopped
+	}
+}

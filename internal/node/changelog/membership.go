@@ -1,0 +1,156 @@
+package changelog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const incarnationBits = 24
+
+// memberID is a replica's ID in Raft: a NodeID and an incarnation, which is 0 for the replicas of
+// Bootstrap and otherwise random. A member that has lost its state never returns under its ID.
+type memberID uint64
+
+func newMemberID(nodeID NodeID, incarnation uint64) memberID {
+	return memberID(uint64(nodeID)<<incarnationBits | incarnation)
+}
+
+func (m memberID) getNodeID() NodeID { return NodeID(m >> incarnationBits) }
+
+// collectNodeIDs returns the distinct nodes of members.
+func collectNodeIDs(members []uint64) (nodes []NodeID) {
+	for _, member := range members {
+		if nodeID := memberID(member).getNodeID(); !slices.Contains(nodes, nodeID) {
+			nodes = append(nodes, nodeID)
+		}
+	}
+	return nodes
+}
+
+// listVoterNodes returns the node of each voter, as local reports them. A member that its node has
+// forgotten must pass neither for its replacement nor for nothing: it still counts in the quorum.
+func listVoterNodes(voters []uint64, local memberID) (nodes []NodeID) {
+	for _, voter := range voters {
+		if nodeID := memberID(voter).getNodeID(); nodeID != local.getNodeID() || slices.Contains(voters, uint64(local)) {
+			nodes = append(nodes, nodeID)
+		}
+	}
+	return nodes
+}
+
+func listMembers(membership *pb.RaftMembership) []uint64 {
+	return slices.Concat(membership.GetVoters(), membership.GetLearners())
+}
+
+func containsMember(membership *pb.RaftMembership, member memberID) bool {
+	return slices.Contains(listMembers(membership), uint64(member))
+}
+
+// subtractMembers returns a copy of members without removed.
+func subtractMembers(members []uint64, removed ...uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(members), func(member uint64) bool { return slices.Contains(removed, member) })
+}
+
+// mergeMemberships returns the newer of two committed memberships, without the members that either
+// excludes.
+func mergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
+	merged := current.CloneVT()
+	if other.GetIndex() > current.Index {
+		merged = other.CloneVT()
+	}
+	merged.Excluded = append(slices.Clone(current.Excluded), subtractMembers(other.GetExcluded(), current.Excluded...)...)
+	merged.Voters = subtractMembers(merged.Voters, merged.Excluded...)
+	merged.Learners = subtractMembers(merged.Learners, merged.Excluded...)
+	return merged
+}
+
+func convertToConfState(membership *pb.RaftMembership) *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: slices.Clone(membership.GetVoters()), Learners: slices.Clone(membership.GetLearners()), AutoLeave: new(false)}
+}
+
+// listConfChanges returns the steps from current to next. Additions come first, so that no
+// intermediate configuration is empty.
+func listConfChanges(current, next *pb.RaftMembership) (changes []*raftpb.ConfChangeSingle) {
+	addChanges := func(changeType raftpb.ConfChangeType, members []uint64) {
+		for _, member := range members {
+			changes = append(changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(member)})
+		}
+	}
+	addChanges(raftpb.ConfChangeAddNode, subtractMembers(next.Voters, current.Voters...))
+	addChanges(raftpb.ConfChangeAddLearnerNode, subtractMembers(next.Learners, current.Learners...))
+	addChanges(raftpb.ConfChangeRemoveNode, subtractMembers(listMembers(current), listMembers(next)...))
+	return changes
+}
+
+// proposeMembership proposes next, which must differ from the current membership in one member. The
+// entry holds all of next, so that a replica can adopt it without having applied the earlier ones.
+func (g *Group) proposeMembership(next *pb.RaftMembership) {
+	next.PlacementVersion = g.placement.version
+	change := &raftpb.ConfChangeV2{Changes: listConfChanges(g.state.Membership, next), Context: encodeMessage(next)}
+	if g.node.ProposeConfChange(change) == nil {
+		g.logger.Info("proposed membership", "voters", collectNodeIDs(next.Voters), "learners", collectNodeIDs(next.Learners))
+	}
+}
+
+// decodeMembershipChange panics with a logFailure if entry is malformed.
+func decodeMembershipChange(entry *raftpb.Entry) *pb.RaftMembership {
+	change, membership := &raftpb.ConfChangeV2{}, &pb.RaftMembership{}
+	err := proto.Unmarshal(entry.GetData(), change)
+	if err == nil {
+		err = membership.UnmarshalVT(change.GetContext())
+	}
+	if err != nil {
+		panic(logFailure{fmt.Errorf("%w: membership change at index %d: %w", ErrCorrupt, entry.GetIndex(), err)})
+	}
+	membership.Index = entry.GetIndex()
+	return membership
+}
+
+// findCommittedMembership includes changes that are committed but not applied yet.
+func (g *Group) findCommittedMembership() *pb.RaftMembership {
+	membership := g.state.Membership
+	for _, next := range g.log.readMemberships(membership.GetIndex(), g.state.CommitIndex) {
+		membership = mergeMemberships(membership, next)
+	}
+	return membership
+}
+
+// learnMembership adopts a committed membership that a peer names. A leader needs no such help.
+func (g *Group) learnMembership(membership *pb.RaftMembership) {
+	if !g.isLeader() {
+		g.adoptMembership(membership)
+	}
+}
+
+// adoptMembership switches to a committed membership if it is newer, and removes this replica if it
+// is no longer a member. The membership may be ahead of the log: a majority of it overlaps the
+// majority that committed it, so this replica cannot win an election until it has that entry.
+func (g *Group) adoptMembership(membership *pb.RaftMembership) {
+	if !g.isInitialized() || g.isStopped {
+		return
+	}
+	merged := mergeMemberships(g.state.Membership, membership)
+	switch {
+	case merged.EqualVT(g.state.Membership) || len(merged.Voters) == 0:
+	case containsMember(merged, g.memberID):
+		g.configureRaft(merged)
+		g.writeState(nil)
+	default:
+		g.state.Membership = merged
+		g.removeReplica()
+	}
+}
+
+func (g *Group) configureRaft(next *pb.RaftMembership) {
+	for _, change := range listConfChanges(g.state.Membership, next) {
+		g.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+	}
+	g.state.Membership = next
+	maps.DeleteFunc(g.peers, func(member memberID, _ *peerState) bool { return !containsMember(next, member) })
+}

@@ -1,0 +1,219 @@
+package changelog
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// largeAppendBytes is the size from which repeating an append is costly.
+const largeAppendBytes = 64 << 10
+
+// peerState is what a replica knows about another member, beyond Raft's own progress tracking.
+type peerState struct {
+	contactTick int64
+	// healthySinceTick starts the period in which the peer has been responsive and caught up.
+	healthySinceTick int64
+	isCatchingUp     bool
+	isQuiescent      bool
+	tickDelay        time.Duration
+	lastHeartbeat    sentHeartbeat
+	// lowestClass is the lowest class for which the peer's disk has space.
+	lowestClass Class
+	// absentCount is the number of consecutive reports that the peer's node does not have it.
+	absentCount       int
+	isSendingSnapshot bool
+	// While Raft probes a follower, it repeats the append at every heartbeat response, and every read
+	// barrier causes one. So after a repeated large append, these are ignored until throttleEndTick.
+	largeAppendIndex uint64
+	throttleEndTick  int64
+	// The last acknowledgement that was sent to the peer.
+	acknowledged        entryID
+	acknowledgementTick int64
+}
+
+func (p *peerState) resetHealth(tick int64) { p.healthySinceTick, p.absentCount = tick, 0 }
+
+func (g *Group) getPeer(member memberID) *peerState {
+	peer := g.peers[member]
+	if peer == nil {
+		peer = &peerState{contactTick: g.tick, healthySinceTick: g.tick}
+		g.peers[member] = peer
+	}
+	return peer
+}
+
+// deliverMessage passes one of Raft's messages to its recipient.
+func (g *Group) deliverMessage(message *raftpb.Message) {
+	recipient, messageType := memberID(message.GetTo()), message.GetType()
+	switch {
+	case recipient == g.memberID:
+		g.stepRaft(message)
+		return
+	case messageType == raftpb.MsgSnap:
+		g.startSnapshotTransfer(recipient)
+		return
+	case (g.proof != nil || g.isEmpty()) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
+		return // This replica may lack entries that it acknowledged, or the group's initial state.
+	case messageType == raftpb.MsgHeartbeat && len(message.GetContext()) == 0 && !g.recordHeartbeat(g.getPeer(recipient)):
+		return
+	case messageType == raftpb.MsgHeartbeat && g.barrier.soleRecipient != 0 && recipient != g.barrier.soleRecipient:
+		return
+	case messageType == raftpb.MsgAppResp && !message.GetReject():
+		// An append that only advances the commit index gets the previous response again. A lost
+		// response is still repeated, after retryTicks.
+		peer, acknowledged := g.getPeer(recipient), entryID{message.GetTerm(), message.GetIndex()}
+		if peer.acknowledged == acknowledged && g.tick-peer.acknowledgementTick < retryTicks {
+			return
+		}
+		peer.acknowledged, peer.acknowledgementTick = acknowledged, g.tick
+	}
+	body := convertFromRaftMessage(message)
+	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()
+	body.TickDelayMilliseconds = uint32(g.host.getTickDelay().Milliseconds())
+	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil && !g.needsHeartbeat() {
+		// See answerReadIndex. Raft does not use this field of the request.
+		body.LogTerm = g.node.BasicStatus().GetTerm()
+	}
+	// A forwarded MsgReadIndex names its origin, not this member.
+	outgoing := &pb.RaftMessage{GroupId: uint32(g.id), FromMemberId: message.GetFrom(), ToMemberId: uint64(recipient), Body: &pb.RaftMessage_Protocol{Protocol: body}}
+	if messageType != raftpb.MsgApp {
+		g.host.messenger.queueMessage(recipient.getNodeID(), controlLane, outgoing)
+		return
+	}
+	if body.SizeVT() >= largeAppendBytes {
+		peer := g.getPeer(recipient)
+		if peer.largeAppendIndex == body.Index {
+			peer.throttleEndTick = g.tick + heartbeatTicks
+		}
+		peer.largeAppendIndex = body.Index
+	}
+	if !g.host.messenger.queueMessage(recipient.getNodeID(), appendLane, outgoing) {
+		g.node.ReportUnreachable(uint64(recipient))
+	}
+}
+
+// receiveMessage routes a message from another node.
+func (h *Host) receiveMessage(message *pb.RaftMessage) {
+	group := h.GetGroup(GroupID(message.GroupId))
+	sender := memberID(message.FromMemberId)
+	switch {
+	case message.GetQuery() != nil:
+		h.answerQuery(message)
+	case group != nil && group.memberID == memberID(message.ToMemberId):
+		group.updateWithoutFlush(func() {
+			switch body := message.Body.(type) {
+			case *pb.RaftMessage_Protocol:
+				group.receiveProtocolMessage(sender, body.Protocol)
+			case *pb.RaftMessage_Reply:
+				group.receiveStateReply(sender, body.Reply)
+			case *pb.RaftMessage_MemberAbsent:
+				peer := group.getPeer(sender)
+				peer.absentCount, peer.lastHeartbeat.isUnanswered = peer.absentCount+1, false
+			case *pb.RaftMessage_Wake:
+				group.wakeReplica()
+			}
+		})
+	case raftpb.MessageType(message.GetProtocol().GetType()) == raftpb.MsgHeartbeat:
+		h.messenger.queueMessage(sender.getNodeID(), controlLane, &pb.RaftMessage{
+			GroupId: message.GroupId, FromMemberId: message.ToMemberId, ToMemberId: message.FromMemberId,
+			Body: &pb.RaftMessage_MemberAbsent{MemberAbsent: &pb.RaftEmpty{}},
+		})
+	}
+}
+
+// acceptsMessagesFrom reports whether Raft may see any message of sender.
+func (g *Group) acceptsMessagesFrom(sender memberID) bool {
+	return !g.isAwaitingPeers() && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
+}
+
+func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMessage) {
+	if !g.acceptsMessagesFrom(sender) {
+		return
+	}
+	peer := g.getPeer(sender)
+	peer.contactTick, peer.absentCount = g.tick, 0
+	peer.isCatchingUp, peer.lowestClass = body.IsCatchingUp, Class(body.LowestClass)
+	peer.tickDelay = time.Duration(body.TickDelayMilliseconds) * time.Millisecond
+	g.followQuiescence(peer, body)
+	isCurrentTerm := body.Term >= g.state.Term
+	switch raftpb.MessageType(body.Type) {
+	case raftpb.MsgHeartbeat:
+		if isCurrentTerm && body.Commit > g.state.LastIndex {
+			g.logger.Error("the log lacks acknowledged entries", "last_index", g.state.LastIndex, "commit_index", body.Commit)
+			g.startProof()
+			return
+		}
+		if isCurrentTerm {
+			g.leaderContactTick = g.tick
+		}
+	case raftpb.MsgApp:
+		if isCurrentTerm {
+			g.leaderContactTick = g.tick
+		}
+		if len(body.Entries) > 0 && g.isApplyBacklogFull() {
+			return
+		}
+	case raftpb.MsgAppResp:
+		peer.throttleEndTick = 0
+		if g.isLeader() && body.Term > g.state.Term {
+			// Usually a member has proven its disk. A new term resets its Match, so get one quickly.
+			defer func() { _ = g.node.Campaign() }()
+		}
+	case raftpb.MsgHeartbeatResp:
+		if g.tick < peer.throttleEndTick {
+			return
+		}
+		g.barrier.lastResponder = sender
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		if g.proof != nil && (entryID{body.LogTerm, body.Index}).isBefore(g.proof.requiredLog) {
+			return
+		}
+	case raftpb.MsgTimeoutNow:
+		if g.proof != nil {
+			return
+		}
+	case raftpb.MsgReadIndex:
+		if !g.canRequestReadIndex() || g.answerReadIndex(sender, body) {
+			return
+		}
+	case raftpb.MsgPreVoteResp, raftpb.MsgVoteResp, raftpb.MsgReadIndexResp:
+	default:
+		return // No peer sends the other types in a batch.
+	}
+	g.stepRaft(convertToRaftMessage(sender, g.memberID, body))
+}
+
+func convertFromRaftMessage(message *raftpb.Message) *pb.RaftProtocolMessage {
+	body := &pb.RaftProtocolMessage{
+		Type: int32(message.GetType()), Term: message.GetTerm(), LogTerm: message.GetLogTerm(), Index: message.GetIndex(),
+		Commit: message.GetCommit(), Reject: message.GetReject(), RejectHint: message.GetRejectHint(), Context: message.GetContext(),
+		Entries: make([]*pb.RaftEntry, len(message.GetEntries())),
+	}
+	for i, entry := range message.GetEntries() {
+		body.Entries[i] = &pb.RaftEntry{Type: int32(entry.GetType()), Term: entry.GetTerm(), Index: entry.GetIndex(), Data: entry.GetData()}
+	}
+	return body
+}
+
+// convertToRaftMessage returns a message that points into body.
+func convertToRaftMessage(sender, recipient memberID, body *pb.RaftProtocolMessage) *raftpb.Message {
+	message := &raftpb.Message{
+		Type: (*raftpb.MessageType)(&body.Type), From: new(uint64(sender)), To: new(uint64(recipient)),
+		Term: &body.Term, LogTerm: &body.LogTerm, Index: &body.Index, Commit: &body.Commit,
+		Reject: &body.Reject, RejectHint: &body.RejectHint, Context: body.Context,
+		Entries: make([]*raftpb.Entry, len(body.Entries)),
+	}
+	for i, entry := range body.Entries {
+		message.Entries[i] = &raftpb.Entry{Type: (*raftpb.EntryType)(&entry.Type), Term: &entry.Term, Index: &entry.Index, Data: entry.Data}
+	}
+	return message
+}
+
+func isAppendWithEntries(message *pb.RaftMessage) bool {
+	body := message.GetProtocol()
+	return raftpb.MessageType(body.GetType()) == raftpb.MsgApp && len(body.Entries) > 0
+}

@@ -1,0 +1,184 @@
+package changelog
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+// LinkProtocol has a pb.RaftEnvelope and then any number of pb.RaftMessage, in one direction.
+const LinkProtocol = "genswitch-raft/1"
+
+// Link is the sending side of a transport.Link.
+type Link interface {
+	QueueMessage(transport.Message) bool
+	Flush()
+	GetContext() context.Context
+}
+
+// lane selects one of the two links to a node, so that heartbeats, votes, acknowledgements and read
+// barriers never queue behind entries.
+type lane int
+
+const (
+	controlLane lane = iota
+	appendLane
+)
+
+type linkKey struct {
+	nodeID NodeID
+	lane   lane
+}
+
+// outgoingLink exists from its first message until one tick after its failure.
+type outgoingLink struct {
+	// link is nil if the node has no known address.
+	link Link
+	// isUnflushed is guarded by messenger.mutex.
+	isUnflushed bool
+}
+
+// nodeAddress is the address that a node last reported as its own.
+type nodeAddress struct {
+	reported string
+	// prefersResolver alternates on each failure, since either source may be out of date.
+	prefersResolver bool
+}
+
+// messenger sends messages in batches, and drops them when a node is unreachable or slow.
+type messenger struct {
+	host *Host
+	// hasUnflushed spares most calls of flushMessages the mutex.
+	hasUnflushed atomic.Bool
+
+	mutex     sync.Mutex
+	links     map[linkKey]*outgoingLink
+	unflushed []*outgoingLink
+	addresses map[NodeID]nodeAddress
+}
+
+func newMessenger(host *Host) *messenger {
+	return &messenger{host: host, links: map[linkKey]*outgoingLink{}, addresses: map[NodeID]nodeAddress{}}
+}
+
+// queueMessage keeps message for the next flushMessages. It returns false if the link is down or full.
+func (m *messenger) queueMessage(nodeID NodeID, lane lane, message *pb.RaftMessage) bool {
+	key := linkKey{nodeID, lane}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	outgoing := m.links[key]
+	if outgoing == nil {
+		outgoing = m.openLinkLocked(key)
+	}
+	if outgoing.link == nil || !outgoing.link.QueueMessage(message) {
+		return false
+	}
+	if !outgoing.isUnflushed {
+		outgoing.isUnflushed, m.unflushed = true, append(m.unflushed, outgoing)
+		m.hasUnflushed.Store(true)
+	}
+	return true
+}
+
+// flushMessages sends all queued messages without blocking, with one system call for each link. The
+// caller should hold no Group.mutex.
+func (m *messenger) flushMessages() {
+	if !m.hasUnflushed.Load() {
+		return
+	}
+	m.mutex.Lock()
+	unflushed := m.unflushed
+	m.unflushed = nil
+	m.hasUnflushed.Store(false)
+	for _, outgoing := range unflushed {
+		outgoing.isUnflushed = false
+	}
+	m.mutex.Unlock()
+	for _, outgoing := range unflushed {
+		outgoing.link.Flush()
+	}
+}
+
+func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
+	outgoing := &outgoingLink{}
+	m.links[key] = outgoing
+	address, err := m.findAddressLocked(key.nodeID)
+	if err == nil {
+		outgoing.link = m.host.config.DialLink(m.host.context, address)
+		outgoing.link.QueueMessage(m.newEnvelope(key.nodeID))
+	}
+	// A failure discards the link's messages. Raft repeats what matters.
+	m.host.startGoroutine(func() {
+		if outgoing.link != nil {
+			<-outgoing.link.GetContext().Done()
+			err = context.Cause(outgoing.link.GetContext())
+		}
+		m.host.config.Logger.Debug("link ended", "node", key.nodeID, "error", err)
+		m.reportFailure(key.nodeID)
+		m.host.suspectNode(key.nodeID)
+		if isClosedByPeer(err) {
+			m.host.forgetLeadersOn(key.nodeID)
+		}
+		m.host.waitForTicks(1)
+		m.mutex.Lock()
+		defer m.mutex.Unlock()
+		delete(m.links, key)
+	})
+	return outgoing
+}
+
+// findAddressLocked returns the probable address of a node.
+func (m *messenger) findAddressLocked(nodeID NodeID) (string, error) {
+	known := m.addresses[nodeID]
+	address := known.reported
+	if resolved, isPresent := m.host.config.ResolveAddress(nodeID); isPresent && (address == "" || known.prefersResolver) {
+		address = resolved
+	}
+	if address == "" {
+		return "", fmt.Errorf("node %d has no known address", nodeID)
+	}
+	return address, nil
+}
+
+func (m *messenger) newEnvelope(recipient NodeID) *pb.RaftEnvelope {
+	config := &m.host.config
+	return &pb.RaftEnvelope{SenderNodeId: uint64(config.NodeID), SenderAddress: config.Address, RecipientNodeId: uint64(recipient)}
+}
+
+// connectToNode returns a client of a node, and the envelope for requests.
+func (m *messenger) connectToNode(nodeID NodeID) (pb.RaftClient, *pb.RaftEnvelope, error) {
+	m.mutex.Lock()
+	address, err := m.findAddressLocked(nodeID)
+	m.mutex.Unlock()
+	if err != nil {
+		return nil, nil, err
+	}
+	connection, err := m.host.config.Dial(address)
+	if err != nil {
+		return nil, nil, err
+	}
+	return pb.NewRaftClient(connection), m.newEnvelope(nodeID), nil
+}
+
+func (m *messenger) reportFailure(nodeID NodeID) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	known := m.addresses[nodeID]
+	known.prefersResolver = !known.prefersResolver
+	m.addresses[nodeID] = known
+}
+
+// acceptEnvelope checks that a request is for this node, and records the sender's address.
+func (m *messenger) acceptEnvelope(envelope *pb.RaftEnvelope) error {
+	if recipient := NodeID(envelope.GetRecipientNodeId()); recipient != m.host.config.NodeID {
+		return fmt.Errorf("the request is for node %d, but this is node %d", recipient, m.host.config.NodeID)
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.addresses[NodeID(envelope.SenderNodeId)] = nodeAddress{reported: envelope.SenderAddress}
+	return nil
+}

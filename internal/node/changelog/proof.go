@@ -1,0 +1,194 @@
+package changelog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/wal"
+)
+
+// transferContext marks a vote request that Raft considers even while it has a leader.
+const transferContext = "CampaignTransfer"
+
+// diskProof is the progress of a replica whose disk may have lost votes and entries that it
+// acknowledged. It has two phases; journal/old-disks.md gives the reasoning.
+//
+// Until every other voter has replied, the replica takes no part in Raft. Then it moves to a term
+// above all of theirs and follows a leader again, but neither campaigns nor supports a candidate
+// whose log is before requiredLog. It is proven once its own log has reached requiredLog.
+//
+// Only the flag in the replica's state is durable: a restart repeats both phases.
+type diskProof struct {
+	// nonce rejects replies to queries from before the proof started.
+	nonce   uint64
+	replies map[memberID]*pb.RaftStateReply
+	// lostNodes are nodes that the operator has declared lost. They need not reply.
+	lostNodes     []NodeID
+	hasAllReplies bool
+	// voters are the voters at the end of the first phase, and requiredLog is the greatest of their logs.
+	voters      []uint64
+	requiredLog entryID
+}
+
+func newDiskProof() *diskProof {
+	return &diskProof{nonce: drawNonzeroBits(64), replies: map[memberID]*pb.RaftStateReply{}}
+}
+
+// markReplicasUnproven must be the first append after Open, and a single one: the high-water mark
+// moves to this disk as soon as any append is synced.
+func (h *Host) markReplicasUnproven(replicas replayedReplicas) error {
+	var records []wal.Record
+	for groupID, replica := range replicas {
+		switch {
+		case replica.state == nil:
+			return fmt.Errorf("%w: group %d has no state record", ErrCorrupt, groupID)
+		case replica.state.Lifecycle != pb.RaftReplicaState_LIFECYCLE_ACTIVE:
+			continue
+		case replica.state.Membership == nil:
+			// This member may have become a voter since, but it knows no voter to ask.
+			replica.state = newTombstone(replica.state, pb.RaftReplicaState_LIFECYCLE_REMOVED)
+		default:
+			replica.state.Unproven = true
+		}
+		records = append(records, encodeStateRecord(groupID, replica.state))
+	}
+	return h.waitUntilDurable(h.appendRecords(records...))
+}
+
+// startProof makes a running replica unproven.
+func (g *Group) startProof() {
+	if !g.isInitialized() {
+		g.removeReplica()
+		return
+	}
+	g.proof, g.state.Unproven = newDiskProof(), true
+	g.wakeReplica()
+	g.barrier.failRounds(g.newNotReadyError(g.findUnreadableReason()))
+	g.writeState(nil)
+}
+
+func (g *Group) isAwaitingPeers() bool { return g.proof != nil && !g.proof.hasAllReplies }
+
+// findAwaitedVoters returns the voters whose reply the first phase still needs.
+func (g *Group) findAwaitedVoters() []uint64 {
+	if !g.isAwaitingPeers() {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Clone(g.state.Membership.Voters), func(voter uint64) bool {
+		member := memberID(voter)
+		// Another voter on this node is one that this disk has forgotten.
+		return member.getNodeID() == g.host.config.NodeID || g.proof.replies[member] != nil || slices.Contains(g.proof.lostNodes, member.getNodeID())
+	})
+}
+
+// queryPeers asks for the state of the other replicas, while this one is unproven or has no leader.
+// In the second case, the replies tell it if it was removed.
+func (g *Group) queryPeers() {
+	query := &pb.RaftStateQuery{}
+	if g.proof != nil {
+		g.evaluateReplies()
+		query.Nonce = g.proof.nonce
+	} else if g.tick-g.leaderContactTick < 2*electionTicks {
+		return
+	}
+	if g.tick%retryTicks == 1 {
+		g.sendStateQuery(query)
+	}
+}
+
+func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
+	nodes := slices.Concat(collectNodeIDs(listMembers(g.state.Membership)), g.placement.nodes)
+	slices.Sort(nodes)
+	for _, nodeID := range slices.Compact(nodes) {
+		if nodeID != g.host.config.NodeID {
+			g.host.messenger.queueMessage(nodeID, controlLane, &pb.RaftMessage{
+				GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), Body: &pb.RaftMessage_Query{Query: query},
+			})
+		}
+	}
+}
+
+// answerQuery replies for this node's replica, proven or not. A node without an initialized one replies
+// with an empty log, and with the membership that removed its last one, if it had any.
+func (h *Host) answerQuery(query *pb.RaftMessage) {
+	group, tombstone := h.findReplica(GroupID(query.GroupId))
+	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: tombstone.GetMembership()}
+	if group != nil && !group.update(func() { sender, reply = group.memberID, group.buildStateReply() }) {
+		return
+	}
+	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
+		h.messenger.queueMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
+			GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
+		})
+	}
+}
+
+func (g *Group) buildStateReply() *pb.RaftStateReply {
+	last := g.log.getLastID()
+	return &pb.RaftStateReply{Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: cmp.Or(g.findCommittedMembership(), g.state.PreviousMembership)}
+}
+
+func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
+	g.learnMembership(reply.Membership)
+	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce {
+		g.proof.replies[sender] = reply
+		for _, voter := range g.state.Membership.Voters {
+			// A node has one member at a time, and the reply's membership has dropped those that it removed.
+			// So any other voter on it has done nothing yet, or is forgotten, and answers as an old disk does.
+			if member := memberID(voter); member != sender && member.getNodeID() == sender.getNodeID() {
+				g.proof.replies[member] = &pb.RaftStateReply{}
+			}
+		}
+		g.evaluateReplies()
+	}
+}
+
+// evaluateReplies ends the first phase once all replies are in. Later replies can only lower
+// requiredLog: the entries that set it may have been uncommitted, and lost in another crash.
+func (g *Group) evaluateReplies() {
+	if len(g.findAwaitedVoters()) > 0 {
+		return
+	}
+	if !g.proof.hasAllReplies {
+		g.proof.voters = g.state.Membership.Voters
+	}
+	var greatestLog entryID
+	highestTerm := g.state.Term
+	for member, reply := range g.proof.replies {
+		highestTerm = max(highestTerm, reply.Term)
+		if last := (entryID{reply.LastTerm, reply.LastIndex}); greatestLog.isBefore(last) && slices.Contains(g.proof.voters, uint64(member)) {
+			greatestLog = last
+		}
+	}
+	if !g.proof.hasAllReplies {
+		g.proof.hasAllReplies, g.proof.requiredLog = true, greatestLog
+		g.adoptTermAsVoted(highestTerm + 1)
+	} else if greatestLog.isBefore(g.proof.requiredLog) {
+		g.proof.requiredLog = greatestLog
+	}
+}
+
+// adoptTermAsVoted moves to term and spends its vote, by granting it to this member. The term is above
+// that of any existing leader, whose Match for this member may be too high and never falls: that
+// leader steps down when it sees the term.
+func (g *Group) adoptTermAsVoted(term uint64) {
+	last := g.log.getLastID()
+	g.stepRaft(convertToRaftMessage(g.memberID, g.memberID, &pb.RaftProtocolMessage{
+		Type: int32(raftpb.MsgVote), Term: term, LogTerm: last.term, Index: last.index, Context: []byte(transferContext),
+	}))
+	g.leaderContactTick, g.earlyCampaignEndTick = g.tick, g.tick+electionTicks
+}
+
+// finishProof ends the second phase once the log has caught up. The record that clears the flag
+// follows the adopted term and the entries, so it is never durable without them.
+func (g *Group) finishProof() {
+	if g.proof != nil && g.proof.hasAllReplies && !g.log.getLastID().isBefore(g.proof.requiredLog) {
+		g.logger.Info("replica is proven", "term", g.state.Term, "last_index", g.state.LastIndex)
+		g.proof, g.state.Unproven, g.state.ProvenIndex = nil, false, g.state.LastIndex
+		g.writeState(nil)
+	}
+}

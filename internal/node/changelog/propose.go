@@ -1,0 +1,147 @@
+package changelog
+
+import (
+	"context"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+// proposal is an entry that this replica appended as the leader.
+type proposal struct {
+	id entryID
+	// urgentBytes is what the proposal holds of the reserve for ClassUrgent.
+	urgentBytes int64
+	// done is closed once result and err are set.
+	done   chan struct{}
+	result any
+	err    error
+}
+
+type proposalQueue struct {
+	// pending is ordered by entry ID.
+	pending     []*proposal
+	urgentBytes int64
+	// roleChangeTick is when this replica last became, or ceased to be, the leader.
+	roleChangeTick int64
+}
+
+// Propose appends data to the log and returns the result of applying it on this replica. After
+// apierror.NotLeader or apierror.Overloaded, data is certainly never applied. After
+// apierror.Unavailable, it may be.
+func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, error) {
+	appended, err := g.admitProposal(ctx, data, class)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case <-appended.done:
+		return appended.result, appended.err
+	case <-ctx.Done():
+		return nil, apierror.New(apierror.Unavailable, "entry %d of group %d is not applied yet: %v", appended.id.index, g.id, ctx.Err())
+	}
+}
+
+// admitProposal waits at most admissionTicks for the backlog to leave room for class. Proposals
+// that have to wait are admitted in order: only the holder of the class's turn looks for room.
+func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*proposal, error) {
+	var timeout <-chan time.Time
+	turn, hasTurn := g.admissionTurns[class], false
+	defer func() {
+		if hasTurn {
+			<-turn
+		}
+	}()
+	for {
+		var appended *proposal
+		var backlogReduced <-chan struct{}
+		var err error
+		isRunning := g.update(func() {
+			g.wakeAllReplicas()
+			if !g.isLeader() {
+				err = g.newNotLeaderError(g.leader)
+			} else if err = g.checkDiskSpace(class); err != nil {
+				return
+			} else if !hasTurn && len(turn) > 0 {
+				return
+			} else if backlogReduced = g.checkCapacity(class); backlogReduced == nil {
+				appended, err = g.appendProposal(data, class)
+			}
+		})
+		switch {
+		case appended != nil || err != nil:
+			return appended, err
+		case !isRunning:
+			return nil, g.newNotLeaderError(0)
+		case timeout == nil:
+			timeout = time.After(g.host.convertToDuration(admissionTicks))
+		}
+		var awaitedTurn chan struct{}
+		if !hasTurn {
+			awaitedTurn, backlogReduced = turn, nil
+		}
+		select {
+		case awaitedTurn <- struct{}{}:
+			hasTurn = true
+			continue
+		case <-backlogReduced:
+			continue
+		case <-timeout:
+		case <-ctx.Done():
+		}
+		return nil, apierror.New(apierror.Overloaded, "group %d has too many unapplied entries", g.id)
+	}
+}
+
+func (g *Group) appendProposal(data []byte, class Class) (*proposal, error) {
+	if err := g.node.Propose(data); err != nil {
+		return nil, g.newNotLeaderError(memberID(g.node.BasicStatus().LeadTransferee))
+	}
+	// Every update leaves the log equal to Raft's, so the new entry directly follows it.
+	appended := &proposal{id: entryID{g.state.Term, g.state.LastIndex + 1}, done: make(chan struct{})}
+	if class == ClassUrgent {
+		appended.urgentBytes = int64(len(data) + entryOverheadBytes)
+		g.proposals.urgentBytes += appended.urgentBytes
+	}
+	g.proposals.pending = append(g.proposals.pending, appended)
+	return appended, nil
+}
+
+func (g *Group) newNotLeaderError(leader memberID) error {
+	err := apierror.New(apierror.NotLeader, "node %d is not the leader of group %d", g.host.config.NodeID, g.id)
+	err.LeaderNodeID = uint64(leader.getNodeID())
+	return err
+}
+
+func (q *proposalQueue) finishFirst(result any, err error) {
+	first := q.pending[0]
+	q.pending[0], q.pending = nil, q.pending[1:]
+	q.urgentBytes -= first.urgentBytes
+	first.result, first.err = result, err
+	close(first.done)
+}
+
+// resolveProposals ends the proposals whose outcome follows from an applied entry. Terms never fall
+// along a log, so a pending proposal with a lower ID than applied can no longer be committed.
+func (g *Group) resolveProposals(applied entryID, result any) {
+	for queue := &g.proposals; len(queue.pending) > 0 && !applied.isBefore(queue.pending[0].id); {
+		if queue.pending[0].id == applied {
+			queue.finishFirst(result, nil)
+		} else {
+			queue.finishFirst(nil, g.newNotLeaderError(g.leader))
+		}
+	}
+}
+
+// expireProposals gives a former leader a short time to learn the outcomes from its successor.
+func (g *Group) expireProposals() {
+	if !g.isLeader() && g.tick-g.proposals.roleChangeTick > electionTicks/2 {
+		g.abandonProposals("the leader changed")
+	}
+}
+
+func (g *Group) abandonProposals(reason string) {
+	for len(g.proposals.pending) > 0 {
+		g.proposals.finishFirst(nil, apierror.New(apierror.Unavailable, "the outcome in group %d is unknown: %s", g.id, reason))
+	}
+}

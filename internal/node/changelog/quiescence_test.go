@@ -1,0 +1,168 @@
+package changelog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// sumTicks returns the ticks that all running replicas have received, and whether any needs another.
+func (c *testCluster) sumTicks() (tickCount int64, isAwake bool) {
+	for nodeIndex := range c.nodes {
+		for _, groupID := range c.groupIDs {
+			if group, _ := c.findReplica(nodeIndex, groupID); group != nil {
+				group.update(func() { tickCount, isAwake = tickCount+group.tick, isAwake || group.needsTick() })
+			}
+		}
+	}
+	return tickCount, isAwake
+}
+
+// waitUntilQuiescent returns once no replica has received a tick for two election timeouts.
+func (c *testCluster) waitUntilQuiescent() {
+	c.t.Helper()
+	c.waitUntil("all groups are quiescent", func() bool {
+		before, _ := c.sumTicks()
+		time.Sleep(2 * electionTicks * testTickInterval)
+		after, isAwake := c.sumTicks()
+		return after == before && !isAwake
+	})
+}
+
+func startQuiescentCluster(t *testing.T, nodeCount, groupCount int) *testCluster {
+	t.Parallel()
+	c := startCluster(t, 1, nodeCount, 3, groupCount, nil)
+	c.setPlacement(0, 1, 2)
+	c.waitUntilQuiescent()
+	return c
+}
+
+func (c *testCluster) waitUntilLedByOthers(nodeIndex int) {
+	c.t.Helper()
+	for _, groupID := range c.groupIDs {
+		c.waitUntil("another node leads", func() bool {
+			leader := c.getStatus((nodeIndex+1)%3, groupID).Leader
+			return leader != 0 && leader != c.nodes[nodeIndex].id
+		})
+	}
+}
+
+func TestQuiescentGroupServesAndQuiescesAgain(t *testing.T) {
+	c := startQuiescentCluster(t, 3, 2)
+	values := c.appendValues(1, 3, 0)
+	c.waitUntilQuiescent()
+	c.requireValues(1, values, 0, 1, 2)
+	c.waitUntilQuiescent()
+}
+
+func TestStoppedLeaderOfQuiescentGroupsIsReplacedWithoutRequest(t *testing.T) {
+	c := startQuiescentCluster(t, 3, 3)
+	c.stopNode(0)
+	c.waitUntilLedByOthers(0)
+	c.startNode(0)
+	c.waitUntilQuiescent()
+	if !c.getStatus(0, 1).IsLeader {
+		t.Error("the group quiesced before its preferred leader led again")
+	}
+}
+
+func TestSilentLeaderInOneGroupWakesItsOtherGroups(t *testing.T) {
+	c := startQuiescentCluster(t, 3, 3)
+	c.setIsolated(0, true)
+	c.requireValues(1, nil, 1)
+	c.waitUntilLedByOthers(0)
+}
+
+func TestDeposedQuiescentLeaderServesNothing(t *testing.T) {
+	c := startQuiescentCluster(t, 3, 1)
+	c.setIsolated(0, true)
+	c.requireValues(1, nil, 1)
+	c.waitUntil("the majority acknowledges a value", func() bool {
+		return slices.ContainsFunc([]int{1, 2}, func(nodeIndex int) bool {
+			_, _, err := c.proposeValue(nodeIndex, 1, 0)
+			return err == nil
+		})
+	})
+	c.requireNoService(1, 0)
+}
+
+func TestPlacedLearnerServesReadsAndNeverVotes(t *testing.T) {
+	c := startQuiescentCluster(t, 4, 1)
+	values := c.appendValues(1, 3, 0)
+	setLearners := func(version uint64, learners ...NodeID) {
+		for nodeIndex := range c.nodes {
+			if group, _ := c.findReplica(nodeIndex, 1); group != nil {
+				group.SetPlacement(version, c.placement, learners...)
+			}
+		}
+	}
+	setLearners(10, c.nodes[3].id)
+	c.requireValues(1, values, 3)
+	setLearners(10, c.nodes[3].id)
+	c.waitUntilQuiescent()
+	if status := c.getStatus(0, 1); len(status.Voters) != 3 || !slices.Equal(status.Learners, c.collectNodeIDs(3)) {
+		t.Fatalf("status is %+v, expected node 3 as a learner", status)
+	}
+	setLearners(11)
+	c.waitUntilPlaced(0, 1, 2)
+}
+
+func TestHandoverMovesEveryLeadershipAndKeepsItAway(t *testing.T) {
+	c := startQuiescentCluster(t, 3, 3)
+	c.getHost(0).HandOverLeadership(t.Context())
+	c.waitUntilLedByOthers(0)
+	c.requireValues(1, c.appendValues(1, 1, 0), 0)
+	time.Sleep(observationPeriod)
+	c.waitUntilLedByOthers(0)
+}
+
+func TestHeartbeatsAreDelayedUnlessPeerNeedsThem(t *testing.T) {
+	for name, test := range map[string]struct {
+		isQuiescent, isPeerQuiescent, wasQuiescent, isUnanswered bool
+		expectedTick                                             int64
+	}{
+		"awake":             {expectedTick: heartbeatTicks},
+		"quiescing":         {isQuiescent: true, wasQuiescent: true, expectedTick: heartbeatTicks},
+		"unanswered":        {isUnanswered: true, expectedTick: maxHeartbeatTicks},
+		"just woken":        {wasQuiescent: true, expectedTick: maxHeartbeatTicks},
+		"already quiescent": {isQuiescent: true, isPeerQuiescent: true, expectedTick: maxHeartbeatTicks},
+	} {
+		g := &Group{tick: heartbeatTicks, isQuiescent: test.isQuiescent}
+		peer := &peerState{isQuiescent: test.isPeerQuiescent, lastHeartbeat: sentHeartbeat{wasQuiescent: test.wasQuiescent, isUnanswered: test.isUnanswered}}
+		for g.tick < electionTicks && !g.recordHeartbeat(peer) {
+			g.tick += heartbeatTicks
+		}
+		if g.tick != test.expectedTick || !peer.lastHeartbeat.isUnanswered {
+			t.Errorf("%s: the heartbeat %+v was sent at tick %d, expected %d", name, peer.lastHeartbeat, g.tick, test.expectedTick)
+		}
+	}
+}
+
+func TestOvertakenCommitIndexLeavesFollowerQuiescent(t *testing.T) {
+	for expected, body := range map[bool]*pb.RaftProtocolMessage{true: {}, false: {Entries: []*pb.RaftEntry{{}}}} {
+		g := &Group{isQuiescent: true, state: &pb.RaftReplicaState{Term: 2, LastIndex: 5}}
+		body.Type, body.Term, body.Index = int32(raftpb.MsgApp), 2, 5
+		if g.followQuiescence(&peerState{}, body); g.isQuiescent != expected {
+			t.Errorf("after an append of %d entries, isQuiescent is %t", len(body.Entries), g.isQuiescent)
+		}
+	}
+}
+
+func TestLeaderReadsWithoutItsFastestFollower(t *testing.T) {
+	c := startQuiescentCluster(t, 3, 1)
+	leader, _ := c.findReplica(0, 1)
+	c.requireValues(1, nil, 0)
+	var fastest NodeID
+	leader.update(func() { fastest = leader.barrier.fastestFollower.getNodeID() })
+	c.setIsolated(slices.Index(c.collectNodeIDs(0, 1, 2), fastest), true)
+	c.requireNoError(leader.WaitForReadBarrier(t.Context()))
+	leader.update(func() {
+		if leader.barrier.fastestFollower.getNodeID() == fastest {
+			t.Errorf("fastestFollower is still the isolated node %d", fastest)
+		}
+	})
+}

@@ -1,0 +1,130 @@
+package changelog
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/node/changelog/wal"
+)
+
+// pendingWrite is an append to the write-ahead log that is not durable yet.
+type pendingWrite struct {
+	startTick int64
+	// responses must not be delivered before this write and all earlier ones are durable.
+	responses []*raftpb.Message
+	// snapshot is restored once this write has made its acceptance durable.
+	snapshot *incomingSnapshot
+}
+
+// processReady dispatches all that Raft has to send, write and apply.
+func (g *Group) processReady() {
+	for !g.isStopped {
+		g.requestReadIndex()
+		if !g.node.HasReady() {
+			g.finishProof()
+			g.publishBacklog(g.measureBacklog())
+			return
+		}
+		ready := g.node.Ready()
+		if ready.SoftState != nil {
+			g.setLeader(ready.RaftState, memberID(ready.Lead))
+		}
+		var voteRequests []*raftpb.Message
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				g.writeAppend(message)
+			case raftpb.MsgStorageApply:
+				g.queueApplyTask(applyTask{entries: message.GetEntries(), responses: message.GetResponses()})
+			case raftpb.MsgVote:
+				voteRequests = append(voteRequests, message)
+			default:
+				g.deliverMessage(message)
+			}
+		}
+		g.barrier.soleRecipient = 0
+		// Raft would send these before the candidate's term is durable. An unproven voter relies on the
+		// candidate to remember every term in which it may have voted.
+		g.deliverWhenDurable(voteRequests)
+		for _, readState := range ready.ReadStates {
+			g.barrier.confirmRound(readState, g.appliedIndex)
+		}
+	}
+}
+
+func (g *Group) setLeader(role raft.StateType, leader memberID) {
+	if leader != g.leader && leader != 0 {
+		g.logger.Debug("leader changed", "leader", leader.getNodeID())
+	}
+	if g.isLeader() != (role == raft.StateLeader) {
+		g.proposals.roleChangeTick = g.tick
+		for _, peer := range g.peers {
+			peer.resetHealth(g.tick)
+		}
+	}
+	g.role, g.leader = role, leader
+	g.wakeReplica()
+}
+
+// writeAppend handles a MsgStorageAppend. A change of the commit index alone costs no write.
+func (g *Group) writeAppend(message *raftpb.Message) {
+	entries, hasSnapshot := message.GetEntries(), !raft.IsEmptySnap(message.GetSnapshot())
+	mustWrite := len(entries) > 0 || hasSnapshot
+	if message.Term != nil {
+		mustWrite = mustWrite || message.GetTerm() != g.state.Term || message.GetVote() != g.state.Vote
+		g.state.Term, g.state.Vote, g.state.CommitIndex = message.GetTerm(), message.GetVote(), message.GetCommit()
+		g.cancelObsoleteSnapshot()
+	}
+	var snapshot *incomingSnapshot
+	if hasSnapshot {
+		snapshot = g.acceptSnapshot()
+	}
+	for _, entry := range entries {
+		g.log.putSlot(entry.GetIndex(), newLogSlot(entry))
+	}
+	if mustWrite {
+		g.wakeReplica()
+		g.writeState(entries).snapshot = snapshot
+	}
+	g.deliverWhenDurable(message.GetResponses())
+}
+
+// writeState appends entries, which are already in the log, and the current state.
+func (g *Group) writeState(entries []*raftpb.Entry) *pendingWrite {
+	records := make([]wal.Record, 0, len(entries)+1)
+	for _, entry := range entries {
+		records = append(records, encodeEntryRecord(g.id, entry))
+	}
+	g.host.writeCount.Add(1)
+	write := &pendingWrite{startTick: g.tick}
+	g.pendingWrites = append(g.pendingWrites, write)
+	g.host.wal.Append(append(records, encodeStateRecord(g.id, g.state)), func(locations []wal.Location) {
+		g.updateWithoutFlush(func() { g.finishWrite(entries, locations) })
+	})
+	return write
+}
+
+func (g *Group) finishWrite(entries []*raftpb.Entry, locations []wal.Location) {
+	write := g.pendingWrites[0]
+	g.pendingWrites[0], g.pendingWrites = nil, g.pendingWrites[1:]
+	shouldEvict := g.host.isEntryCacheFull()
+	for i, entry := range entries {
+		g.log.setLocation(entry, locations[i], shouldEvict)
+	}
+	if write.snapshot != nil {
+		g.queueApplyTask(applyTask{snapshot: write.snapshot})
+	}
+	for _, response := range write.responses {
+		g.deliverMessage(response)
+	}
+}
+
+func (g *Group) deliverWhenDurable(messages []*raftpb.Message) {
+	if count := len(g.pendingWrites); count > 0 {
+		g.pendingWrites[count-1].responses = append(g.pendingWrites[count-1].responses, messages...)
+		return
+	}
+	for _, message := range messages {
+		g.deliverMessage(message)
+	}
+}

@@ -1,0 +1,114 @@
+package changelog
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+// RegisterService adds the calls of other hosts. The server must also pass links to NewFrameHandler.
+func (h *Host) RegisterService(registrar grpc.ServiceRegistrar) {
+	pb.RegisterRaftServer(registrar, raftService{host: h})
+}
+
+type raftService struct {
+	pb.UnimplementedRaftServer
+	host *Host
+}
+
+// NewFrameHandler returns the receiver of one link of LinkProtocol.
+func (h *Host) NewFrameHandler() transport.FrameHandler {
+	hasEnvelope := false
+	return func(encoded [][]byte) error {
+		if h.context.Err() != nil {
+			return errHostStopped
+		}
+		if !hasEnvelope {
+			envelope := &pb.RaftEnvelope{}
+			if err := envelope.UnmarshalVT(encoded[0]); err != nil {
+				return err
+			}
+			if err := h.messenger.acceptEnvelope(envelope); err != nil {
+				return err
+			}
+			hasEnvelope, encoded = true, encoded[1:]
+		}
+		return h.receiveMessages(encoded)
+	}
+}
+
+func (h *Host) receiveMessages(encoded [][]byte) error {
+	messages := make([]*pb.RaftMessage, len(encoded))
+	for i, data := range encoded {
+		messages[i] = &pb.RaftMessage{}
+		if err := messages[i].UnmarshalVT(data); err != nil {
+			return err
+		}
+	}
+	// Without a timeout, a full disk would retain a receiver for every link that its peers gave up.
+	if slices.ContainsFunc(messages, isAppendWithEntries) && !h.wal.WaitForCapacity(h.convertToDuration(electionTicks)) {
+		messages = slices.DeleteFunc(messages, isAppendWithEntries)
+	}
+	for _, message := range messages {
+		h.receiveMessage(message)
+	}
+	h.messenger.flushMessages()
+	return nil
+}
+
+// receiveUnlessCanceled runs receive, which reads from a server stream, until ctx ends. The handler must
+// then return, since nothing else on the server interrupts Recv.
+func receiveUnlessCanceled[Value any](ctx context.Context, receive func() (Value, error)) (none Value, _ error) {
+	var value Value
+	ended := make(chan error, 1)
+	go func() {
+		var err error
+		value, err = receive()
+		ended <- err
+	}()
+	select {
+	case err := <-ended:
+		return value, err
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+}
+
+func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error {
+	first, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	header := first.Header
+	if err := s.host.messenger.acceptEnvelope(header.GetEnvelope()); err != nil {
+		return err
+	}
+	group := s.host.GetGroup(GroupID(header.GroupId))
+	if group == nil || group.memberID != memberID(header.ToMemberId) {
+		return apierror.New(apierror.ReplicaNotReady, "the node has no member %x of group %d", header.ToMemberId, header.GroupId)
+	}
+	err = group.receiveSnapshot(header, func() ([]byte, error) {
+		chunk, err := stream.Recv()
+		return chunk.GetData(), err
+	})
+	if err != nil {
+		return err
+	}
+	return stream.SendAndClose(&pb.RaftEmpty{})
+}
+
+func (s raftService) CreateReplica(_ context.Context, request *pb.RaftCreateReplicaRequest) (*pb.RaftCreateReplicaResponse, error) {
+	if err := s.host.messenger.acceptEnvelope(request.Envelope); err != nil {
+		return nil, err
+	}
+	member, err := s.host.createReplica(GroupID(request.GroupId), request.Membership)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.RaftCreateReplicaResponse{MemberId: uint64(member)}, nil
+}

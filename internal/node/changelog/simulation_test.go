@@ -1,0 +1,212 @@
+package changelog
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+var seedCount = flag.Uint64("seeds", 6, "number of seeds that TestRandomFaults runs")
+
+// groupHistory checks that the operations on one group's list are linearizable.
+type groupHistory struct {
+	t     *testing.T
+	mutex sync.Mutex
+	// known maps each list index that an operation has shown to its value.
+	known map[int]uint64
+	// length is the greatest length that a finished operation has shown.
+	length        int
+	refusedValues map[uint64]bool
+	readCount     int
+}
+
+func (h *groupHistory) getLength() int {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.length
+}
+
+// recordValues records that the list was at least expectedLength long and ended with values.
+func (h *groupHistory) recordValues(expectedLength, length int, values []uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if length < expectedLength {
+		h.t.Errorf("an operation saw length %d, expected at least %d", length, expectedLength)
+	}
+	h.length = max(h.length, length)
+	for i, value := range values {
+		index := length - len(values) + i
+		if previous, isKnown := h.known[index]; isKnown && previous != value || h.refusedValues[value] {
+			h.t.Errorf("index %d has value %d, which was refused or replaces %d", index, value, previous)
+			return
+		}
+		h.known[index] = value
+	}
+}
+
+func (h *groupHistory) runClient(ctx context.Context, c *testCluster, groupID GroupID, random *rand.Rand, maxIdleTime time.Duration) {
+	for ; ctx.Err() == nil && !h.t.Failed(); time.Sleep(time.Millisecond) {
+		if maxIdleTime > 0 {
+			time.Sleep(time.Duration(random.Int64N(int64(maxIdleTime))))
+		}
+		nodeIndex, expectedLength := random.IntN(len(c.nodes)), h.getLength()
+		if random.IntN(4) == 0 {
+			if values, isServed := c.readValues(nodeIndex, groupID); isServed {
+				h.recordValues(expectedLength, len(values), values)
+				h.mutex.Lock()
+				h.readCount++
+				h.mutex.Unlock()
+			}
+		} else if value, length, err := c.proposeValue(nodeIndex, groupID, random.IntN(2000)); err == nil {
+			h.recordValues(expectedLength+1, length, []uint64{value})
+		} else if !apierror.HasCode(err, apierror.Unavailable) {
+			h.mutex.Lock()
+			h.refusedValues[value] = true
+			h.mutex.Unlock()
+		}
+	}
+}
+
+// simulation injects faults that the design tolerates. The seed fixes their sequence, but not the
+// scheduling of goroutines.
+type simulation struct {
+	*testCluster
+	placedNodes []int
+	// oldDisks holds an earlier copy of the disk of some nodes.
+	oldDisks map[int]*vfs.MemFS
+}
+
+func (s *simulation) sleepRandomly() {
+	for range s.random.IntN(3 * electionTicks) {
+		s.announcePlacement()
+		time.Sleep(testTickInterval)
+	}
+}
+
+func (s *simulation) injectFault() {
+	nodeIndex, kind := s.random.IntN(len(s.nodes)), s.random.IntN(9)
+	s.t.Logf("fault %d on node %d, placement %v", kind, nodeIndex, s.placedNodes)
+	switch kind {
+	case 0:
+		s.stopNode(nodeIndex)
+		s.sleepRandomly()
+		s.startNode(nodeIndex)
+	case 1, 2:
+		nodeIndexes := s.random.Perm(len(s.nodes))[:1+s.random.IntN(len(s.nodes))]
+		s.cutPower(nodeIndexes...)
+		for _, nodeIndex := range nodeIndexes {
+			s.startNode(nodeIndex)
+			time.Sleep(time.Duration(s.random.IntN(electionTicks)) * testTickInterval)
+		}
+	case 3:
+		s.setIsolated(nodeIndex, true)
+		s.sleepRandomly()
+		s.sleepRandomly()
+		s.setIsolated(nodeIndex, false)
+	case 4:
+		from, to := s.nodes[nodeIndex].address, s.nodes[s.random.IntN(len(s.nodes))].address
+		s.network.setLinkCut(from, to, true)
+		s.sleepRandomly()
+		s.network.setLinkCut(from, to, false)
+	case 5:
+		s.placedNodes = s.random.Perm(len(s.nodes))[:3]
+		s.setPlacement(s.placedNodes...)
+	case 6:
+		s.waitUntilPlaced(s.placedNodes...)
+		s.stopNode(nodeIndex)
+		s.eraseDisk(nodeIndex)
+		delete(s.oldDisks, nodeIndex)
+		s.startNode(nodeIndex)
+		s.setPlacement(s.placedNodes...)
+		s.waitUntilPlaced(s.placedNodes...)
+	default:
+		s.restoreOldDisk()
+	}
+}
+
+// restoreOldDisk lets two replicas commit alone, stops both, and restarts one with an earlier disk. An
+// election between it and the third would lose acknowledged entries.
+func (s *simulation) restoreOldDisk() {
+	s.waitUntilPlaced(s.placedNodes...)
+	order := s.random.Perm(3)
+	current, old, isolated := s.placedNodes[order[0]], s.placedNodes[order[1]], s.placedNodes[order[2]]
+	disk := s.copyDisk(old)
+	if earlier := s.oldDisks[old]; s.random.IntN(2) == 0 && earlier != nil {
+		disk = earlier
+	}
+	s.setIsolated(isolated, true)
+	s.appendValues(s.groupIDs[0], 1, 0)
+	s.sleepRandomly()
+	s.stopNode(current, old)
+	s.nodes[old].disk, s.oldDisks[old] = disk, s.copyDisk(old)
+	s.setIsolated(isolated, false)
+	s.startNode(old)
+	s.sleepRandomly()
+	s.sleepRandomly()
+	s.startNode(current)
+	s.waitUntilPlaced(s.placedNodes...)
+	for _, groupID := range s.groupIDs {
+		s.requireValues(groupID, nil, s.placedNodes...)
+	}
+}
+
+func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration) {
+	s := &simulation{testCluster: startCluster(t, seed, 4, 3, 2, nil), placedNodes: []int{0, 1, 2}, oldDisks: map[int]*vfs.MemFS{}}
+	s.setPlacement(s.placedNodes...)
+	s.network.setFaultPercent(s.random.IntN(8))
+	ctx, cancel := context.WithCancel(context.Background())
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer cancel()
+	histories := map[GroupID]*groupHistory{}
+	for _, groupID := range s.groupIDs {
+		history := &groupHistory{t: t, known: map[int]uint64{}, refusedValues: map[uint64]bool{}}
+		histories[groupID] = history
+		for range 3 {
+			random := rand.New(rand.NewPCG(seed, s.random.Uint64()))
+			clients.Go(func() { history.runClient(ctx, s.testCluster, groupID, random, maxIdleTime) })
+		}
+	}
+	for range 12 {
+		s.sleepRandomly()
+		s.injectFault()
+	}
+	s.waitUntilPlaced(s.placedNodes...)
+	cancel()
+	clients.Wait()
+	for groupID, history := range histories {
+		last := s.appendValues(groupID, 1, 0)
+		for _, nodeIndex := range s.placedNodes {
+			values := s.requireValues(groupID, last, nodeIndex)
+			history.recordValues(history.getLength(), len(values), values)
+			if len(slices.Compact(slices.Sorted(slices.Values(values)))) != len(values) {
+				t.Errorf("node %d applied a value of group %d twice", nodeIndex, groupID)
+			}
+		}
+		t.Logf("group %d: %d values, %d reads", groupID, history.length, history.readCount)
+	}
+}
+
+func TestRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSimulation(t, seed, 0)
+		})
+		// Between the requests of these clients, groups quiesce.
+		t.Run(fmt.Sprint("idle/seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSimulation(t, seed, 8*electionTicks*testTickInterval)
+		})
+	}
+}

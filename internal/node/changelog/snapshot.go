@@ -1,0 +1,215 @@
+package changelog
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/time/rate"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	// maxConcurrentSnapshots applies to each direction of a node.
+	maxConcurrentSnapshots = 4
+	// snapshotStallTimeout ends a transfer that makes no progress.
+	snapshotStallTimeout = time.Minute
+)
+
+// incomingSnapshot is a snapshot on its way from a leader into the state machine.
+type incomingSnapshot struct {
+	id     uint64
+	header *pb.RaftSnapshotHeader
+	// isAccepted means that the replica's state refers to the file.
+	isAccepted bool
+	// cancelTransfer has no effect once the file is complete.
+	cancelTransfer context.CancelFunc
+}
+
+// startSnapshotTransfer answers Raft's request to send a snapshot to recipient.
+func (g *Group) startSnapshotTransfer(recipient memberID) {
+	peer := g.getPeer(recipient)
+	if peer.isSendingSnapshot {
+		return // The report of the running transfer makes Raft decide again.
+	}
+	peer.isSendingSnapshot = true
+	g.host.startGoroutine(func() {
+		status := raft.SnapshotFinish
+		if err := g.sendSnapshot(recipient); err != nil {
+			g.logger.Debug("cannot send snapshot", "node", recipient.getNodeID(), "error", err)
+			status = raft.SnapshotFailure
+		}
+		// The delay paces retries, and lets the recipient's acknowledgement arrive first.
+		g.host.waitForTicks(retryTicks)
+		g.update(func() {
+			peer.isSendingSnapshot = false
+			g.node.ReportSnapshot(uint64(recipient), status)
+		})
+	})
+}
+
+// captureSnapshot completes header and returns the matching state. It must be called without mutex.
+func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error) {
+	g.applyMutex.Lock()
+	defer g.applyMutex.Unlock()
+	g.update(func() {
+		membership := g.state.Membership
+		// A fork has state before its first entry, which it may be unable to commit without the recipient.
+		hasState := g.appliedIndex > bootstrapIndex || len(membership.GetAncestors()) > 0
+		if g.isLeader() && !g.isRestoring() && hasState && g.appliedIndex >= membership.Index {
+			header.LeaderTerm, header.Membership = g.state.Term, membership
+			header.LastIndex, header.LastTerm = g.appliedIndex, g.log.getTerm(g.appliedIndex)
+		}
+	})
+	if header.Membership == nil {
+		return nil, g.newNotReadyError("is not a leader that has applied its membership")
+	}
+	return g.stateMachine.CreateSnapshot()
+}
+
+// sendSnapshot must be called without mutex.
+func (g *Group) sendSnapshot(recipient memberID) (err error) {
+	select {
+	case g.host.outgoingSnapshots <- struct{}{}:
+		defer func() { <-g.host.outgoingSnapshots }()
+	case <-g.context.Done():
+		return g.context.Err()
+	}
+	client, envelope, err := g.host.messenger.connectToNode(recipient.getNodeID())
+	if err != nil {
+		return err
+	}
+	header := &pb.RaftSnapshotHeader{Envelope: envelope, GroupId: uint32(g.id), FromMemberId: uint64(g.memberID), ToMemberId: uint64(recipient)}
+	snapshot, err := g.captureSnapshot(header)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, snapshot.Close()) }()
+
+	ctx, cancel := context.WithCancel(g.context)
+	defer cancel()
+	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
+	defer stallTimer.Stop()
+	stream, err := client.InstallSnapshot(ctx)
+	if err != nil {
+		return err
+	}
+	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil {
+		err = encodeSnapshot(chunkWriter{stream, stallTimer, g.host.snapshotLimiter}, snapshot)
+	}
+	if err != nil && !errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the recipient's error.
+		return err
+	}
+	_, err = stream.CloseAndRecv()
+	return err
+}
+
+// chunkWriter sends what is written to it as snapshot chunks.
+type chunkWriter struct {
+	stream     pb.Raft_InstallSnapshotClient
+	stallTimer *time.Timer
+	limiter    *rate.Limiter
+}
+
+func (w chunkWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, snapshotChunkBytes) {
+		if err := w.limiter.WaitN(w.stream.Context(), len(chunk)); err != nil {
+			return 0, err
+		}
+		// gRPC forbids changing a message after Send, and the caller reuses data.
+		if err := w.stream.Send(&pb.RaftSnapshotChunk{Data: bytes.Clone(chunk)}); err != nil {
+			return 0, err
+		}
+		w.stallTimer.Reset(snapshotStallTimeout)
+	}
+	return len(data), nil
+}
+
+// receiveSnapshot stores a snapshot in a file and offers it to Raft. It must be called without mutex.
+func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() ([]byte, error)) error {
+	select {
+	case g.host.incomingSnapshots <- struct{}{}:
+		defer func() { <-g.host.incomingSnapshots }()
+	default:
+		return apierror.New(apierror.Overloaded, "the node is receiving %d snapshots", maxConcurrentSnapshots)
+	}
+	ctx, cancel := context.WithCancel(g.context)
+	defer cancel()
+	sender, snapshot := memberID(header.FromMemberId), &incomingSnapshot{id: drawNonzeroBits(64), header: header, cancelTransfer: cancel}
+	isStarted := false
+	g.update(func() {
+		if isStarted = g.incomingSnapshot == nil && header.LeaderTerm >= g.state.Term && g.acceptsMessagesFrom(sender); isStarted {
+			g.incomingSnapshot = snapshot
+		}
+	})
+	if !isStarted {
+		return g.newNotReadyError("accepts no snapshot now")
+	}
+	err := g.host.writeSnapshotFile(snapshot.id, func() ([]byte, error) { return receiveUnlessCanceled(ctx, readChunk) }, g.reserveSnapshot)
+	g.update(func() {
+		if err == nil && g.acceptsMessagesFrom(sender) {
+			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
+			message.Snapshot = newRaftSnapshot(entryID{header.LastTerm, header.LastIndex}, header.Membership)
+			g.stepRaft(message)
+			g.processReady()
+		}
+		if !snapshot.isAccepted {
+			g.incomingSnapshot = nil
+		}
+	})
+	if !snapshot.isAccepted {
+		g.host.discardSnapshotFile(snapshot.id)
+	}
+	return err
+}
+
+// cancelObsoleteSnapshot ends a transfer from an earlier term, which Raft would ignore. If its sender is
+// paused, the stream stays open for minutes, and no snapshot of the new leader is accepted meanwhile.
+func (g *Group) cancelObsoleteSnapshot() {
+	if snapshot := g.incomingSnapshot; snapshot != nil && snapshot.header.LeaderTerm < g.state.Term {
+		snapshot.cancelTransfer()
+	}
+}
+
+// acceptSnapshot records that Raft has replaced its log by the incoming snapshot. The replica may
+// acknowledge it before the restore has finished, because the file is durable.
+func (g *Group) acceptSnapshot() *incomingSnapshot {
+	snapshot, previousMembership := g.incomingSnapshot, g.state.Membership
+	snapshot.isAccepted = true
+	g.log.resetToSnapshot(entryID{snapshot.header.LastTerm, snapshot.header.LastIndex})
+	g.state.SnapshotId, g.state.Membership = snapshot.id, snapshot.header.Membership
+	g.configureRaft(mergeMemberships(g.state.Membership, previousMembership))
+	g.abandonProposals("a snapshot replaced the log")
+	return snapshot
+}
+
+// restoreSnapshot runs on the apply goroutine.
+func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
+	g.syncMutex.Lock()
+	defer g.syncMutex.Unlock()
+	g.applyMutex.Lock()
+	defer g.applyMutex.Unlock()
+	if g.context.Err() != nil {
+		return nil
+	}
+	index := snapshot.header.LastIndex
+	if err := g.host.restoreSnapshotFile(snapshot.id, index, g.stateMachine); err != nil {
+		return err
+	}
+	if err := g.createForks(); err != nil {
+		return err
+	}
+	g.logger.Info("restored snapshot", "index", index)
+	g.update(func() {
+		g.incomingSnapshot = nil
+		g.setAppliedIndex(index)
+	})
+	return nil
+}

@@ -1,0 +1,162 @@
+package changelog
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/statefile"
+)
+
+// A snapshot has the same bytes on the wire and in its file: snapshotHeader, the state machine's
+// stream, and a trailer with the stream's length and checksum.
+const (
+	// snapshotHeader is the magic number followed by the format version.
+	snapshotHeader       = "GSSN\x01\x00\x00\x00"
+	snapshotTrailerBytes = 8 + 4
+	snapshotSuffix       = ".snapshot"
+	snapshotChunkBytes   = 256 << 10
+	// snapshotSyncBytes bounds the dirty pages of a snapshot, which would delay the log's fsyncs.
+	snapshotSyncBytes = 8 << 20
+)
+
+// checksumWriter computes the trailer of the bytes written to it.
+type checksumWriter struct {
+	length   uint64
+	checksum uint32
+}
+
+func (w *checksumWriter) Write(data []byte) (int, error) {
+	w.length += uint64(len(data))
+	w.checksum = crc32.Update(w.checksum, castagnoliTable, data)
+	return len(data), nil
+}
+
+func (w *checksumWriter) encodeTrailer() []byte {
+	return binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint64(nil, w.length), w.checksum)
+}
+
+func encodeSnapshot(output io.Writer, snapshot Snapshot) error {
+	var checksum checksumWriter
+	buffered := bufio.NewWriterSize(output, snapshotChunkBytes)
+	_, _ = buffered.WriteString(snapshotHeader) // Flush returns the first error.
+	if _, err := snapshot.WriteTo(io.MultiWriter(&checksum, buffered)); err != nil {
+		return err
+	}
+	_, _ = buffered.Write(checksum.encodeTrailer())
+	return buffered.Flush()
+}
+
+func (h *Host) getSnapshotPath(snapshotID uint64) string {
+	return h.config.FS.PathJoin(h.config.Directory, fmt.Sprintf("%016x%s", snapshotID, snapshotSuffix))
+}
+
+// writeSnapshotFile durably stores the chunks that readChunk returns before io.EOF, verifies them, and
+// passes the stream to check.
+func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), check func(io.Reader) error) error {
+	file, err := h.config.FS.Create(h.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	for unsyncedBytes := 0; err == nil; {
+		var chunk []byte
+		if chunk, err = readChunk(); err == nil {
+			h.writeCount.Add(1)
+			_, err = file.Write(chunk)
+		}
+		if unsyncedBytes += len(chunk); err == nil && unsyncedBytes >= snapshotSyncBytes {
+			unsyncedBytes, err = 0, file.SyncData()
+			if err == nil && Class(h.lowestClass.Load()) == ClassUrgent {
+				err = apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
+			}
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = errors.Join(file.Sync(), statefile.SyncDirectory(h.config.FS, h.config.Directory))
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	return h.readSnapshotFile(snapshotID, check)
+}
+
+// readSnapshotFile verifies a whole snapshot file, and only then passes its stream to consume.
+func (h *Host) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error) (err error) {
+	path := h.getSnapshotPath(snapshotID)
+	file, err := h.config.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, file.Close()) }()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	header, trailer := make([]byte, len(snapshotHeader)), make([]byte, snapshotTrailerBytes)
+	streamLength := info.Size() - int64(len(header)+len(trailer))
+	if streamLength < 0 {
+		return fmt.Errorf("%w: snapshot %s has only %d bytes", ErrCorrupt, path, info.Size())
+	}
+	var checksum checksumWriter
+	reader := bufio.NewReaderSize(file, snapshotChunkBytes)
+	_, headerErr := io.ReadFull(reader, header)
+	_, streamErr := io.CopyN(&checksum, reader, streamLength)
+	_, trailerErr := io.ReadFull(reader, trailer)
+	if err := errors.Join(headerErr, streamErr, trailerErr); err != nil {
+		return err
+	}
+	if string(header) != snapshotHeader || !bytes.Equal(trailer, checksum.encodeTrailer()) {
+		return fmt.Errorf("%w: snapshot %s has an invalid header or checksum", ErrCorrupt, path)
+	}
+	reader.Reset(io.NewSectionReader(file, int64(len(header)), streamLength))
+	return consume(reader)
+}
+
+// restoreSnapshotFile loads a snapshot and durably removes its file, which ends the repetition of the
+// restore after a crash.
+func (h *Host) restoreSnapshotFile(snapshotID, index uint64, stateMachine StateMachine) error {
+	err := h.readSnapshotFile(snapshotID, func(stream io.Reader) error { return stateMachine.Restore(index, stream) })
+	if err != nil {
+		return fmt.Errorf("restore snapshot at index %d: %w", index, err)
+	}
+	if err := h.config.FS.Remove(h.getSnapshotPath(snapshotID)); err != nil {
+		return err
+	}
+	return statefile.SyncDirectory(h.config.FS, h.config.Directory)
+}
+
+func (h *Host) hasSnapshotFile(snapshotID uint64) (bool, error) {
+	_, err := h.config.FS.Stat(h.getSnapshotPath(snapshotID))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// discardSnapshotFile removes a file that no state refers to. Open repeats a failed removal.
+func (h *Host) discardSnapshotFile(snapshotID uint64) {
+	_ = h.config.FS.Remove(h.getSnapshotPath(snapshotID))
+}
+
+func (h *Host) removeUnusedSnapshotFiles(replicas replayedReplicas) error {
+	usedPaths := map[string]bool{}
+	for _, replica := range replicas {
+		usedPaths[h.getSnapshotPath(replica.state.GetSnapshotId())] = true
+	}
+	names, err := h.config.FS.List(h.config.Directory)
+	for _, name := range names {
+		if path := h.config.FS.PathJoin(h.config.Directory, name); strings.HasSuffix(name, snapshotSuffix) && !usedPaths[path] {
+			err = errors.Join(err, h.config.FS.Remove(path))
+		}
+	}
+	return err
+}

@@ -1,0 +1,132 @@
+package wal
+
+import (
+	"errors"
+	"hash/crc32"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/statefile"
+)
+
+// Visitor receives the records of all complete appends, in order. It must not retain payload.
+type Visitor func(location Location, payload []byte) error
+
+// openSegments opens the segments that the newest one requires, and deletes older ones.
+func (l *Log) openSegments() error {
+	names, err := l.config.FS.List(l.config.Directory)
+	if err != nil {
+		return err
+	}
+	var sequences []Sequence
+	for _, name := range names {
+		if sequence, isSegment := parseSegmentName(name); isSegment {
+			sequences = append(sequences, sequence)
+		}
+	}
+	if len(sequences) == 0 {
+		return nil
+	}
+	// A killed process may have left the newest name unsynced.
+	if err := statefile.SyncDirectory(l.config.FS, l.config.Directory); err != nil {
+		return err
+	}
+	for sequence := slices.Max(sequences); sequence >= l.firstSequence; sequence-- {
+		opened, err := l.openSegment(sequence)
+		if err != nil {
+			return err
+		}
+		l.segments = slices.Insert(l.segments, 0, opened)
+		l.firstSequence = max(l.firstSequence, opened.firstSequence)
+	}
+	for _, sequence := range sequences {
+		if sequence < l.firstSequence {
+			if err := l.config.FS.Remove(l.getSegmentPath(sequence)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// replaySegments visits all records, and makes the valid prefix of the last segment durable.
+func (l *Log) replaySegments(visit Visitor) error {
+	var data []byte
+	for i, current := range l.segments {
+		info, err := current.file.Stat()
+		if err != nil {
+			return err
+		}
+		length, isLast := info.Size(), i == len(l.segments)-1
+		if !isLast {
+			length = l.segments[i+1].previousLength
+		}
+		if length > info.Size() || length < segmentHeaderBytes {
+			return current.newDamageError(info.Size())
+		}
+		data = slices.Grow(data[:0], int(length))[:length]
+		if err := current.readAt(data, 0); err != nil {
+			return err
+		}
+		invalidOffset, err := current.visitRecords(data, visit)
+		if err != nil {
+			return err
+		}
+		if current.recoveredLength < length && (!isLast || current.wasSyncedPast(data, invalidOffset)) {
+			return current.newDamageError(invalidOffset)
+		}
+		if isLast {
+			file, err := l.config.FS.OpenReadWrite(l.getSegmentPath(current.sequence), vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			return errors.Join(file.Sync(), file.Close())
+		}
+	}
+	return nil
+}
+
+// visitRecords sets recoveredLength to the end of the last complete append in data, and returns the
+// first offset that holds no valid record.
+func (s *segment) visitRecords(data []byte, visit Visitor) (invalidOffset int64, err error) {
+	type parsedRecord struct {
+		offset  int64
+		payload []byte
+	}
+	var records []parsedRecord
+	s.recoveredLength = segmentHeaderBytes
+	for offset := s.recoveredLength; ; {
+		header, isValid := decodeRecordHeader(data[offset:], s.salt, offset)
+		end := offset + recordHeaderBytes + int64(header.payloadLength)
+		if !isValid || end > int64(len(data)) {
+			return offset, nil
+		}
+		payload := data[offset+recordHeaderBytes : end]
+		if crc32.Checksum(payload, castagnoliTable) != header.payloadChecksum {
+			return offset, nil
+		}
+		records = append(records, parsedRecord{offset, payload})
+		offset = end
+		if !header.endsAppend {
+			continue
+		}
+		for _, record := range records {
+			if err := visit(Location{s.sequence, record.offset}, record.payload); err != nil {
+				return 0, err
+			}
+		}
+		records, s.recoveredLength = records[:0], end
+	}
+}
+
+// wasSyncedPast reports whether a later record proves that the byte at invalidOffset had been
+// synced. If so, the damage is not a torn write.
+func (s *segment) wasSyncedPast(data []byte, invalidOffset int64) bool {
+	for offset := invalidOffset + 1; offset < int64(len(data)); offset++ {
+		if header, isValid := decodeRecordHeader(data[offset:], s.salt, offset); isValid && header.syncedLength > invalidOffset {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,157 @@
+package control
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+)
+
+const (
+	// consensusTimeout bounds one read barrier or proposal of the control group.
+	consensusTimeout = 3 * time.Second
+	retryDelay       = 100 * time.Millisecond
+	// surveyScaleReplicaCount replicas double the interval between surveys.
+	surveyScaleReplicaCount = 4000
+)
+
+// controller is the volatile state of one term's leader.
+type controller struct {
+	Config
+	log  Log
+	term uint64
+	// termContext ends soon after the term.
+	termContext context.Context
+	// gateSlot admits one gate at a time.
+	gateSlot chan struct{}
+	// updateSlot admits one update of the map at a time. Racing updates would repeat each other's work.
+	updateSlot chan struct{}
+	// acknowledged signals a change of acknowledgements.
+	acknowledged chan struct{}
+
+	// mutex protects the fields below.
+	mutex sync.Mutex
+	// acknowledgements holds what each partition last confirmed in this term.
+	acknowledgements map[uint32]acknowledgement
+	// deliveringPartitions have an append of a configuration in progress.
+	deliveringPartitions map[uint32]bool
+	// buildStarts holds the first observation of each running build, by generation ID.
+	buildStarts map[uint64]progressSample
+}
+
+func newController(ctx context.Context, config Config, log Log, term uint64) *controller {
+	return &controller{
+		Config: config, log: log, term: term, termContext: ctx,
+		gateSlot: make(chan struct{}, 1), updateSlot: make(chan struct{}, 1), acknowledged: make(chan struct{}, 1),
+		acknowledgements: map[uint32]acknowledgement{}, deliveringPartitions: map[uint32]bool{}, buildStarts: map[uint64]progressSample{},
+	}
+}
+
+func (c *controller) isLeader() bool {
+	status := c.log.GetStatus()
+	return status.IsLeader && status.Term == c.term
+}
+
+// readMap is a linearizable read. The result is nil only before commitFirstMap.
+func (c *controller) readMap(ctx context.Context) (*pb.ClusterMap, error) {
+	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
+	defer cancel()
+	if err := c.log.WaitForReadBarrier(ctx); err != nil {
+		return nil, err
+	}
+	return c.State.getMap(), nil
+}
+
+// commitFirstMap commits the map from `init` if the group has none yet, and returns the current one.
+func (c *controller) commitFirstMap(ctx context.Context) (*pb.ClusterMap, error) {
+	if current, err := c.readMap(ctx); err != nil || current != nil {
+		return current, err
+	}
+	first, err := c.Watcher.WaitForMap(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := c.swapMap(ctx, nil, first.Encoded); err != nil {
+		return nil, err
+	}
+	return c.State.getMap(), nil
+}
+
+// updateMap commits the changes that modify makes to a copy of the current map, and returns the
+// resulting map. The copy already has the next version. If modify changes the configuration, its
+// revision is advanced. modify runs again whenever another update wins the race.
+func (c *controller) updateMap(ctx context.Context, modify func(next *pb.ClusterMap) error) (*pb.ClusterMap, error) {
+	select {
+	case c.updateSlot <- struct{}{}:
+		defer func() { <-c.updateSlot }()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	for {
+		current, err := c.readMap(ctx)
+		if err != nil {
+			return nil, err
+		}
+		next := current.CloneVT()
+		next.Version++
+		unmodified := next.CloneVT()
+		if err := modify(next); err != nil {
+			return nil, err
+		}
+		if next.EqualVT(unmodified) {
+			return current, nil
+		}
+		if !next.Configuration.EqualVT(current.Configuration) {
+			next.Configuration.Revision++
+		}
+		if swapped, err := c.swapMap(ctx, current, next); err != nil || swapped {
+			return next, err
+		}
+	}
+}
+
+// swapMap reports whether next replaced expected, which is nil for the first map.
+func (c *controller) swapMap(ctx context.Context, expected, next *pb.ClusterMap) (bool, error) {
+	// An invalid map would stop every replica that applies it.
+	if _, err := clustermap.Decode(next); err != nil {
+		return false, err
+	}
+	command := &pb.ControlCommand{Map: next}
+	if expected != nil {
+		next.Nonce = rand.Uint64()
+		command = &pb.ControlCommand{ExpectedVersion: expected.Version, Delta: clustermap.ComputeDelta(expected, next)}
+	}
+	data, err := command.MarshalVT()
+	if err != nil {
+		return false, err
+	}
+	if !c.isLeader() {
+		return false, apierror.New(apierror.NotLeader, "term %d of the control group has ended", c.term)
+	}
+	ctx, cancel := context.WithTimeout(ctx, consensusTimeout)
+	defer cancel()
+	result, err := c.log.Propose(ctx, data, changelog.ClassUrgent)
+	return result == true, err
+}
+
+// scaleInterval lengthens the interval between surveys with the size of the cluster, so that they take
+// a bounded share of the controller's processor.
+func scaleInterval(interval time.Duration, m *clustermap.Map) time.Duration {
+	return interval + interval*time.Duration(len(m.Partitions)*int(m.Encoded.ReplicaCount))/surveyScaleReplicaCount
+}
+
+// waitForMap returns the first committed map that satisfies condition.
+func (c *controller) waitForMap(ctx context.Context, condition func(*pb.ClusterMap) bool) (*clustermap.Map, error) {
+	for version := uint64(0); ; {
+		current, err := c.Watcher.WaitForMap(ctx, version)
+		if err != nil || condition(current.Encoded) {
+			return current, err
+		}
+		version = current.Version
+	}
+}

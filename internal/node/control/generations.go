@@ -1,0 +1,240 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"time"
+	"unicode/utf8"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+// The states of a generation in the API.
+const (
+	stateBuilding   = "building"
+	stateCatchingUp = "catching_up"
+	stateReady      = "ready"
+	stateActive     = "active"
+)
+
+const (
+	maxNameBytes = 256
+	// indexBytesPerTextByte estimates the disk space of one generation.
+	indexBytesPerTextByte = 0.5
+	// changeDeliveryTimeout is short because the caller's dispatcher repeats the call until
+	// dispatch.CallTimeout, and the last repetition must still end within the API's 10 s.
+	changeDeliveryTimeout = 1500 * time.Millisecond
+)
+
+// findGenerationByID returns nil if there is no such generation.
+func findGenerationByID(configuration *pb.Configuration, id uint64) *pb.Generation {
+	for _, generation := range configuration.GetGenerations() {
+		if generation.Id == id {
+			return generation
+		}
+	}
+	return nil
+}
+
+// findGeneration returns NotFound if there is no such generation.
+func findGeneration(configuration *pb.Configuration, name string) (*pb.Generation, error) {
+	for _, generation := range configuration.GetGenerations() {
+		if generation.Name == name {
+			return generation, nil
+		}
+	}
+	return nil, apierror.New(apierror.NotFound, "generation %.256q does not exist", name)
+}
+
+// isReadyEverywhere reports whether every partition answers queries that name the generation.
+func isReadyEverywhere(m *pb.ClusterMap, id uint64) bool {
+	return findGenerationByID(m.Configuration, id).GetReady() && findGenerationByID(m.DeliveredConfiguration, id).GetReady()
+}
+
+// describeGeneration reports a state only once all partitions have it, so that queries agree.
+func (c *controller) describeGeneration(m *pb.ClusterMap, generation *pb.Generation, s *survey) *pb.GenerationInfo {
+	summary := s.summarizeGeneration(generation.Id)
+	summary.progress.EtaSeconds = c.estimateSeconds(generation, summary)
+	info := &pb.GenerationInfo{
+		Id: generation.Id, Name: generation.Name, Scheme: generation.Scheme, Paused: generation.Paused,
+		LagSeconds: summary.lagSeconds, Progress: summary.progress, DiskBytes: summary.diskBytes,
+		SnapshotPosition: keyspace.Position{Timestamp: keyspace.Timestamp(generation.SnapshotTimestamp), Partition: math.MaxUint32}.String(),
+	}
+	if delivered := findGenerationByID(m.DeliveredConfiguration, generation.Id); delivered != nil {
+		info.Paused = delivered.Paused
+	}
+	isReady := isReadyEverywhere(m, generation.Id)
+	switch {
+	case isReady && generation.Id == m.DeliveredConfiguration.Route.ActiveGenerationId:
+		info.State = stateActive
+	case isReady:
+		info.State = stateReady
+	case summary.isBuilt:
+		info.State = stateCatchingUp
+	default:
+		info.State = stateBuilding
+	}
+	return info
+}
+
+func (c *controller) describeNamedGeneration(m *pb.ClusterMap, name string, s *survey) (*pb.GenerationInfo, error) {
+	generation, err := findGeneration(m.Configuration, name)
+	if err != nil {
+		return nil, err
+	}
+	return c.describeGeneration(m, generation, s), nil
+}
+
+// ListGenerations returns all generations, oldest first.
+func (s *Service) ListGenerations(ctx context.Context, _ *pb.ListGenerationsRequest) (*pb.ListGenerationsResponse, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ListGenerationsResponse, error) {
+		current, err := c.readMap(ctx)
+		if err != nil {
+			return nil, err
+		}
+		response, statuses := &pb.ListGenerationsResponse{}, c.surveyNodes(ctx)
+		for _, generation := range current.Configuration.Generations {
+			response.Generations = append(response.Generations, c.describeGeneration(current, generation, statuses))
+		}
+		return response, nil
+	})
+}
+
+// GetGeneration returns one generation.
+func (s *Service) GetGeneration(ctx context.Context, request *pb.GetGenerationRequest) (*pb.GenerationInfo, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.GenerationInfo, error) {
+		current, err := c.readMap(ctx)
+		if err != nil {
+			return nil, err
+		}
+		return c.describeNamedGeneration(current, request.Name, c.surveyNodes(ctx))
+	})
+}
+
+// CreateGeneration records the snapshot position and starts the build.
+func (s *Service) CreateGeneration(ctx context.Context, request *pb.CreateGenerationRequest) (*pb.CreateGenerationResponse, error) {
+	if request.Name == "" || len(request.Name) > maxNameBytes || !utf8.ValidString(request.Name) {
+		return nil, apierror.New(apierror.InvalidRequest, "name must be 1 to %d bytes of UTF-8", maxNameBytes)
+	}
+	scheme, err := analysis.ParseScheme(request.Scheme)
+	if err != nil {
+		return nil, apierror.New(apierror.InvalidRequest, "%v", err)
+	}
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.CreateGenerationResponse, error) {
+		response, statuses := &pb.CreateGenerationResponse{}, c.surveyNodes(ctx)
+		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
+			generation := &pb.Generation{Name: request.Name, Scheme: scheme.EncodeJSON(), Paused: request.Paused}
+			response.Created, err = addGeneration(next.Configuration, generation, statuses)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		// A partition that lacks the generation refuses queries just as one that is building it
+		// does, so a timeout is no failure.
+		_, _ = c.waitForDelivery(ctx, updated.Configuration.Revision, changeDeliveryTimeout)
+		response.Generation, err = c.describeNamedGeneration(updated, request.Name, statuses)
+		return response, err
+	})
+}
+
+// addGeneration assigns the ID and the snapshot timestamp, and reports whether generation is new.
+func addGeneration(configuration *pb.Configuration, generation *pb.Generation, statuses *survey) (bool, error) {
+	if existing, err := findGeneration(configuration, generation.Name); err == nil {
+		if !bytes.Equal(existing.Scheme, generation.Scheme) {
+			return false, apierror.New(apierror.GenerationExists, "generation %q exists with another scheme", generation.Name)
+		}
+		return false, nil
+	}
+	// Any timestamp is correct, since every partition closes it. One past all clocks also assigns
+	// every acknowledged write to the scan, which is faster than replay.
+	generation.SnapshotTimestamp = uint64(fault.GetWallTime().UnixNano())
+	for id, node := range statuses.Nodes {
+		var textBytes uint64
+		for _, replica := range node.Replicas {
+			textBytes += replica.TextBytes
+			generation.SnapshotTimestamp = max(generation.SnapshotTimestamp, replica.Clock)
+		}
+		if requiredBytes := uint64(float64(textBytes) * indexBytesPerTextByte); requiredBytes > node.DiskBuildBytes {
+			return false, apierror.New(apierror.InsufficientDisk, "node %s needs about %d bytes for the generation, but has %d available for builds",
+				statuses.clusterMap.GetNodeName(id), requiredBytes, node.DiskBuildBytes)
+		}
+	}
+	configuration.LastGenerationId++
+	generation.Id = configuration.LastGenerationId
+	configuration.Generations = append(configuration.Generations, generation)
+	return true, nil
+}
+
+// checkUnused refuses the generations that answer organizations, and the rollback target unless force is set.
+func checkUnused(route *pb.Route, generation *pb.Generation, force bool) error {
+	if generation.Id == route.ActiveGenerationId {
+		return apierror.New(apierror.GenerationInUse, "generation %q is active", generation.Name)
+	}
+	if generation.Id == route.Rollout.GetGenerationId() {
+		return apierror.New(apierror.GenerationInUse, "generation %q is being rolled out", generation.Name)
+	}
+	if generation.Id == route.PreviousGenerationId && !force {
+		return apierror.New(apierror.GenerationInUse, "generation %q is the rollback target: it cannot be paused, and dropping it requires force", generation.Name)
+	}
+	return nil
+}
+
+// SetGenerationPaused stops or restarts indexing. A resumed generation must catch up to be ready again.
+func (s *Service) SetGenerationPaused(ctx context.Context, request *pb.SetGenerationPausedRequest) (*pb.GenerationInfo, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.GenerationInfo, error) {
+		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
+			generation, err := findGeneration(next.Configuration, request.Name)
+			if err != nil {
+				return err
+			}
+			if generation.Paused = request.Paused; !request.Paused {
+				return nil
+			}
+			generation.Ready = false
+			return checkUnused(next.Configuration.Route, generation, false)
+		})
+		if err != nil {
+			return nil, err
+		}
+		delivered, err := c.waitForDelivery(ctx, updated.Configuration.Revision, changeDeliveryTimeout)
+		if err != nil {
+			return nil, err
+		}
+		return c.describeNamedGeneration(delivered, request.Name, c.surveyNodes(ctx))
+	})
+}
+
+// DropGeneration cancels a build or retires a generation.
+func (s *Service) DropGeneration(ctx context.Context, request *pb.DropGenerationRequest) (*pb.DropGenerationResponse, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.DropGenerationResponse, error) {
+		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
+			configuration := next.Configuration
+			generation, err := findGeneration(configuration, request.Name)
+			if err != nil {
+				// A retry waits for an earlier drop that some partition still lacks.
+				_, err = findGeneration(next.DeliveredConfiguration, request.Name)
+				return err
+			}
+			if err := checkUnused(configuration.Route, generation, request.Force); err != nil {
+				return err
+			}
+			if configuration.Route.PreviousGenerationId == generation.Id {
+				configuration.Route.PreviousGenerationId = 0
+			}
+			configuration.Generations = slices.DeleteFunc(configuration.Generations, func(other *pb.Generation) bool { return other == generation })
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		_, err = c.waitForDelivery(ctx, updated.Configuration.Revision, changeDeliveryTimeout)
+		return &pb.DropGenerationResponse{}, err
+	})
+}

@@ -1,0 +1,165 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+const (
+	// readRateTimeConstant smooths read rates, so that a burst neither adds nor removes a reader.
+	readRateTimeConstant = 10 * time.Second
+	// buildSlackDivisor bounds the share of a running build that a completed move can add to it.
+	buildSlackDivisor = 10
+)
+
+// observation is what one round of calls to all nodes tells the planner. Absent entries read as zero.
+type observation struct {
+	nodes  map[uint64]nodeObservation
+	groups map[uint32]groupObservation
+	// raftMembers are the nodes that some leader counts as a voter or a learner.
+	raftMembers map[uint64]bool
+	// holdsMoves keeps the serving replicas of every partition unchanged while a gate verifies them.
+	holdsMoves bool
+}
+
+type nodeObservation struct {
+	isUp bool
+	// downDuration is for how long this controller has found the node unreachable.
+	downDuration time.Duration
+	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
+	freeBytes  uint64
+	isDiskFull bool
+}
+
+type groupObservation struct {
+	// placementVersion names the placement that the other fields describe.
+	placementVersion uint64
+	hasLeader        bool
+	// isSettled means that the leader's voters are those of the placement.
+	isSettled bool
+	// isTargetReady means that the target of the move can answer requests.
+	isTargetReady bool
+	textBytes     uint64
+	// readRate is in reads per second, over all replicas. It is negative while it is unknown.
+	readRate float64
+}
+
+// groupSample is what the next round needs to know of a group.
+type groupSample struct {
+	commitIndex   uint64
+	readCount     uint64
+	reporterCount int
+	readRate      float64
+}
+
+// observer turns the answers of successive rounds into observations.
+type observer struct {
+	downSince  map[clustermap.NodeID]time.Time
+	samples    map[keyspace.PartitionID]groupSample
+	sampleTime time.Time
+}
+
+// observeCluster makes two calls to each node, and takes about a second at most.
+func (c *controller) observeCluster(ctx context.Context, o *observer) *observation {
+	m := c.Watcher.GetMap()
+	descriptions, surveyed := m.InspectNodes(ctx, c.Pool)
+	return o.buildObservation(m, &survey{surveyed, m}, descriptions, time.Now())
+}
+
+func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions clustermap.Descriptions, now time.Time) *observation {
+	result := &observation{nodes: map[uint64]nodeObservation{}, groups: map[uint32]groupObservation{}, raftMembers: map[uint64]bool{}}
+	downSince, leaders := map[clustermap.NodeID]time.Time{}, map[keyspace.PartitionID]*pb.GroupInfo{}
+	for _, node := range m.Nodes {
+		if descriptions[node.ID] == nil {
+			if downSince[node.ID] = o.downSince[node.ID]; downSince[node.ID].IsZero() {
+				downSince[node.ID] = now
+			}
+			result.nodes[uint64(node.ID)] = nodeObservation{downDuration: now.Sub(downSince[node.ID])}
+			continue
+		}
+		status := s.Nodes[node.ID]
+		result.nodes[uint64(node.ID)] = nodeObservation{isUp: true, freeBytes: status.GetDiskBuildBytes(), isDiskFull: status != nil && status.DiskBuildBytes == 0}
+		for id, info := range descriptions[node.ID] {
+			if clustermap.NodeID(info.LeaderNodeId) == node.ID && info.Term >= leaders[id].GetTerm() {
+				leaders[id] = info
+			}
+		}
+	}
+	for _, leader := range leaders {
+		for _, member := range slices.Concat(leader.Voters, leader.Learners) {
+			result.raftMembers[member] = true
+		}
+	}
+	samples := make(map[keyspace.PartitionID]groupSample, len(m.Partitions)+1)
+	for _, group := range m.GetGroups() {
+		leader, previous := leaders[group.ID], o.samples[group.ID]
+		sample := sampleReads(group, descriptions, previous, now.Sub(o.sampleTime))
+		sample.commitIndex = leader.GetCommitIndex()
+		observed := groupObservation{
+			placementVersion: group.PlacementVersion, hasLeader: leader != nil, readRate: sample.readRate,
+			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
+		}
+		for _, replica := range s.getReplicas(group) {
+			observed.textBytes = max(observed.textBytes, replica.TextBytes)
+		}
+		if target := group.MoveTarget; target != nil && leader != nil {
+			// The answers of one round are not simultaneous, so the previous round sets the index to reach.
+			info := descriptions[target.ID][group.ID]
+			observed.isTargetReady = slices.Contains(leader.Learners, uint64(target.ID)) && !info.GetUnproven() &&
+				previous.commitIndex > 0 && info.GetAppliedIndex() >= previous.commitIndex &&
+				(group == m.Control || s.canTargetAnswer(group, m.Configuration))
+		}
+		samples[group.ID], result.groups[uint32(group.ID)] = sample, observed
+	}
+	o.downSince, o.samples, o.sampleTime = downSince, samples, now
+	return result
+}
+
+// sampleReads keeps the previous rate if a replica has restarted, appeared or disappeared.
+func sampleReads(group *clustermap.Partition, descriptions clustermap.Descriptions, previous groupSample, elapsed time.Duration) groupSample {
+	sample := groupSample{readRate: previous.readRate}
+	for _, node := range group.GetServingNodes() {
+		if info := descriptions[node.ID][group.ID]; info != nil {
+			sample.readCount, sample.reporterCount = sample.readCount+info.ReadCount, sample.reporterCount+1
+		}
+	}
+	if previous.reporterCount == 0 {
+		sample.readRate = -1
+	} else if sample.reporterCount == previous.reporterCount && sample.readCount >= previous.readCount {
+		rate := float64(sample.readCount-previous.readCount) / elapsed.Seconds()
+		if sample.readRate < 0 {
+			sample.readRate = rate
+		}
+		sample.readRate += (rate - sample.readRate) * elapsed.Seconds() / (elapsed + readRateTimeConstant).Seconds()
+	}
+	return sample
+}
+
+// canTargetAnswer reports whether the target of a move has every generation that queries can name, and
+// is near the slowest voter in every running build.
+func (s *survey) canTargetAnswer(partition *clustermap.Partition, configuration *pb.Configuration) bool {
+	targets := s.findReplicas(partition, []clustermap.Node{*partition.MoveTarget})
+	if len(targets) == 0 {
+		return false
+	}
+	getRemainingBytes := func(status *pb.GenerationStatus) uint64 { return status.GetBytesTotal() - status.GetBytesDone() }
+	for _, generation := range configuration.Generations {
+		status := clustermap.FindGenerationStatus(targets[0], generation.Id)
+		if generation.Paused || status.GetBuilt() && status.LagSeconds <= maxReadyLag.Seconds() {
+			continue
+		}
+		isNoFurther := func(voter *pb.ReplicaStatus) bool {
+			other := clustermap.FindGenerationStatus(voter, generation.Id)
+			return !other.GetBuilt() && getRemainingBytes(status) <= getRemainingBytes(other)+status.BytesTotal/buildSlackDivisor
+		}
+		if generation.Ready || status == nil || !slices.ContainsFunc(s.getReplicas(partition), isNoFurther) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,123 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// Intervals between placement rounds, before scaleInterval. A new map ends the idle one.
+const (
+	activePlacementInterval = 200 * time.Millisecond
+	idlePlacementInterval   = time.Second
+)
+
+// runPlacement observes the nodes and commits the planner's next steps. Moves are part of the map, so a
+// new controller continues them. It only starts the timeouts of unreachable nodes again.
+func (c *controller) runPlacement(ctx context.Context) {
+	if _, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool { return m.DeliveredConfiguration != nil }); err != nil {
+		return
+	}
+	var o observer
+	for {
+		before, mapChanged := c.Watcher.SubscribeToMap()
+		observed := c.observeCluster(ctx, &o)
+		var events []placementEvent
+		_, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
+			observed.holdsMoves = len(c.gateSlot) > 0
+			events = planPlacement(next, observed)
+			return nil
+		})
+		if err == nil {
+			c.logEvents(before, events)
+		}
+		if !ctxtime.TrySleep(ctx, scaleInterval(activePlacementInterval, before)) {
+			return
+		}
+		if !hasPlacementWork(before.Encoded, observed) {
+			select {
+			case <-time.After(scaleInterval(idlePlacementInterval, before)):
+			case <-mapChanged:
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// hasPlacementWork reports whether a step is in progress that another may follow at once.
+func hasPlacementWork(m *pb.ClusterMap, observed *observation) bool {
+	for _, group := range observed.groups {
+		if group.hasLeader && !group.isSettled {
+			return true
+		}
+	}
+	return slices.ContainsFunc(getPlacements(m), func(placement *pb.Placement) bool { return placement.Move != nil }) ||
+		slices.ContainsFunc(m.Nodes, (*pb.NodeInfo).GetIsDraining)
+}
+
+func (c *controller) logEvents(m *clustermap.Map, events []placementEvent) {
+	for _, event := range events {
+		attributes := []any{"node", m.GetNodeName(clustermap.NodeID(event.nodeID))}
+		if event.group != nil {
+			attributes = append(attributes, "group", event.group.id)
+		}
+		if event.sourceNodeID != 0 {
+			attributes = append(attributes, "source", m.GetNodeName(clustermap.NodeID(event.sourceNodeID)))
+		}
+		c.Logger.Info(event.message, attributes...)
+	}
+}
+
+// DrainNode returns at once. Repeating it reports the progress, also after the node is retired.
+func (s *Service) DrainNode(ctx context.Context, request *pb.DrainNodeRequest) (*pb.DrainStatus, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (status *pb.DrainStatus, err error) {
+		_, err = c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
+			status, err = applyDrain(next, request)
+			return err
+		})
+		return status, err
+	})
+}
+
+func applyDrain(next *pb.ClusterMap, request *pb.DrainNodeRequest) (*pb.DrainStatus, error) {
+	isNamed := func(node *pb.NodeInfo) bool {
+		return node.Address == request.Node || clustermap.NodeID(node.Id).String() == request.Node
+	}
+	index := slices.IndexFunc(next.Nodes, isNamed)
+	if index < 0 {
+		for _, node := range slices.Backward(next.DrainedNodes) {
+			if isNamed(node) && !request.Cancel {
+				return &pb.DrainStatus{Node: node, IsRetired: true}, nil
+			}
+		}
+		return nil, apierror.New(apierror.NotFound, "no member of the cluster has the address or ID %.256q", request.Node)
+	}
+	status := &pb.DrainStatus{Node: next.Nodes[index]}
+	isStarted := !request.Cancel && !status.Node.IsDraining
+	status.Node.IsDraining = !request.Cancel
+	if remainingCount := countStayingNodes(next); isStarted && remainingCount < int(next.ReplicaCount) {
+		return nil, apierror.New(apierror.InvalidRequest, "draining node %s would leave %d nodes for %d replicas of each partition: add a node first",
+			status.Node.Address, remainingCount, next.ReplicaCount)
+	}
+	for _, placement := range getPlacements(next) {
+		if slices.Contains(clustermap.ListPlacedNodes(placement), status.Node.Id) {
+			status.ReplicaCount++
+		}
+	}
+	return status, nil
+}
+
+func countStayingNodes(m *pb.ClusterMap) (count int) {
+	for _, node := range m.Nodes {
+		if !node.IsDraining {
+			count++
+		}
+	}
+	return count
+}

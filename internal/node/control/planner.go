@@ -1,0 +1,403 @@
+package control
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// Defaults of pb.PlacementPolicy.
+const (
+	DefaultDeadNodeTimeout   = 5 * time.Minute
+	DefaultMovesPerNode      = 2
+	DefaultHotReadsPerSecond = 1000
+)
+
+const (
+	// learnerTimeout is how long a reader or the target of a move may be unreachable before it is dropped.
+	learnerTimeout = 15 * time.Second
+	// diskBytesPerTextByte estimates the disk space of a replica: its snapshot, store and two generations.
+	diskBytesPerTextByte = 2
+	// maxCandidateCount bounds the nodes of one zone that are compared as the target of one move.
+	maxCandidateCount = 16
+)
+
+// plannedNode is a node with the load that it will have once all moves are complete.
+type plannedNode struct {
+	*pb.NodeInfo
+	nodeObservation
+	// isLeaving means that the node is draining, or is dead and being replaced.
+	isLeaving bool
+	// partitions are those in which the node is to vote.
+	partitions []*plannedGroup
+	// orgCounts counts the partitions by the hash of the organization that they share with a neighbor.
+	orgCounts map[uint64]int
+	// searchLoad sums the search weights of partitions.
+	searchLoad                   int
+	leaders                      leaderLoad
+	textBytes, readRate          float64
+	incomingCount, outgoingCount int
+}
+
+func (n *plannedNode) isAvailable() bool { return n.isUp && !n.isLeaving }
+
+// plannedGroup is a partition or the control group. Changes to Placement change the map.
+type plannedGroup struct {
+	*pb.Placement
+	// groupObservation has no leader once the placement differs from the observed one, so that a group
+	// takes one step at a time.
+	groupObservation
+	id     uint32
+	org    uint64
+	hasOrg bool
+	// searchWeight is the number of other partitions of org. Every query searches all partitions of its
+	// organization, and a larger organization sends more queries, so this estimates the partition's load.
+	searchWeight int
+}
+
+func (g *plannedGroup) isControl() bool { return g.id == uint32(clustermap.ControlGroupID) }
+
+func (g *plannedGroup) hasNode(node *plannedNode) bool {
+	return slices.Contains(g.NodeIds, node.Id) || slices.Contains(g.ReaderNodeIds, node.Id) || g.Move.GetTargetNodeId() == node.Id
+}
+
+// placementEvent is one log line. group is nil for an event of the node alone.
+type placementEvent struct {
+	message              string
+	group                *plannedGroup
+	nodeID, sourceNodeID uint64
+}
+
+// planner decides one round of placement. It is a function of the map and an observation, and its
+// cost is linear in the number of replicas. journal/placement.md gives the reasoning.
+type planner struct {
+	next     *pb.ClusterMap
+	observed *observation
+	// movesPerNode applies to each direction.
+	movesPerNode int
+	nodes        []*plannedNode
+	nodesByID    map[uint64]*plannedNode
+	// groups starts with the control group.
+	groups []*plannedGroup
+	// zones holds the available nodes of each zone, by ascending number of partitions.
+	zones       [][]*plannedNode
+	zoneIndexes map[string]int
+	moveCount   int
+	events      []placementEvent
+}
+
+// planPlacement changes next by the steps that are due, from the most urgent to the least.
+func planPlacement(next *pb.ClusterMap, observed *observation) []placementEvent {
+	p := newPlanner(next, observed, int(cmp.Or(next.PlacementPolicy.GetMovesPerNode(), DefaultMovesPerNode)))
+	p.planSteps()
+	return p.events
+}
+
+func (p *planner) planSteps() {
+	p.advanceMoves()
+	p.measureLoads()
+	for _, group := range p.groups {
+		p.repairGroup(group)
+	}
+	p.balanceCounts()
+	if p.moveCount == 0 && !slices.ContainsFunc(p.next.Configuration.Generations, isIndexingUnready) {
+		p.balanceBySwaps()
+	}
+	p.balanceLeaders()
+	p.adjustReaders()
+	p.retireNodes()
+}
+
+// balanceFirstMap plans until nothing is left to do, as if each move completed at once.
+func balanceFirstMap(first *pb.ClusterMap) {
+	observed := &observation{nodes: map[uint64]nodeObservation{}, groups: map[uint32]groupObservation{}}
+	for _, node := range first.Nodes {
+		observed.nodes[node.Id] = nodeObservation{isUp: true, freeBytes: math.MaxUint64}
+	}
+	for id := range uint32(len(first.Partitions) + 1) {
+		observed.groups[id] = groupObservation{placementVersion: FirstMapVersion, hasLeader: true, isSettled: true, isTargetReady: true}
+	}
+	for {
+		p := newPlanner(first, observed, math.MaxInt)
+		if p.planSteps(); len(p.events) == 0 {
+			return
+		}
+	}
+}
+
+func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *planner {
+	p := &planner{next: next, observed: observed, movesPerNode: movesPerNode, nodesByID: map[uint64]*plannedNode{}, zoneIndexes: map[string]int{}}
+	for _, info := range next.Nodes {
+		node := &plannedNode{NodeInfo: info, nodeObservation: observed.nodes[info.Id], isLeaving: info.IsDraining, orgCounts: map[uint64]int{}}
+		p.nodes, p.nodesByID[info.Id] = append(p.nodes, node), node
+	}
+	p.markDeadNodes()
+	p.addGroup(uint32(clustermap.ControlGroupID), next.Control)
+	for _, partition := range next.Partitions {
+		group, keys := p.addGroup(partition.Id, partition.Placement), keyspace.DecodeRange(partition.Range)
+		if keys.First.DocumentHash != 0 {
+			group.org, group.hasOrg = keys.First.OrgHash, true
+		} else if keys.Last.DocumentHash != math.MaxUint64 {
+			group.org, group.hasOrg = keys.Last.OrgHash, true
+		}
+	}
+	p.assignSearchWeights()
+	return p
+}
+
+func (p *planner) assignSearchWeights() {
+	partitionCounts := map[uint64]int{}
+	for _, group := range p.groups {
+		if group.hasOrg {
+			partitionCounts[group.org]++
+		}
+	}
+	for _, group := range p.groups {
+		if group.hasOrg {
+			group.searchWeight = partitionCounts[group.org] - 1
+		}
+	}
+}
+
+func (p *planner) addGroup(id uint32, placement *pb.Placement) *plannedGroup {
+	group := &plannedGroup{Placement: placement, groupObservation: p.observed.groups[id], id: id}
+	if group.placementVersion != placement.Version {
+		group.groupObservation = groupObservation{textBytes: group.textBytes, readRate: -1}
+	}
+	p.groups = append(p.groups, group)
+	return group
+}
+
+// markDeadNodes chooses the nodes to replace. If a quarter of the nodes are unreachable, the cause is
+// likelier a zone or the network than their disks, and copying that much would add to the outage.
+func (p *planner) markDeadNodes() {
+	down := slices.DeleteFunc(slices.Clone(p.nodes), func(node *plannedNode) bool { return node.isUp || node.IsDraining })
+	if len(down) > 1 && 4*len(down) >= len(p.nodes) {
+		return
+	}
+	timeout := cmp.Or(time.Duration(p.next.PlacementPolicy.GetDeadNodeTimeoutMilliseconds())*time.Millisecond, DefaultDeadNodeTimeout)
+	slices.SortStableFunc(down, func(a, b *plannedNode) int { return cmp.Compare(b.downDuration, a.downDuration) })
+	for _, node := range down[:min(len(down), 1+len(p.nodes)/50)] {
+		node.isLeaving = node.downDuration >= timeout
+	}
+}
+
+// recordChange must follow every change to the placement of group.
+func (p *planner) recordChange(group *plannedGroup, message string, nodeID, sourceNodeID uint64) {
+	group.Version, group.hasLeader, group.isSettled = p.next.Version, false, false
+	p.events = append(p.events, placementEvent{message, group, nodeID, sourceNodeID})
+}
+
+// isLearnerLost includes a full disk, which would make the leader refuse writes.
+func (p *planner) isLearnerLost(nodeID uint64) bool {
+	node := p.nodesByID[nodeID]
+	return node.isLeaving || node.isDiskFull || node.downDuration >= learnerTimeout
+}
+
+// advanceMoves completes the moves whose target can answer. The group's leader then promotes the
+// target, and only after that removes the source.
+func (p *planner) advanceMoves() {
+	for _, group := range p.groups {
+		move := group.Move
+		if move == nil {
+			continue
+		}
+		if p.isLearnerLost(move.TargetNodeId) {
+			group.Move = nil
+			p.recordChange(group, "canceled a move", move.TargetNodeId, move.SourceNodeId)
+			continue
+		}
+		// A group has one move at a time, so the replacement of a dead voter takes over any other.
+		if dead := p.findLeavingVoter(group); dead != nil && !dead.isUp && (move.SourceNodeId == 0 || p.nodesByID[move.SourceNodeId].isUp) {
+			move.SourceNodeId, move.IsReader = dead.Id, false
+			p.recordChange(group, "redirected a move to replace a node that is down", move.TargetNodeId, dead.Id)
+		}
+		if !group.isTargetReady || p.observed.holdsMoves {
+			continue
+		}
+		if i := slices.Index(group.NodeIds, move.SourceNodeId); i >= 0 {
+			group.NodeIds[i] = move.TargetNodeId
+		} else if move.IsReader {
+			group.ReaderNodeIds = append(group.ReaderNodeIds, move.TargetNodeId)
+		} else {
+			group.NodeIds = append(group.NodeIds, move.TargetNodeId)
+		}
+		group.Move = nil
+		p.recordChange(group, "completed a move", move.TargetNodeId, move.SourceNodeId)
+	}
+}
+
+func (p *planner) measureLoads() {
+	for _, group := range p.groups[1:] {
+		p.nodesByID[group.NodeIds[0]].leaders.addGroup(group, 1)
+		for _, id := range group.NodeIds {
+			p.nodesByID[id].addPartition(group)
+		}
+		for _, id := range slices.Concat(group.NodeIds, group.ReaderNodeIds) {
+			p.nodesByID[id].readRate += max(group.readRate, 0) / float64(len(group.NodeIds)+len(group.ReaderNodeIds))
+		}
+	}
+	for _, group := range p.groups {
+		// A group without a leader copies nothing, so it must not keep others from moving.
+		if group.Move != nil {
+			p.accountForMove(group, p.observed.groups[group.id].hasLeader)
+		}
+	}
+	for _, node := range p.nodes {
+		if !node.isAvailable() {
+			continue
+		}
+		if _, isKnown := p.zoneIndexes[node.Zone]; !isKnown {
+			p.zoneIndexes[node.Zone], p.zones = len(p.zones), append(p.zones, nil)
+		}
+		p.zones[p.zoneIndexes[node.Zone]] = append(p.zones[p.zoneIndexes[node.Zone]], node)
+	}
+	for _, zone := range p.zones {
+		slices.SortStableFunc(zone, comparePartitionCounts)
+	}
+}
+
+func comparePartitionCounts(a, b *plannedNode) int { return len(a.partitions) - len(b.partitions) }
+
+func (n *plannedNode) addPartition(group *plannedGroup) {
+	n.partitions, n.textBytes = append(n.partitions, group), n.textBytes+float64(group.textBytes)
+	if group.hasOrg {
+		n.orgCounts[group.org]++
+		n.searchLoad += group.searchWeight
+	}
+}
+
+func (n *plannedNode) removePartition(group *plannedGroup) {
+	n.partitions = slices.DeleteFunc(n.partitions, func(other *plannedGroup) bool { return other == group })
+	if n.textBytes -= float64(group.textBytes); group.hasOrg {
+		n.orgCounts[group.org]--
+		n.searchLoad -= group.searchWeight
+	}
+}
+
+// accountForMove adds the move of group to the loads of its nodes.
+func (p *planner) accountForMove(group *plannedGroup, isCopying bool) {
+	source, target := p.nodesByID[group.Move.SourceNodeId], p.nodesByID[group.Move.TargetNodeId]
+	p.moveCount++
+	target.freeBytes -= min(target.freeBytes, diskBytesPerTextByte*group.textBytes)
+	if isCopying {
+		target.incomingCount++
+	}
+	// The data comes from the other replicas, so a source that is down limits nothing.
+	if isCopying && source != nil && source.isUp {
+		source.outgoingCount++
+	}
+	if group.isControl() || group.Move.IsReader {
+		return
+	}
+	if target.addPartition(group); source != nil {
+		source.removePartition(group)
+	}
+}
+
+// startMove adds a learner on target. source may be nil.
+func (p *planner) startMove(group *plannedGroup, source, target *plannedNode, reason string) {
+	group.Move = &pb.ReplicaMove{TargetNodeId: target.Id}
+	if source != nil {
+		group.Move.SourceNodeId = source.Id
+	}
+	p.accountForMove(group, true)
+	p.recordChange(group, "started a move "+reason, target.Id, group.Move.SourceNodeId)
+	p.reorderNode(target)
+	if source != nil && source.isAvailable() {
+		p.reorderNode(source)
+	}
+}
+
+// reorderNode restores the order of a zone after the count of node has changed. The node goes last
+// among its equals, so that they take turns as candidates.
+func (p *planner) reorderNode(node *plannedNode) {
+	zone := p.zones[p.zoneIndexes[node.Zone]]
+	index := slices.Index(zone, node)
+	others := slices.Delete(zone, index, index+1)
+	index, _ = slices.BinarySearchFunc(others, len(node.partitions)+1, func(other *plannedNode, count int) int { return len(other.partitions) - count })
+	p.zones[p.zoneIndexes[node.Zone]] = slices.Insert(others, index, node)
+}
+
+// countZoneConflicts returns how many voters of group, other than excluded, are in the zone of node.
+func (p *planner) countZoneConflicts(group *plannedGroup, node, excluded *plannedNode) (count int) {
+	if node.Zone == "" {
+		return 0
+	}
+	for _, id := range group.NodeIds {
+		if voter := p.nodesByID[id]; voter != excluded && voter.Zone == node.Zone {
+			count++
+		}
+	}
+	return count
+}
+
+func (n *plannedNode) canReceive(group *plannedGroup) bool {
+	return !group.hasNode(n) && n.freeBytes > diskBytesPerTextByte*group.textBytes
+}
+
+// findTarget returns the best node to replace source in group, and its number of zone conflicts. It
+// returns nil if there is none, or if the best has to finish other moves first. With isUrgent, a node
+// with more partitions is better than waiting.
+func (p *planner) findTarget(group *plannedGroup, source *plannedNode, isUrgent bool) (target *plannedNode, conflictCount int) {
+	var best [6]int
+	for _, zone := range p.zones {
+		zoneConflictCount, candidateCount := p.countZoneConflicts(group, zone[0], source), 0
+		for _, node := range zone {
+			if candidateCount == maxCandidateCount || target != nil && zoneConflictCount > best[0] {
+				break
+			}
+			if !node.canReceive(group) {
+				continue
+			}
+			candidateCount++
+			busyRank := min(node.incomingCount/p.movesPerNode, 1)
+			rank := [6]int{zoneConflictCount, len(node.partitions), busyRank, 0, 0, int(node.textBytes)}
+			if isUrgent {
+				rank[1], rank[2] = rank[2], rank[1]
+			}
+			if group.hasOrg {
+				rank[3], rank[4] = node.orgCounts[group.org], node.searchLoad
+			}
+			if target == nil || slices.Compare(rank[:], best[:]) < 0 {
+				target, best = node, rank
+			}
+		}
+	}
+	if target != nil && target.incomingCount >= p.movesPerNode {
+		return nil, 0
+	}
+	return target, best[0]
+}
+
+// retireNodes removes the leaving nodes that neither the map nor any Raft group has a replica on.
+func (p *planner) retireNodes() {
+	if !slices.ContainsFunc(p.nodes, func(node *plannedNode) bool { return node.isLeaving }) {
+		return
+	}
+	isPlaced := map[uint64]bool{}
+	for _, group := range p.groups {
+		if !p.observed.groups[group.id].hasLeader {
+			return // The members of this group are unknown.
+		}
+		for _, id := range clustermap.ListPlacedNodes(group.Placement) {
+			isPlaced[id] = true
+		}
+	}
+	for _, node := range p.nodes {
+		if !node.isLeaving || isPlaced[node.Id] || p.observed.raftMembers[node.Id] {
+			continue
+		}
+		p.next.Nodes = slices.DeleteFunc(p.next.Nodes, func(info *pb.NodeInfo) bool { return info == node.NodeInfo })
+		p.next.RetiredNodeIds = append(p.next.RetiredNodeIds, node.Id)
+		if node.IsDraining {
+			p.next.DrainedNodes = append(p.next.DrainedNodes, node.NodeInfo)
+		}
+		p.events = append(p.events, placementEvent{message: "retired a node", nodeID: node.Id})
+	}
+}

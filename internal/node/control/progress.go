@@ -1,0 +1,165 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+const (
+	readinessInterval = 100 * time.Millisecond
+	// maxReadyLag is well under maxGateLag, so that a cutover right after `ready` passes the gate.
+	maxReadyLag = 2 * time.Second
+)
+
+// survey is what the nodes of clusterMap reported.
+type survey struct {
+	*clustermap.Survey
+	clusterMap *clustermap.Map
+}
+
+// surveyNodes takes about a second at most.
+func (c *controller) surveyNodes(ctx context.Context) *survey {
+	m := c.Watcher.GetMap()
+	return &survey{m.SurveyNodes(ctx, c.Pool), m}
+}
+
+// getReplicas returns the reachable, initialized voters of partition.
+func (s *survey) getReplicas(partition *clustermap.Partition) []*pb.ReplicaStatus {
+	return s.findReplicas(partition, partition.Replicas)
+}
+
+func (s *survey) findReplicas(partition *clustermap.Partition, nodes []clustermap.Node) (replicas []*pb.ReplicaStatus) {
+	for _, node := range nodes {
+		if replica := s.GetReplica(node.ID, partition.ID); replica != nil && checkRange(replica.Range, partition.Range) == nil {
+			replicas = append(replicas, replica)
+		}
+	}
+	return replicas
+}
+
+func isMajority(count int, partition *clustermap.Partition) bool {
+	return 2*count > len(partition.Replicas)
+}
+
+// isCaughtUp reports whether every reachable replica, and a majority of each partition, has built
+// the generation and follows its log. A status from before revision may predate a pause.
+func (s *survey) isCaughtUp(generationID, revision uint64) bool {
+	for _, partition := range s.clusterMap.Partitions {
+		replicas := s.getReplicas(partition)
+		if !isMajority(len(replicas), partition) {
+			return false
+		}
+		for _, replica := range append(replicas, s.findReplicas(partition, partition.Readers)...) {
+			status := clustermap.FindGenerationStatus(replica, generationID)
+			if replica.ConfigurationRevision < revision || !status.GetBuilt() || status.LagSeconds > maxReadyLag.Seconds() {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// generationSummary adds up the slowest replica of each partition.
+type generationSummary struct {
+	progress   *pb.GenerationProgress
+	isBuilt    bool
+	lagSeconds float64
+	diskBytes  uint64
+}
+
+func (s *survey) summarizeGeneration(generationID uint64) generationSummary {
+	summary := generationSummary{progress: &pb.GenerationProgress{}, isBuilt: true}
+	for _, partition := range s.clusterMap.Partitions {
+		var slowest *pb.GenerationStatus
+		for _, replica := range s.getReplicas(partition) {
+			status := clustermap.FindGenerationStatus(replica, generationID)
+			if status == nil {
+				status = &pb.GenerationStatus{DocumentsTotal: replica.DocumentCount, BytesTotal: replica.TextBytes}
+			}
+			if slowest == nil || status.BytesTotal+slowest.BytesDone > slowest.BytesTotal+status.BytesDone {
+				slowest = status
+			}
+			summary.isBuilt = summary.isBuilt && status.Built
+			summary.lagSeconds = max(summary.lagSeconds, status.LagSeconds)
+			summary.diskBytes += status.DiskBytes
+		}
+		summary.isBuilt = summary.isBuilt && slowest != nil
+		summary.progress.DocumentsDone += slowest.GetDocumentsDone()
+		summary.progress.DocumentsTotal += slowest.GetDocumentsTotal()
+		summary.progress.BytesDone += slowest.GetBytesDone()
+		summary.progress.BytesTotal += slowest.GetBytesTotal()
+	}
+	return summary
+}
+
+type progressSample struct {
+	time      time.Time
+	bytesDone uint64
+}
+
+// estimateSeconds extrapolates the mean rate since this controller first saw the build running.
+func (c *controller) estimateSeconds(generation *pb.Generation, summary generationSummary) *float64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if summary.isBuilt || generation.Ready {
+		delete(c.buildStarts, generation.Id)
+		return new(0.0)
+	}
+	if generation.Paused {
+		delete(c.buildStarts, generation.Id)
+		return nil
+	}
+	done, total := summary.progress.BytesDone, summary.progress.BytesTotal
+	start, found := c.buildStarts[generation.Id]
+	if !found {
+		c.buildStarts[generation.Id] = progressSample{time.Now(), done}
+	}
+	if !found || done <= start.bytesDone {
+		return nil
+	}
+	return new(time.Since(start.time).Seconds() * float64(total-min(done, total)) / float64(done-start.bytesDone))
+}
+
+func isIndexingUnready(generation *pb.Generation) bool {
+	return !generation.Ready && !generation.Paused
+}
+
+// runReadiness marks generations ready. Only a pause takes that back: lag does not.
+func (c *controller) runReadiness(ctx context.Context) {
+	for ctxtime.TrySleep(ctx, scaleInterval(readinessInterval, c.Watcher.GetMap())) {
+		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
+			return slices.ContainsFunc(m.Configuration.Generations, isIndexingUnready)
+		})
+		if err != nil {
+			return
+		}
+		s := c.surveyNodes(ctx)
+		for _, generation := range current.Configuration.Generations {
+			if !isIndexingUnready(generation) {
+				continue
+			}
+			c.estimateSeconds(generation, s.summarizeGeneration(generation.Id))
+			if s.isCaughtUp(generation.Id, current.Configuration.Revision) {
+				c.markReady(ctx, generation, current.Configuration.Revision)
+			}
+		}
+	}
+}
+
+// markReady does nothing if the configuration has left revision. runReadiness retries.
+func (c *controller) markReady(ctx context.Context, generation *pb.Generation, revision uint64) {
+	updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
+		if next.Configuration.Revision == revision {
+			findGenerationByID(next.Configuration, generation.Id).Ready = true
+		}
+		return nil
+	})
+	if err == nil && findGenerationByID(updated.Configuration, generation.Id).GetReady() {
+		c.Logger.Info("generation is ready", "generation", generation.Name)
+	}
+}

@@ -1,0 +1,55 @@
+package control
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// maxReaderCount bounds the cost of a write, and of a read barrier, to the leader.
+const maxReaderCount = 4
+
+// adjustReaders gives a hot partition one more reader, and takes one away once the other replicas would
+// each be under half of the threshold.
+func (p *planner) adjustReaders() {
+	threshold := float64(cmp.Or(p.next.PlacementPolicy.GetHotReadsPerSecond(), DefaultHotReadsPerSecond))
+	for _, group := range p.groups[1:] {
+		readers := group.ReaderNodeIds
+		servingCount := float64(len(group.NodeIds) + len(readers))
+		if i := slices.IndexFunc(readers, p.isLearnerLost); i >= 0 {
+			p.removeReader(group, readers[i])
+		} else if len(readers) > 0 && group.readRate >= 0 && group.readRate < (servingCount-1)*threshold/2 {
+			p.removeReader(group, readers[len(readers)-1])
+		} else if len(readers) < maxReaderCount && group.readRate > servingCount*threshold && p.isMovable(group) {
+			p.addReader(group)
+		}
+	}
+}
+
+// addReader needs a node with under half the reads of the voters' nodes. If all nodes are as busy, a
+// reader would only add a copy and its indexing.
+func (p *planner) addReader(group *plannedGroup) {
+	var maxRate float64
+	for _, id := range group.NodeIds {
+		maxRate += p.nodesByID[id].readRate / float64(2*len(group.NodeIds))
+	}
+	var target *plannedNode
+	for _, node := range p.nodes {
+		if node.isAvailable() && node.incomingCount < p.movesPerNode && node.readRate < maxRate && node.canReceive(group) {
+			target, maxRate = node, node.readRate
+		}
+	}
+	if target != nil {
+		group.Move = &pb.ReplicaMove{TargetNodeId: target.Id, IsReader: true}
+		target.readRate += group.readRate / float64(len(group.NodeIds)+len(group.ReaderNodeIds)+1)
+		p.accountForMove(group, true)
+		p.recordChange(group, "started a move to add a reader", target.Id, 0)
+	}
+}
+
+func (p *planner) removeReader(group *plannedGroup, nodeID uint64) {
+	dropLearners(group.Placement, p.next.Version, nodeID)
+	group.readRate = -1
+	p.recordChange(group, "removed a reader", nodeID, 0)
+}

@@ -1,0 +1,123 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+const (
+	defaultSplitTextBytes         = 1 << 30
+	defaultSplitDocumentCount     = 500_000
+	defaultSplitRequestsPerSecond = 10_000
+
+	splitSurveyInterval = time.Second
+	// sustainedLoadDuration is how long every survey must find a partition over its request limit.
+	sustainedLoadDuration = 30 * time.Second
+	// minSplitDocumentCount keeps a few large or busy documents from splitting without end.
+	minSplitDocumentCount = 64
+	// A node takes no further split in a round once its splits have maxRoundDocumentCount documents. The
+	// partitions of one organization reach a limit together, and would lengthen each other's pauses.
+	maxRoundDocumentCount = 100_000
+	// splitRetryDelay follows an automatic split, whatever its outcome, unless the range has changed.
+	splitRetryDelay = 10 * time.Second
+)
+
+// partitionLoad is what earlier surveys found of one partition, while it had one range.
+type partitionLoad struct {
+	keys          keyspace.Range
+	surveyTime    time.Time
+	requestCounts map[clustermap.NodeID]uint64
+	// idleTime is the last survey at which no replica was over the request limit.
+	idleTime time.Time
+	// attemptTime is when a split was last planned.
+	attemptTime time.Time
+}
+
+// splitPolicy chooses the partitions that are too large or too busy.
+type splitPolicy map[keyspace.PartitionID]*partitionLoad
+
+// runSplits splits partitions by size and by load, and completes the splits of earlier controllers.
+func (c *controller) runSplits(ctx context.Context) {
+	policy := splitPolicy{}
+	for ctxtime.TrySleep(ctx, scaleInterval(splitSurveyInterval, c.Watcher.GetMap())) {
+		s := c.surveyNodes(ctx)
+		c.recordMissingSplits(ctx, s)
+		if requests := policy.planSplits(s, time.Now()); len(requests) > 0 {
+			// A request for a range that has changed since the survey does nothing.
+			err := c.runSplitRound(ctx, func(*clustermap.Map) []*pb.SplitPartitionRequest { return requests })
+			if err != nil && ctx.Err() == nil {
+				c.Logger.Warn("cannot split a partition", "error", err)
+			}
+		}
+	}
+}
+
+// planSplits returns the splits that are due at a survey.
+func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitPartitionRequest) {
+	limits := s.clusterMap.Encoded.SplitLimits
+	p.recordLoads(s, now, float64(cmp.Or(limits.GetRequestsPerSecond(), defaultSplitRequestsPerSecond)))
+	splitDocumentCounts := map[clustermap.NodeID]uint64{}
+	isNodeOccupied := func(node clustermap.Node) bool { return splitDocumentCounts[node.ID] >= maxRoundDocumentCount }
+	for _, partition := range s.clusterMap.Partitions {
+		load, replicas := p[partition.ID], s.getReplicas(partition)
+		if len(requests) == maxConcurrentSplits || !isMajority(len(replicas), partition) || now.Sub(load.attemptTime) < splitRetryDelay ||
+			slices.ContainsFunc(partition.Replicas, isNodeOccupied) ||
+			slices.ContainsFunc(replicas, func(replica *pb.ReplicaStatus) bool { return isBuilding(replica, s.clusterMap.Configuration) }) {
+			continue
+		}
+		largest := slices.MaxFunc(replicas, func(a, b *pb.ReplicaStatus) int { return cmp.Compare(a.DocumentCount, b.DocumentCount) })
+		isLarge := largest.TextBytes > cmp.Or(limits.GetTextBytes(), defaultSplitTextBytes) ||
+			largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), defaultSplitDocumentCount)
+		if largest.DocumentCount >= minSplitDocumentCount && (isLarge || now.Sub(load.idleTime) >= sustainedLoadDuration) {
+			request := newSplitRequest(partition)
+			request.ByLoad, load.attemptTime = !isLarge, now
+			requests = append(requests, request)
+			for _, node := range partition.Replicas {
+				splitDocumentCounts[node.ID] += largest.DocumentCount
+			}
+		}
+	}
+	return requests
+}
+
+// isBuilding reports whether a split would make the replica plan a running build again.
+func isBuilding(replica *pb.ReplicaStatus, configuration *pb.Configuration) bool {
+	return slices.ContainsFunc(configuration.Generations, func(generation *pb.Generation) bool {
+		return isIndexingUnready(generation) && !clustermap.FindGenerationStatus(replica, generation.Id).GetBuilt()
+	})
+}
+
+func (p splitPolicy) recordLoads(s *survey, now time.Time, maxRequestRate float64) {
+	counts := map[keyspace.PartitionID]map[clustermap.NodeID]uint64{}
+	for nodeID, node := range s.Nodes {
+		for _, replica := range node.Replicas {
+			id := keyspace.PartitionID(replica.PartitionId)
+			if counts[id] == nil {
+				counts[id] = map[clustermap.NodeID]uint64{}
+			}
+			counts[id][nodeID] = replica.RequestCount
+		}
+	}
+	for _, partition := range s.clusterMap.Partitions {
+		load := p[partition.ID]
+		if load == nil || load.keys != partition.Range {
+			load = &partitionLoad{keys: partition.Range}
+			p[partition.ID] = load
+		}
+		isBusy := false
+		for nodeID, previous := range load.requestCounts {
+			// The difference is negative after a restart.
+			isBusy = isBusy || float64(counts[partition.ID][nodeID])-float64(previous) > maxRequestRate*now.Sub(load.surveyTime).Seconds()
+		}
+		if load.requestCounts, load.surveyTime = counts[partition.ID], now; !isBusy {
+			load.idleTime = now
+		}
+	}
+}

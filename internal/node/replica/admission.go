@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"context"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/admission"
+	"github.com/genswitch/genswitch/internal/load/paging"
+)
+
+const (
+	// operationCostBytes is the amount of text that costs as much to apply and index as one operation.
+	operationCostBytes = 4 << 10
+	// A record whose cost exceeds largeRecordBytes delays the requests behind it noticeably.
+	largeRecordBytes = 128 << 10
+	minWindowBytes   = 1 << 20
+
+	maxQueryWait       = 250 * time.Millisecond
+	maxEditWait        = 500 * time.Millisecond
+	maxLargeRecordWait = 2 * time.Second
+	// maxQueuedBytes bounds the cost of the waiting records of each limiter.
+	maxQueuedBytes = 256 << 20
+)
+
+// requestLimiter keeps the work on a node short of the point at which every request queues for a
+// core or behind the log. Small permission changes pass no limiter.
+type requestLimiter struct {
+	queries, pagingQueries, edits      *admission.Limiter
+	bulk, largeEdits, largePermissions *admission.Limiter
+	window                             *admission.Window
+}
+
+func newRequestLimiter(coreCount int64) *requestLimiter {
+	newWriteLimiter := func(name string, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
+		return admission.NewLimiter(admission.Config{
+			Refusal: "the node has no capacity for further " + name, MaxWait: maxWait, YieldsTo: yieldsTo,
+			Capacity:      admission.Usage{RequestCount: 32 * coreCount, ByteCount: 32 * coreCount * largeRecordBytes},
+			QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
+		})
+	}
+	// Searches do not block, so one organization must leave a scheduler thread for the network poller.
+	newQueryLimiter := func(threadCount int64) *admission.Limiter {
+		return admission.NewLimiter(admission.Config{
+			Refusal: "the node has no capacity for further queries", MaxWait: maxQueryWait,
+			Capacity: admission.Usage{RequestCount: threadCount + max(1, threadCount/4)}, OrgRequestCount: threadCount * 3 / 4,
+			QueueCapacity: admission.Usage{RequestCount: 256 * coreCount},
+		})
+	}
+	l := &requestLimiter{
+		queries:          newQueryLimiter(coreCount),
+		pagingQueries:    newQueryLimiter(coreCount * paging.ConcurrencyFactor),
+		edits:            newWriteLimiter("edits", maxEditWait),
+		largeEdits:       newWriteLimiter("large edits", maxLargeRecordWait),
+		largePermissions: newWriteLimiter("batches of permission changes", maxLargeRecordWait),
+	}
+	l.bulk = newWriteLimiter("bulk writes", maxLargeRecordWait, l.edits)
+	l.window = admission.NewWindow(admission.WindowConfig{
+		MinBytes: minWindowBytes, InitialBytes: coreCount * (2 << 20), MaxBytes: coreCount * (16 << 20),
+		OnResize: func(byteCount int64) {
+			for _, limiter := range []*admission.Limiter{l.bulk, l.largeEdits, l.largePermissions} {
+				limiter.SetByteCapacity(max(byteCount, minWindowBytes))
+			}
+			// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
+			l.edits.SetOrgRequestCount(min(max(byteCount/largeRecordBytes, 2*coreCount), 24*coreCount))
+		},
+	}, l.edits, l.bulk, l.largeEdits, l.largePermissions)
+	return l
+}
+
+// acquireSlot admits one search, or fails with Overloaded.
+func (l *requestLimiter) acquireSlot(ctx context.Context, org string, isPaging bool) (release func(), err error) {
+	limiter := l.queries
+	if isPaging {
+		limiter = l.pagingQueries
+	}
+	ticket, err := limiter.Acquire(ctx, org, 0)
+	return ticket.Release, err
+}
+
+// estimateCost returns the work of a record, in bytes of text.
+func estimateCost(operations []*pb.Operation) (byteCount int64) {
+	for _, operation := range operations {
+		byteCount += operationCostBytes + int64(operation.Content.GetTextBytes()) + int64(operation.Acl.SizeVT())
+	}
+	return byteCount
+}
+
+// admitRecord admits a record with a cost from estimateCost, or fails with Overloaded. The record
+// counts for the organization of its first operation.
+func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteRequest, cost int64) (release func(), err error) {
+	limiter, isLarge := l.edits, cost > largeRecordBytes
+	switch {
+	case len(request.Operations) == 0, request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION && !isLarge:
+		return func() {}, nil
+	case request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION:
+		limiter = l.largePermissions
+	case request.Class == pb.WriteClass_WRITE_CLASS_BULK:
+		limiter = l.bulk
+	case isLarge:
+		limiter = l.largeEdits
+	}
+	ticket, err := limiter.Acquire(ctx, request.Operations[0].Org, cost)
+	l.window.AdjustIfDue()
+	if limiter == l.edits {
+		return ticket.Release, err
+	}
+	return func() { l.window.ReleaseTicket(ticket) }, err
+}

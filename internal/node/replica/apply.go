@@ -1,0 +1,155 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// applyResult is the outcome of one record. It is a function of the log alone.
+type applyResult struct {
+	// refusal is set if the record changed nothing because the partition cannot take it.
+	refusal error
+	writes  []*pb.WriteResult
+	// state is the state after the record.
+	state        *state
+	changedTexts []*catalog.Org
+}
+
+// Apply implements changelog.StateMachine.
+func (r *replica) Apply(entries []changelog.Entry) ([]any, error) {
+	results := make([]any, len(entries))
+	for i, entry := range entries {
+		result, err := r.applyEntry(entry)
+		if err != nil {
+			return nil, fmt.Errorf("apply entry %d of partition %d: %w", entry.Index, r.id, err)
+		}
+		results[i] = result
+	}
+	return results, nil
+}
+
+func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err error) {
+	record := &pb.Record{}
+	if err := record.UnmarshalVT(entry.Data); err != nil {
+		return nil, errors.Join(store.ErrCorrupt, err)
+	}
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	batch := r.service.store.NewBatch(r.id)
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	r.stored.AppliedIndex, batch.Ancestors, batch.Erasures = entry.Index, r.stored.Ancestors, r.stored.Erasures
+
+	previous := r.state.Load()
+	if previous == nil && record.InitialRange != nil && record.Configuration != nil {
+		if err := r.checkInitialRange(keyspace.DecodeRange(record.InitialRange)); err != nil {
+			return nil, err
+		}
+		r.stored.Range, r.stored.Clock = record.InitialRange, record.Timestamp
+		if err := errors.Join(batch.SetConfiguration(record.Configuration), batch.Commit(r.stored)); err != nil {
+			return nil, err
+		}
+		r.publishRange()
+		err := r.loadState()
+		return &applyResult{state: r.state.Load()}, err
+	}
+	if refusal := r.checkRecord(previous, record); refusal != nil {
+		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
+	}
+	if record.Split != nil {
+		return r.applySplit(batch, previous, record.Split)
+	}
+
+	next := *previous
+	next.appliedIndex = entry.Index
+	result = &applyResult{state: &next}
+	if err := r.writeRecord(batch, record, result); err != nil {
+		return nil, err
+	}
+	result.changedTexts = updateCatalog(next.catalog, batch.Updates)
+	for _, g := range next.generations {
+		g.NotifyChanges(result.changedTexts, next.clock)
+	}
+	if record.Configuration.GetRevision() > next.configuration.Revision {
+		if err := r.configureGenerations(&next, record.Configuration); err != nil {
+			return nil, err
+		}
+	}
+	if record.VerificationId != 0 {
+		r.checkpoints.addCheckpoint(r.captureCheckpoint(record.VerificationId, &next))
+	}
+	r.state.Store(&next)
+	return result, nil
+}
+
+// waitForApply returns once the record that is being applied, if any, is in the catalog.
+func (r *replica) waitForApply() {
+	r.applyMutex.RLock()
+	defer r.applyMutex.RUnlock()
+}
+
+func (r *replica) checkRecord(current *state, record *pb.Record) error {
+	if current == nil {
+		return apierror.New(apierror.ReplicaNotReady, "partition %d is not initialized", r.id)
+	}
+	for _, operation := range record.Operations {
+		if err := current.checkKey(keyspace.GetOperationKey(operation)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// writeRecord commits the record's effects on the store, and advances the clock of result.state.
+func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *applyResult) error {
+	next := result.state
+	next.clock = max(next.clock, keyspace.Timestamp(record.Timestamp))
+	if err := batch.PrefetchDocuments(record.Operations); err != nil {
+		return err
+	}
+	for _, operation := range record.Operations {
+		if next.clock++; operation.StuckVersion != 0 {
+			// A repair takes two positions.
+			next.clock++
+		}
+		written, err := batch.ApplyOperation(operation, next.clock)
+		if err != nil {
+			return err
+		}
+		written.AncestorId = uint32(store.FindAncestor(batch.Ancestors, written.Timestamp))
+		result.writes = append(result.writes, written)
+		r.load.recordRequest(func() keyspace.Key { return keyspace.GetOperationKey(operation) })
+	}
+	if record.VerificationId != 0 {
+		// Its own timestamp tells a replica that has applied the record from one that has not.
+		next.clock++
+	}
+	if record.Configuration.GetRevision() > next.configuration.Revision {
+		if err := batch.SetConfiguration(record.Configuration); err != nil {
+			return err
+		}
+	}
+	r.stored.Clock, r.stored.Erasures = uint64(next.clock), batch.Erasures
+	return batch.Commit(r.stored)
+}
+
+// updateCatalog returns the organizations in which a text changed, possibly more than once each.
+func updateCatalog(documents *catalog.Catalog, updates []store.Update) (changedTexts []*catalog.Org) {
+	for _, update := range updates {
+		if fault.IsPlanted(fault.IgnoreCatalogACLs) && update.Document.GetAclTimestamp() == uint64(update.Timestamp) &&
+			update.Document.ContentTimestamp != uint64(update.Timestamp) {
+			continue
+		}
+		if org := documents.ApplyUpdate(update); org != nil && (len(changedTexts) == 0 || changedTexts[len(changedTexts)-1] != org) {
+			changedTexts = append(changedTexts, org)
+		}
+	}
+	return changedTexts
+}

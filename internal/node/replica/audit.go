@@ -1,0 +1,199 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/bits-and-blooms/bitset"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+const maxListedMismatches = 5
+
+// audit runs the gate's documents and permissions checks on one replica, in two steps. Digests show
+// that the catalog at the verification record equals the store at that record. The document tables
+// of each generation's segments are then compared with that catalog, entry by entry.
+type audit struct {
+	*checkpoint
+	generations []*generation.Generation
+
+	documents, permissions mismatchList
+	permissionsDigest      catalog.Digest
+	documentCount          uint64
+	isCatalogDamaged       bool
+	yielder                pacer.Yielder
+}
+
+type mismatchList struct {
+	count  int
+	listed []string
+}
+
+// addMismatch calls describe only for the mismatches that are listed.
+func (l *mismatchList) addMismatch(describe func() string) {
+	if l.count++; l.count <= maxListedMismatches {
+		l.listed = append(l.listed, describe())
+	}
+}
+
+// String returns "" if there is no mismatch.
+func (l *mismatchList) String() string {
+	if l.count > len(l.listed) {
+		return fmt.Sprintf("%s; and %d more", strings.Join(l.listed, "; "), l.count-len(l.listed))
+	}
+	return strings.Join(l.listed, "; ")
+}
+
+func (a *audit) compareAll(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	stored, err := a.digestStore(ctx)
+	if err != nil {
+		return err
+	}
+	for name, expected := range stored {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		view := a.views[name]
+		if view == nil {
+			view = catalog.GetEmptyView()
+		}
+		if actual := view.ComputeDigests(); actual != *expected {
+			a.isCatalogDamaged = true
+			if err := a.describeCatalogDamage(name, view, actual, *expected); err != nil {
+				return err
+			}
+		} else if org := a.state.catalog.GetOrg(name); org != nil {
+			for _, g := range a.generations {
+				if mismatched := a.compareGeneration(g, org, view); len(mismatched) > 0 {
+					g.ReindexDocuments(org, mismatched)
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// digestStore returns the digests of every organization of the store or the catalog.
+func (a *audit) digestStore(ctx context.Context) (map[string]*catalog.Digests, error) {
+	stored := map[string]*catalog.Digests{}
+	getDigests := func(name string) *catalog.Digests {
+		if stored[name] == nil {
+			stored[name] = &catalog.Digests{}
+		}
+		return stored[name]
+	}
+	for name := range a.views {
+		getDigests(name)
+	}
+	err := a.snapshot.ScanMemberships(a.state.keys, func(membership store.Membership) {
+		a.yielder.Yield()
+		a.permissionsDigest += getDigests(membership.Org).AddMembership(membership)
+	})
+	if err != nil {
+		return nil, err
+	}
+	var orgName string
+	var digests *catalog.Digests
+	return stored, a.snapshot.ScanDocumentsInPlace(a.state.keys, func(document store.Document) error {
+		a.yielder.Yield()
+		if digests == nil || document.Org != orgName {
+			orgName, digests = document.Org, getDigests(document.Org)
+		}
+		a.permissionsDigest += digests.AddDocument(document)
+		if !document.IsLive() {
+			return nil
+		}
+		if a.documentCount++; a.documentCount%4096 == 0 {
+			return ctx.Err()
+		}
+		return nil
+	})
+}
+
+// describeCatalogDamage names what differs in an organization whose digests do.
+func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, expected catalog.Digests) error {
+	if actual.Memberships != expected.Memberships {
+		a.permissions.addMismatch(func() string {
+			return fmt.Sprintf("the enforced memberships of organization %q differ from the stored ones", name)
+		})
+	}
+	if actual.Documents != expected.Documents {
+		a.documents.addMismatch(func() string {
+			return fmt.Sprintf("the catalog of organization %q does not list the store's documents", name)
+		})
+	}
+	if actual.ACLs == expected.ACLs {
+		return nil
+	}
+	enforced := map[uint64]catalog.Digest{}
+	for entry, acl := range view.DigestACLs {
+		enforced[entry.DocumentHash] += acl
+	}
+	return a.snapshot.ScanDocuments(keyspace.GetOrgRange(name), func(document store.Document) error {
+		if document.Org == name && a.state.keys.Contains(document.Key) && document.IsLive() &&
+			enforced[document.Key.DocumentHash] != new(catalog.Digests).AddDocument(document) {
+			a.permissions.addMismatch(func() string {
+				return fmt.Sprintf("the enforced ACL of %q in organization %q differs from the stored one", document.ID, name)
+			})
+		}
+		return nil
+	})
+}
+
+// compareGeneration checks the documents that have not changed since the record, and returns the
+// ordinals to index again.
+func (a *audit) compareGeneration(g *generation.Generation, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
+	name := g.GetSettings().Name
+	seen := bitset.New(uint(view.GetOrdinalCount()))
+	for indexed := range g.GetIndex(org).GetDocuments() {
+		a.yielder.Yield()
+		timestamp := keyspace.Timestamp(indexed.TextTimestamp)
+		if timestamp > a.state.clock {
+			continue
+		}
+		expectedHash, expectedTimestamp := view.GetIdentity(catalog.Ordinal(indexed.Ordinal))
+		if timestamp != expectedTimestamp || indexed.KeyHash != expectedHash || !indexed.Segment.HasMatchingKeyHashes() || seen.Test(uint(indexed.Ordinal)) {
+			a.documents.addMismatch(func() string {
+				return fmt.Sprintf("%s holds a deleted, superseded or repeated text of %q in organization %q", name, indexed.ReadID(), org.Name)
+			})
+			mismatched = append(mismatched, indexed.Ordinal)
+		}
+		seen.Set(uint(indexed.Ordinal))
+	}
+	// The current view is taken after the index, so whatever has left the index is changed in it.
+	current := org.GetView()
+	for ordinal := range view.GetOrdinalCount() {
+		if seen.Test(uint(ordinal)) {
+			continue
+		}
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && current.GetDocument(ordinal).TextTimestamp == entry.TextTimestamp {
+			a.documents.addMismatch(func() string {
+				return fmt.Sprintf("%s lacks %q in organization %q", name, a.readID(view, entry), org.Name)
+			})
+			mismatched = append(mismatched, search.Ordinal(ordinal))
+		}
+	}
+	return mismatched
+}
+
+// readID returns the ID of a document for a message, or the reason why it cannot be read.
+func (a *audit) readID(view *catalog.View, entry catalog.Entry) (id string) {
+	err := a.snapshot.ReadText(view.GetTextKey(entry), func(stored, _ []byte) error {
+		id = string(stored)
+		return nil
+	})
+	if err != nil {
+		return err.Error()
+	}
+	return id
+}

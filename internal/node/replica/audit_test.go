@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestAuditNamesTheDocumentsInWhichAGenerationDiffers(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1000)
+	configuration := r.state.Load().configuration.CloneVT()
+	configuration.Revision, configuration.Generations[0].Name, configuration.Generations[0].Paused = 2, "g1", true
+	n.applyRecord(r, &pb.Record{Configuration: configuration})
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
+		storetest.NewDelete(splitOrg, "300", 2), storetest.NewPut(splitOrg, "600", 2, "edited", nil),
+	}})
+	current := r.state.Load()
+	captured := r.captureCheckpoint(1, current)
+	defer func() { storetest.Check(t, captured.snapshot.Close()) }()
+
+	audit := &audit{checkpoint: captured, generations: []*generation.Generation{current.generations[1]}}
+	storetest.Check(t, audit.compareAll(t.Context()))
+	expected := []string{
+		`g1 holds a deleted, superseded or repeated text of "300" in organization "acme"`,
+		`g1 holds a deleted, superseded or repeated text of "600" in organization "acme"`,
+	}
+	if actual := slices.Sorted(slices.Values(audit.documents.listed)); !slices.Equal(actual, expected) || audit.isCatalogDamaged {
+		t.Errorf("mismatches=%q, expected %q; isCatalogDamaged=%t", actual, expected, audit.isCatalogDamaged)
+	}
+}
+
+// BenchmarkAudit compares a store and two generations, which are the same one twice.
+func BenchmarkAudit(b *testing.B) {
+	const documentCount = 300_000
+	n := openSplitNode(b, b.TempDir())
+	r := n.loadParent(1)
+	for first := 1; first < documentCount; first += 1000 {
+		record := &pb.Record{}
+		for i := first; i < min(first+1000, documentCount); i++ {
+			acl := &pb.ACL{Version: 1, Allow: []string{fmt.Sprint("user:customer-", i%5000), fmt.Sprint("group:team-", i%40), "group:administrators"}}
+			record.Operations = append(record.Operations, storetest.NewPut(splitOrg, fmt.Sprint("ticket-", i), 1, fmt.Sprint("ticket ", i%1000), acl))
+		}
+		n.applyRecord(r, record)
+	}
+	n.countIndexedDocuments(r)
+	storetest.Check(b, r.Sync())
+	current := r.state.Load()
+	captured := r.captureCheckpoint(1, current)
+	defer func() { storetest.Check(b, captured.snapshot.Close()) }()
+	b.ReportAllocs()
+	for b.Loop() {
+		audit := &audit{checkpoint: captured, generations: []*generation.Generation{current.generations[1], current.generations[1]}}
+		if storetest.Check(b, audit.compareAll(b.Context())); audit.documentCount != documentCount || audit.documents.count > 0 {
+			b.Fatalf("documentCount=%d, expected %d; mismatches: %s", audit.documentCount, documentCount, &audit.documents)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*documentCount), "ns/document")
+}

@@ -1,0 +1,118 @@
+package catalog
+
+import (
+	"math/bits"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// Digest summarizes a set. Digests of disjoint sets add, in any order.
+type Digest uint64
+
+// Digests summarizes one organization's live documents, their ACLs, and its memberships.
+type Digests struct {
+	Documents, ACLs, Memberships Digest
+}
+
+// mixPair hashes an ordered pair with one 128-bit multiplication.
+func mixPair(first, second uint64) uint64 {
+	high, low := bits.Mul64(first^0x9E3779B97F4A7C15, second^0xC2B2AE3D27D4EB4F)
+	return high ^ low
+}
+
+func digestDocument(entry Entry) Digest {
+	return Digest(mixPair(mixPair(entry.DocumentHash, uint64(entry.TextTimestamp)), uint64(entry.Version)))
+}
+
+// digestRule covers one principal of one document's allow list, or of its deny list.
+func digestRule(documentHash, principalHash uint64, isDeny bool) Digest {
+	if isDeny {
+		documentHash = ^documentHash
+	}
+	return Digest(mixPair(documentHash, principalHash))
+}
+
+func digestMembership(orgHash uint64, member, group string) Digest {
+	return Digest(mixPair(mixPair(orgHash, keyspace.HashName(member)), keyspace.HashName(group)))
+}
+
+// AddDocument adds a document of the store, if it is live. It returns the digest of its ACL even if not.
+func (d *Digests) AddDocument(document store.Document) (acl Digest) {
+	for _, name := range document.Acl.GetAllow() {
+		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(name), false)
+	}
+	for _, name := range document.Acl.GetDeny() {
+		acl += digestRule(document.Key.DocumentHash, keyspace.HashName(name), true)
+	}
+	if document.IsLive() {
+		d.ACLs += acl
+		d.Documents += digestDocument(Entry{
+			DocumentHash: document.Key.DocumentHash, TextTimestamp: keyspace.Timestamp(document.TextTimestamp), Version: document.Version,
+		})
+	}
+	return acl
+}
+
+// AddMembership adds a membership of the store, and returns its digest, which is 0 if it is removed.
+func (d *Digests) AddMembership(membership store.Membership) (digest Digest) {
+	if !membership.Removed {
+		digest = digestMembership(keyspace.HashName(membership.Org), membership.Principal, groupPrefix+membership.Group)
+	}
+	d.Memberships += digest
+	return digest
+}
+
+// nameHasher hashes the name of each principal once.
+type nameHasher struct {
+	names *nameView
+	// hashes is 0 for a name that has not been hashed.
+	hashes []uint64
+}
+
+func (v *View) newNameHasher() nameHasher {
+	names := v.org.principals.getNames()
+	return nameHasher{names, make([]uint64, names.length)}
+}
+
+func (h nameHasher) digestList(documentHash uint64, list principalList, isDeny bool) (digest Digest) {
+	for id := range list.listIDs {
+		if h.hashes[id] == 0 {
+			h.hashes[id] = keyspace.HashName(string(h.names.getName(id)))
+		}
+		digest += digestRule(documentHash, h.hashes[id], isDeny)
+	}
+	return digest
+}
+
+// DigestACLs yields each live document with the digest of the ACL that queries enforce for it.
+func (v *View) DigestACLs(yield func(Entry, Digest) bool) {
+	hasher := v.newNameHasher()
+	for ordinal := range v.GetOrdinalCount() {
+		if document := v.GetDocument(ordinal); document.TextTimestamp != 0 {
+			allow, deny := document.getACL()
+			if !yield(document.Entry, hasher.digestList(document.DocumentHash, allow, false)+hasher.digestList(document.DocumentHash, deny, true)) {
+				return
+			}
+		}
+	}
+}
+
+// ComputeDigests summarizes what queries enforce, from the entries themselves.
+func (v *View) ComputeDigests() (digests Digests) {
+	var yielder pacer.Yielder
+	for entry, acl := range v.DigestACLs {
+		yielder.Yield()
+		digests.Documents += digestDocument(entry)
+		digests.ACLs += acl
+	}
+	names := v.org.principals.getNames()
+	for member := range v.memberships.length {
+		_, groups := v.memberships.getSlot(member)
+		for id := range principalList(groups).listIDs {
+			digests.Memberships += digestMembership(v.org.Hash, string(names.getName(principalID(member))), string(names.getName(id)))
+		}
+	}
+	return digests
+}

@@ -1,0 +1,121 @@
+package catalog
+
+import (
+	"encoding/binary"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// Ordinal numbers the live documents of one organization on one replica. It is reused after a
+// delete and is never stored.
+type Ordinal uint32
+
+// Entry describes one live document. The zero value marks an unused ordinal.
+type Entry struct {
+	DocumentHash uint64
+	// TextTimestamp is unique within the partition.
+	TextTimestamp keyspace.Timestamp
+	// WriteTimestamp is that of the last write to the content or the ACL. Unlike a version, no repair repeats it.
+	WriteTimestamp keyspace.Timestamp
+	Version        int64
+	TextBytes      uint32
+}
+
+// Document is a catalog entry with its ACL and attributes.
+type Document struct {
+	Entry
+	payload    payload
+	dictionary *attribute.Dictionary
+}
+
+// GetAttributes returns the attributes in the encoding of package attribute. A Matcher is faster.
+func (d *Document) GetAttributes() []byte {
+	if d.TextTimestamp == 0 {
+		return nil
+	}
+	return d.dictionary.AppendUnpacked(nil, d.payload.getPackedAttributes())
+}
+
+func (d *Document) getACL() (allow, deny principalList) {
+	allow, deny, _ = d.payload.cutACL()
+	return allow, deny
+}
+
+// halves is a uint64 with an alignment of 4, which makes a document's slot 20 bytes in place of 24.
+type halves struct{ low, high uint32 }
+
+func newHalves(value uint64) halves { return halves{uint32(value), uint32(value >> 32)} }
+func (h halves) getValue() uint64   { return uint64(h.low) | uint64(h.high)<<32 }
+
+// identity is the fixed-size part of a document.
+type identity struct{ documentHash, textTimestamp halves }
+
+func (i identity) getTextTimestamp() keyspace.Timestamp {
+	return keyspace.Timestamp(i.textTimestamp.getValue())
+}
+
+// payload is the rest of a document: the allow list and the deny list, each after its length; the
+// text bytes, the version and the write timestamp less the text timestamp as uvarints; and the packed
+// attributes. It is empty for an unused ordinal.
+type payload []byte
+
+// encodeDocument appends the payload of a live document to output.
+func (o *Org) encodeDocument(output payload, document store.Document) (identity, payload) {
+	var buffer [64]byte
+	for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
+		output = appendSized(output, o.principals.appendIDs(buffer[:0], names))
+	}
+	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.Version), uint64(document.GetLastTimestamp()) - document.TextTimestamp} {
+		output = binary.AppendUvarint(output, number)
+	}
+	return identity{newHalves(document.Key.DocumentHash), newHalves(document.TextTimestamp)}, o.dictionary.AppendPacked(output, document.Attributes)
+}
+
+func decodeEntry(id identity, encoded payload) Entry {
+	if len(encoded) == 0 {
+		return Entry{}
+	}
+	_, _, rest := encoded.cutACL()
+	textBytes, rest := cutNumber(rest)
+	version, rest := cutNumber(rest)
+	writeOffset, _ := cutNumber(rest)
+	return Entry{id.documentHash.getValue(), id.getTextTimestamp(), id.getTextTimestamp() + keyspace.Timestamp(writeOffset), int64(version), uint32(textBytes)}
+}
+
+func (p payload) cutACL() (allow, deny principalList, rest []byte) {
+	if len(p) == 0 {
+		return nil, nil, nil
+	}
+	allow, rest = cutSized(p)
+	deny, rest = cutSized(rest)
+	return allow, deny, rest
+}
+
+func (p payload) getPackedAttributes() []byte {
+	_, _, rest := p.cutACL()
+	for range 3 {
+		_, rest = cutNumber(rest)
+	}
+	return rest
+}
+
+// cutNumber splits a valid uvarint from what follows it. Unlike binary.Uvarint, it is inlined.
+func cutNumber(encoded []byte) (number uint64, rest []byte) {
+	for i, shift := 0, 0; ; i, shift = i+1, shift+7 {
+		if number |= uint64(encoded[i]&0x7f) << (shift & 63); encoded[i] < 0x80 {
+			return number, encoded[i+1:]
+		}
+	}
+}
+
+func appendSized(output, content []byte) []byte {
+	return append(binary.AppendUvarint(output, uint64(len(content))), content...)
+}
+
+// cutSized splits the output of appendSized from what follows it.
+func cutSized(encoded []byte) (content, rest []byte) {
+	size, rest := cutNumber(encoded)
+	return rest[:size:size], rest[size:]
+}

@@ -1,0 +1,66 @@
+package catalog
+
+import (
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+)
+
+// Matcher is a view's decision on the hits that a generation proposes for one query. It is not safe
+// for concurrent use.
+type Matcher struct {
+	view       *View
+	subject    *Subject
+	filter     *attribute.Filter
+	attributes []byte
+	// loadedBits keeps the compiler from removing the loads of PrefetchDocuments.
+	loadedBits uint32
+}
+
+// NewMatcher returns the matcher for subject and filter, which may be nil.
+func (v *View) NewMatcher(subject *Subject, filter *attribute.Filter) *Matcher {
+	return &Matcher{view: v, subject: subject, filter: filter}
+}
+
+// PrefetchDocuments loads what m.Accept reads into the CPU cache. Each step has a loop of its own, in
+// which the cache misses of all documents overlap.
+func PrefetchDocuments[T ~uint32](m *Matcher, ordinals []T) {
+	documents, loadedBits := &m.view.documents, uint32(0)
+	for _, ordinal := range ordinals {
+		if uint32(ordinal) < documents.length {
+			current := documents.getPage(uint32(ordinal))
+			loadedBits |= uint32(current.slots[ordinal%pageSlots].start) | uint32(len(current.payloads))
+		}
+	}
+	for _, ordinal := range ordinals {
+		if uint32(ordinal) < documents.length {
+			current := documents.getPage(uint32(ordinal))
+			if start := current.slots[ordinal%pageSlots].start; start != 0 {
+				loadedBits |= uint32(current.payloads[start-1])
+			}
+		}
+	}
+	m.loadedBits = loadedBits
+}
+
+// Accept reports whether textTimestamp names the document's current text, the subject may read the
+// document, and its attributes pass the filter.
+func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool {
+	id, encoded := m.view.documents.getSlot(uint32(ordinal))
+	if id.getTextTimestamp() != textTimestamp || !m.subject.passesACL(encoded) {
+		return false
+	}
+	if m.filter == nil {
+		return true
+	}
+	return m.filter.Matches(m.GetAttributes(ordinal))
+}
+
+// GetAttributes returns a document's encoded attributes, which are valid until the next call on m.
+func (m *Matcher) GetAttributes(ordinal Ordinal) []byte {
+	_, encoded := m.view.documents.getSlot(uint32(ordinal))
+	if len(encoded) == 0 {
+		return nil
+	}
+	m.attributes = m.view.org.dictionary.AppendUnpacked(m.attributes[:0], payload(encoded).getPackedAttributes())
+	return m.attributes
+}

@@ -1,0 +1,199 @@
+package catalog
+
+import (
+	"hash/maphash"
+	"sync"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// Org is the mutable state of one organization in one partition.
+type Org struct {
+	Name string
+	Hash uint64
+	// firstHash, if not 0, is the least document hash that the partition can hold.
+	firstHash uint64
+
+	principals principalNames
+	// dictionary is shared by the organizations of the catalog.
+	dictionary *attribute.Dictionary
+
+	// mutex guards the fields below. It is never held for longer than one update.
+	mutex     sync.Mutex
+	documents table[identity]
+	// ordinals indexes the live documents by text timestamp.
+	ordinals     hashIndex
+	freeOrdinals []Ordinal
+	// lastFoundOrdinal is the last result of FindDocument.
+	lastFoundOrdinal Ordinal
+	// memberships maps a principal ID to the timestamp of its last membership write, with the IDs
+	// of its groups as the payload.
+	memberships   table[halves]
+	size          Size
+	revision      keyspace.Timestamp
+	textRevision  keyspace.Timestamp
+	aclRevision   keyspace.Timestamp
+	grants        *grantIndex // nil until it is needed
+	subscriptions []*Subscription
+	// view is nil after a change, until it is next requested.
+	view *View
+}
+
+func newOrg(name string, dictionary *attribute.Dictionary) *Org {
+	return &Org{Name: name, Hash: keyspace.HashName(name), dictionary: dictionary}
+}
+
+// GetView returns the current state.
+func (o *Org) GetView() *View {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.getViewLocked()
+}
+
+func (o *Org) getViewLocked() *View {
+	if o.view == nil {
+		o.view = &View{
+			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision, Size: o.size,
+			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(),
+		}
+	}
+	return o.view
+}
+
+// FindDocument returns the document whose current text has the given identity.
+func (o *Org) FindDocument(documentHash uint64, textTimestamp keyspace.Timestamp) (Ordinal, Entry, bool) {
+	// After a split, half of the documents in a child's segments end here.
+	if documentHash < o.firstHash {
+		return 0, Entry{}, false
+	}
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	// Segments mostly list documents in the order of their ordinals, which saves the index's cache misses.
+	ordinal, found := o.lastFoundOrdinal+1, textTimestamp != 0
+	if uint32(ordinal) >= o.documents.length || o.documents.getValue(uint32(ordinal)).getTextTimestamp() != textTimestamp {
+		ordinal, found = o.findOrdinalLocked(textTimestamp)
+	}
+	if found {
+		o.lastFoundOrdinal = ordinal
+	}
+	entry := decodeEntry(o.documents.getSlot(uint32(ordinal)))
+	return ordinal, entry, found && entry.DocumentHash == documentHash
+}
+
+func (o *Org) findOrdinalLocked(textTimestamp keyspace.Timestamp) (Ordinal, bool) {
+	if textTimestamp == 0 {
+		return 0, false
+	}
+	ordinal, found := o.ordinals.findEntry(maphash.Comparable(hashSeed, textTimestamp), func(ordinal uint32) bool {
+		return o.documents.getValue(ordinal).getTextTimestamp() == textTimestamp
+	})
+	return Ordinal(ordinal), found
+}
+
+func (o *Org) hashDocumentLocked(ordinal uint32) uint64 {
+	return maphash.Comparable(hashSeed, o.documents.getValue(ordinal).getTextTimestamp())
+}
+
+// replaceDocumentLocked sets or, with an empty payload, clears a slot. It returns the change in size.
+func (o *Org) replaceDocumentLocked(ordinal Ordinal, id identity, encoded payload) (added Size) {
+	previous, next := decodeEntry(o.documents.getSlot(uint32(ordinal))), decodeEntry(id, encoded)
+	hasNewText := next.TextTimestamp != previous.TextTimestamp
+	if hasNewText && previous.TextTimestamp != 0 {
+		o.ordinals.removeEntry(uint32(ordinal), o.hashDocumentLocked(uint32(ordinal)))
+		added.DocumentCount--
+	}
+	o.documents.setSlot(uint32(ordinal), id, encoded)
+	if hasNewText && next.TextTimestamp != 0 {
+		o.ordinals.insertEntry(uint32(ordinal), o.hashDocumentLocked)
+		added.DocumentCount++
+	} else if hasNewText {
+		o.freeOrdinals = append(o.freeOrdinals, ordinal)
+	}
+	added.TextBytes = int64(next.TextBytes) - int64(previous.TextBytes)
+	o.size.Add(added)
+	return added
+}
+
+func (o *Org) recordTextChangeLocked(ordinal Ordinal, timestamp keyspace.Timestamp) {
+	o.textRevision = max(o.textRevision, timestamp)
+	for _, subscription := range o.subscriptions {
+		subscription.addLocked(ordinal, timestamp)
+	}
+}
+
+// setDocument returns the change in size, and whether the document's text changed.
+func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
+	var id identity
+	var buffer [256]byte
+	encoded := payload(buffer[:0])
+	if update.Document.IsLive() {
+		id, encoded = o.encodeDocument(encoded, update.Document)
+	}
+
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.view, o.revision = nil, max(o.revision, update.Timestamp)
+	ordinal, wasLive := o.findOrdinalLocked(update.PreviousTextTimestamp)
+	switch {
+	case wasLive:
+	case !update.Document.IsLive():
+		return Size{}, false
+	case len(o.freeOrdinals) > 0:
+		ordinal, o.freeOrdinals = o.freeOrdinals[len(o.freeOrdinals)-1], o.freeOrdinals[:len(o.freeOrdinals)-1]
+	default:
+		ordinal = Ordinal(o.documents.length)
+	}
+	if update.Document.IsLive() && (!wasLive || decodeEntry(o.documents.getSlot(uint32(ordinal))).WriteTimestamp < keyspace.Timestamp(update.Document.AclTimestamp)) {
+		allow, _, _ := encoded.cutACL()
+		o.recordGrantsLocked(ordinal, allow)
+		o.aclRevision = max(o.aclRevision, keyspace.Timestamp(update.Document.AclTimestamp))
+	}
+	added = o.replaceDocumentLocked(ordinal, id, encoded)
+	if hasNewText = id.getTextTimestamp() != update.PreviousTextTimestamp; hasNewText {
+		o.recordTextChangeLocked(ordinal, update.Timestamp)
+	}
+	return added, hasNewText
+}
+
+func (o *Org) setMembership(membership store.Membership) {
+	member := o.principals.internName(membership.Principal)
+	group := o.principals.internName(groupPrefix + membership.Group)
+	timestamp := keyspace.Timestamp(membership.Timestamp)
+
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.view, o.revision = nil, max(o.revision, timestamp)
+	o.extendMembershipsLocked(member)
+	lastWrite, previousGroups := o.memberships.getSlot(uint32(member))
+	var groups principalList
+	for id := range principalList(previousGroups).listIDs {
+		if id != group || fault.IsPlanted(fault.IgnoreMemberRemovals) && membership.Removed {
+			groups = groups.appendID(id)
+		}
+	}
+	if !membership.Removed {
+		groups = groups.appendID(group)
+	}
+	o.memberships.setSlot(uint32(member), newHalves(max(lastWrite.getValue(), membership.Timestamp)), groups)
+}
+
+func (o *Org) extendMembershipsLocked(member principalID) {
+	for o.memberships.length <= uint32(member) {
+		o.memberships.setSlot(o.memberships.length, halves{}, nil)
+	}
+}
+
+// eraseRegisters returns the change in size. It counts as a membership write of the principal that
+// every user holds, so that no user's membership timestamp returns to an earlier value.
+func (o *Org) eraseRegisters(timestamp keyspace.Timestamp) Size {
+	everyone := o.principals.internName(everyonePrincipal)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	added := o.removeDocumentsLocked(0, timestamp)
+	o.extendMembershipsLocked(everyone)
+	o.memberships.setSlot(uint32(everyone), newHalves(uint64(timestamp)), nil)
+	return added
+}

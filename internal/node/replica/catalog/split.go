@@ -1,0 +1,110 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+)
+
+// CopySuffix returns a catalog of the registers at or after first. Only the writer may call it.
+func (c *Catalog) CopySuffix(first keyspace.Key) *Catalog {
+	copied := New()
+	copied.dictionary = c.dictionary.Clone()
+	for _, org := range c.GetOrgs() {
+		if org.Hash >= first.OrgHash {
+			copied.orgs[org.Name] = org.copyDocuments(org.getFirstHash(first), copied.dictionary)
+			copied.size.Add(copied.orgs[org.Name].size)
+		}
+	}
+	return copied
+}
+
+// RemoveSuffix removes the registers at or after first, as one change at timestamp. To a subscriber,
+// their documents are deleted. It returns the organizations that changed.
+func (c *Catalog) RemoveSuffix(first keyspace.Key, timestamp keyspace.Timestamp) (changed []*Org) {
+	for _, org := range c.GetOrgs() {
+		if org.Hash < first.OrgHash {
+			continue
+		}
+		firstHash := org.getFirstHash(first)
+		c.addSize(org.removeDocuments(firstHash, timestamp))
+		changed = append(changed, org)
+		if firstHash == 0 {
+			c.mutex.Lock()
+			delete(c.orgs, org.Name)
+			c.mutex.Unlock()
+		}
+	}
+	return changed
+}
+
+// getFirstHash returns the least document hash of o at or after first. With 0, that includes the
+// home key, and so the memberships.
+func (o *Org) getFirstHash(first keyspace.Key) uint64 {
+	if o.Hash == first.OrgHash {
+		return first.DocumentHash
+	}
+	return 0
+}
+
+func (o *Org) copyDocuments(firstHash uint64, dictionary *attribute.Dictionary) *Org {
+	view, copied := o.GetView(), newOrg(o.Name, dictionary)
+	copied.firstHash = firstHash
+	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
+	// With equal principal IDs and dictionary entries, payloads are copied as they are.
+	names := o.principals.getNames()
+	for id := range names.length {
+		copied.principals.names.setSlot(id, struct{}{}, names.getName(principalID(id)))
+	}
+	copied.principals.index = hashIndex{slices.Clone(o.principals.index.buckets), slices.Clone(o.principals.index.next)}
+	for ordinal, entry := range view.GetEntries() {
+		if entry.DocumentHash >= firstHash {
+			id, encoded := view.documents.getSlot(uint32(ordinal))
+			copied.documents.setSlot(copied.documents.length, id, encoded)
+			copied.size.Add(Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
+		}
+	}
+	copied.rebuildOrdinalsLocked()
+	for member := uint32(0); firstHash == 0 && member < view.memberships.length; member++ {
+		lastWrite, groups := view.memberships.getSlot(member)
+		copied.memberships.setSlot(member, lastWrite, groups)
+	}
+	return copied
+}
+
+// removeDocuments returns the change in size.
+func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) Size {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.removeDocumentsLocked(firstHash, timestamp)
+}
+
+func (o *Org) removeDocumentsLocked(firstHash uint64, timestamp keyspace.Timestamp) (added Size) {
+	for ordinal, entry := range o.getViewLocked().GetEntries() {
+		if entry.DocumentHash >= firstHash {
+			o.documents.setSlot(uint32(ordinal), identity{}, nil)
+			o.freeOrdinals = append(o.freeOrdinals, ordinal)
+			added.Add(Size{DocumentCount: -1, TextBytes: -int64(entry.TextBytes)})
+			o.recordTextChangeLocked(ordinal, timestamp)
+		}
+	}
+	if o.grants = nil; firstHash == 0 {
+		o.documents, o.memberships, o.freeOrdinals = table[identity]{}, table[halves]{}, nil
+	}
+	o.size.Add(added)
+	o.rebuildOrdinalsLocked()
+	o.view, o.revision = nil, timestamp
+	return added
+}
+
+// rebuildOrdinalsLocked reads the table in order. Updating the index for each of half the documents
+// would read it at random.
+func (o *Org) rebuildOrdinalsLocked() {
+	o.ordinals = newHashIndex(o.documents.length)
+	for ordinal := range o.documents.length {
+		if o.documents.getValue(ordinal).getTextTimestamp() != 0 {
+			o.ordinals.linkEntry(ordinal, o.hashDocumentLocked(ordinal))
+		}
+	}
+}

@@ -1,0 +1,62 @@
+package catalog
+
+import (
+	"iter"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// View is the state of one organization at one point of the log. It is immutable.
+type View struct {
+	// Revision is the timestamp of the organization's last change, and TextRevision that of its last
+	// text change. Within one Catalog, equal revisions mean equal state.
+	Revision     keyspace.Timestamp
+	TextRevision keyspace.Timestamp
+	// ACLRevision is at or after the last ACL write of every live document.
+	ACLRevision keyspace.Timestamp
+	Size        Size
+
+	org         *Org
+	documents   tableView[identity]
+	memberships tableView[halves]
+}
+
+var emptyView = newOrg("", nil).GetView()
+
+// GetDocument returns the zero Document if ordinal is unused.
+func (v *View) GetDocument(ordinal Ordinal) Document {
+	id, encoded := v.documents.getSlot(uint32(ordinal))
+	return Document{decodeEntry(id, encoded), encoded, v.org.dictionary}
+}
+
+// GetOrdinalCount returns a number above every ordinal in use.
+func (v *View) GetOrdinalCount() Ordinal { return Ordinal(v.documents.length) }
+
+// GetIdentity returns two fields of an entry, faster than GetDocument. Both are 0 if ordinal is unused.
+func (v *View) GetIdentity(ordinal Ordinal) (documentHash uint64, textTimestamp keyspace.Timestamp) {
+	if ordinal >= v.GetOrdinalCount() {
+		return 0, 0
+	}
+	id := v.documents.getValue(uint32(ordinal))
+	return id.documentHash.getValue(), id.getTextTimestamp()
+}
+
+// GetEntries yields the live documents in ordinal order.
+func (v *View) GetEntries() iter.Seq2[Ordinal, Entry] {
+	return func(yield func(Ordinal, Entry) bool) {
+		for ordinal := range v.documents.length {
+			if entry := decodeEntry(v.documents.getSlot(ordinal)); entry.TextTimestamp != 0 && !yield(Ordinal(ordinal), entry) {
+				return
+			}
+		}
+	}
+}
+
+// GetTextKey returns the store key of a live entry's text.
+func (v *View) GetTextKey(entry Entry) store.TextKey {
+	return store.TextKey{Key: keyspace.Key{OrgHash: v.org.Hash, DocumentHash: entry.DocumentHash}, Timestamp: entry.TextTimestamp}
+}
+
+// GetEmptyView returns the view of an organization without registers.
+func GetEmptyView() *View { return emptyView }

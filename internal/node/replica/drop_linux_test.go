@@ -1,0 +1,51 @@
+package replica
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestDropUnmapsFilesThatAViewStillHolds(t *testing.T) {
+	directory := t.TempDir()
+	n := openSplitNode(t, directory)
+	r := n.loadParent(100)
+	configure := func(revision uint64, added ...*pb.Generation) {
+		configuration := r.state.Load().configuration.CloneVT()
+		configuration.Revision, configuration.LastGenerationId = revision, 2
+		configuration.Generations = append(configuration.Generations[:1], added...)
+		n.applyRecord(r, &pb.Record{Configuration: configuration})
+	}
+	isMapped := func() bool {
+		mappings, err := os.ReadFile("/proc/self/maps")
+		storetest.Check(t, err)
+		return strings.Contains(string(mappings), filepath.Join(directory, "segments", "1", "2"))
+	}
+	configure(2, &pb.Generation{Id: 2, Scheme: []byte(analysis.InitialSchemeJSON), Ready: true})
+	dropped := r.state.Load().generations[2]
+	for deadline := time.Now().Add(time.Minute); !dropped.GetStatus().Built && time.Now().Before(deadline); {
+		time.Sleep(time.Millisecond)
+	}
+	view, err := dropped.PinView(t.Context(), splitOrg, time.Minute)
+	if storetest.Check(t, err); !isMapped() {
+		t.Fatal("the built generation has no mapped file")
+	}
+
+	configure(3)
+	if r.drops.Wait(); isMapped() {
+		t.Error("a file of the dropped generation is still mapped")
+	}
+	_, err = view.Index.NewLookup(search.ParseQuery(dropped.Scheme, "ticket", false)).CollectStatistics()
+	if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); !isCorrupt {
+		t.Errorf("a query on the dropped generation returned error %v, expected a *segment.CorruptionError", err)
+	}
+}

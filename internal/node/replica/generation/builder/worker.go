@@ -1,0 +1,159 @@
+package builder
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/genswitch/genswitch/internal/base/frame"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+// workerVariable marks a process as a worker, and holds its Priority.
+const workerVariable = "GENSWITCH_BUILD_WORKER"
+
+// Priority is the scheduling policy of a worker.
+type Priority string
+
+// Priorities of a worker.
+const (
+	IdlePriority Priority = "idle"
+	// LowPriority yields to requests, but keeps about a quarter of a core that they would saturate.
+	LowPriority    Priority = "low"
+	NormalPriority Priority = "normal"
+)
+
+const (
+	// lowPriorityNice is added to the nice value of the node.
+	lowPriorityNice = 5
+	maxNice         = 19
+)
+
+// canStartWorkers is false in a program that would run its own main function in place of a worker's.
+var canStartWorkers bool
+
+// RunIfWorker serves and exits if StartWorker started this process. Any program that starts
+// workers must call it first, because a worker is the same executable.
+func RunIfWorker() {
+	priority := Priority(os.Getenv(workerVariable))
+	if priority == "" {
+		canStartWorkers = true
+		return
+	}
+	if priority != NormalPriority {
+		if err := lowerPriority(priority); err != nil {
+			fmt.Fprintln(os.Stderr, "build worker keeps its normal priority:", err)
+		}
+	}
+	// The heap is mostly reused buffers, which the default of 100 would double.
+	debug.SetGCPercent(50)
+	requestHugePages()
+	if err := Serve(os.Stdin, os.Stdout); err != nil {
+		fmt.Fprintln(os.Stderr, "build worker failed:", err)
+		os.Exit(1)
+	}
+	os.Exit(0)
+}
+
+// Worker is a running worker process. It ends when it is stopped or its parent dies.
+type Worker struct {
+	process  *exec.Cmd
+	commands *bufio.Writer
+	replies  *frame.Reader
+}
+
+// StartWorker starts a worker process.
+func StartWorker(priority Priority) (*Worker, error) {
+	if !canStartWorkers {
+		return nil, errors.New("start a build worker: the program has not called RunIfWorker")
+	}
+	process := exec.Command(getExecutable())
+	process.Args = []string{"genswitch-build-worker"}
+	process.Env = append(os.Environ(), workerVariable+"="+string(priority), "GOMAXPROCS=1")
+	process.Stderr = os.Stderr
+	input, inputErr := process.StdinPipe()
+	output, outputErr := process.StdoutPipe()
+	if err := errors.Join(inputErr, outputErr, process.Start()); err != nil {
+		return nil, fmt.Errorf("start a build worker: %w", err)
+	}
+	growPipe(input)
+	growPipe(output)
+	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), frame.NewReader(output)}, nil
+}
+
+// BuildFile writes a segment file, without syncing it, of the texts that produce passes to addText,
+// grouped by organization. After an error or the end of ctx, the worker can only be stopped.
+func (w *Worker) BuildFile(ctx context.Context, scheme []byte, path string, produce func(addText func(org string, text Text) error) error) error {
+	_, err := w.runBuild(ctx, scheme, &pb.BuilderCommand{OutputPath: path}, produce)
+	return err
+}
+
+// BuildSegments is BuildFile for segments that stay in memory.
+func (w *Worker) BuildSegments(ctx context.Context, scheme []byte, produce func(addText func(org string, text Text) error) error) ([]segment.Entry, error) {
+	file, err := w.runBuild(ctx, scheme, &pb.BuilderCommand{ReturnsFile: true}, produce)
+	if err != nil {
+		return nil, err
+	}
+	return segment.ParseFile(file)
+}
+
+func (w *Worker) runBuild(ctx context.Context, scheme []byte, end *pb.BuilderCommand, produce func(addText func(org string, text Text) error) error) (file []byte, err error) {
+	defer context.AfterFunc(ctx, w.killProcess)()
+	if err := frame.WriteMessage(w.commands, &pb.BuilderCommand{Scheme: scheme}); err != nil {
+		return nil, err
+	}
+	var command pb.BuilderCommand
+	err = produce(func(org string, text Text) error {
+		command.Org, command.Id, command.KeyHash, command.TextTimestamp, command.Text = org, text.ID, text.KeyHash, text.Timestamp, text.Encoded
+		return frame.WriteMessage(w.commands, &command)
+	})
+	if err != nil {
+		return nil, err
+	}
+	reply, err := w.sendLastCommand(ctx, end)
+	return reply.GetFile(), err
+}
+
+// sendLastCommand returns the worker's reply.
+func (w *Worker) sendLastCommand(ctx context.Context, end *pb.BuilderCommand) (*pb.BuilderReply, error) {
+	if err := errors.Join(frame.WriteMessage(w.commands, end), w.commands.Flush()); err != nil {
+		return nil, err
+	}
+	var reply pb.BuilderReply
+	if err := w.replies.ReadMessage(&reply); errors.Is(err, io.EOF) {
+		return nil, errors.New("the build worker exited")
+	} else if err != nil {
+		return nil, err
+	}
+	if reply.Error != "" {
+		return nil, errors.New(reply.Error)
+	}
+	return &reply, ctx.Err()
+}
+
+// GetCPUTime returns the CPU time that the worker has used, or 0 where the system does not report it.
+func (w *Worker) GetCPUTime() time.Duration {
+	process, err := procfs.NewProc(w.process.Process.Pid)
+	if err != nil {
+		return 0
+	}
+	status, _ := process.Stat() // It is zero after an error.
+	return time.Duration(status.CPUTime() * float64(time.Second))
+}
+
+func (w *Worker) killProcess() { _ = w.process.Process.Kill() } // It fails only if the process has ended.
+
+// Stop kills the worker. It does not wait, because a starved process is slow to exit.
+func (w *Worker) Stop() {
+	w.killProcess()
+	go func() { _ = w.process.Wait() }() // The error is the signal.
+}

@@ -1,0 +1,75 @@
+package generation
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
+)
+
+// builderIdleTimeout is how long an unused builder or worker keeps its analysis cache and buffers.
+const builderIdleTimeout = 20 * time.Second
+
+// idleCache shares builders or workers, by scheme, among all partitions of a node. The most recently
+// used one goes out first, because its cache is the warmest; a sync.Pool would drop them at each
+// garbage collection. The zero value is empty.
+type idleCache[Item any] struct {
+	mutex sync.Mutex
+	// items is in order of releasedAt.
+	items []idleItem[Item]
+}
+
+type idleItem[Item any] struct {
+	item       Item
+	scheme     string
+	releasedAt time.Time
+}
+
+func (c *idleCache[Item]) takeItem(scheme string) (item Item, found bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for i, idle := range slices.Backward(c.items) {
+		if idle.scheme == scheme {
+			c.items = slices.Delete(c.items, i, i+1)
+			return idle.item, true
+		}
+	}
+	return item, false
+}
+
+func (c *idleCache[Item]) putItem(scheme string, item Item) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.items = append(c.items, idleItem[Item]{item, scheme, time.Now()})
+}
+
+// takeIdleItems removes the items that have not been used for timeout.
+func (c *idleCache[Item]) takeIdleItems(timeout time.Duration) (taken []Item) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for len(taken) < len(c.items) && time.Since(c.items[len(taken)].releasedAt) >= timeout {
+		taken = append(taken, c.items[len(taken)].item)
+	}
+	c.items = slices.Delete(c.items, 0, len(taken))
+	return taken
+}
+
+// runWorker calls use with a low-priority worker process, which is kept for later if isReused and use succeeds.
+func (g *Generation) runWorker(timeout time.Duration, isReused bool, use func(context.Context, *builder.Worker) error) (err error) {
+	worker, found := g.indexer.workers.takeItem(g.schemeKey)
+	if !found {
+		if worker, err = builder.StartWorker(builder.LowPriority); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(g.context, timeout)
+	defer cancel()
+	if err = use(ctx, worker); err != nil || !isReused {
+		worker.Stop()
+		return err
+	}
+	g.indexer.workers.putItem(g.schemeKey, worker)
+	return nil
+}

@@ -1,0 +1,52 @@
+package generation
+
+import (
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+)
+
+// maxReplayWait ends the wait for records that a forced recovery has discarded.
+const maxReplayWait = 10 * time.Second
+
+// deferredFiles are segment files that are ahead of the catalog. After a crash, the store lacks the
+// records since its last flush. Attached at once, their documents would not count, and be indexed again.
+type deferredFiles struct {
+	// timestamp is that of the latest text in the files.
+	timestamp keyspace.Timestamp
+	// attach runs once. It attaches the files and starts the scan.
+	attach func()
+}
+
+// reopenFiles attaches the segments on disk, now or when the log's replay has reached them.
+func (g *Generation) reopenFiles(clock keyspace.Timestamp) {
+	files := g.openFiles()
+	latest := findLatestTimestamp(files)
+	if latest <= clock {
+		g.attachFiles(files)
+		return
+	}
+	deferred := &deferredFiles{timestamp: latest, attach: sync.OnceFunc(func() {
+		g.attachFiles(files)
+		g.deferred.Store(nil)
+		g.startScan()
+	})}
+	g.deferred.Store(deferred)
+	g.running.Go(func() {
+		if ctxtime.TrySleep(g.context, maxReplayWait) {
+			deferred.attach()
+		}
+	})
+}
+
+func findLatestTimestamp(files []openedFile) (latest keyspace.Timestamp) {
+	for _, opened := range files {
+		for _, entry := range opened.entries {
+			// attachSegment reports an unreadable table.
+			_ = entry.Segment.ReadTable(func() { latest = max(latest, getTextTimestamps(entry.Segment).last) })
+		}
+	}
+	return latest
+}

@@ -1,0 +1,140 @@
+package generation
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+const (
+	// Copying runs at the priority of requests. Small, spaced chunks keep it from holding the cores of
+	// both nodes for a whole file (journal/build-priority.md). A chunk and its framing fit 128 KiB.
+	chunkBytes    = 127 << 10
+	chunkInterval = 2 * time.Millisecond
+	// copyFileBytes is the size after which a copy of whole organizations starts another file.
+	copyFileBytes = 16 << 20
+	// A peer can learn of a claim before its holder does, but only by this many keepalive intervals.
+	maxQueuedIntervals = 4
+)
+
+// ClaimUnit gives a unit to the first node that asks, and again if its builder has failed.
+func (g *Generation) ClaimUnit(request *pb.ClaimUnitRequest) *pb.ClaimUnitResponse {
+	s, id := g.bulk, decodeUnitID(request.Unit)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if current := s.builders[id]; current == 0 || current == NodeID(request.FailedNodeId) {
+		s.builders[id] = NodeID(request.NodeId)
+	}
+	return &pb.ClaimUnitResponse{BuilderNodeId: uint64(s.builders[id])}
+}
+
+// SendSegments answers a CopySegments request. send must not retain its argument.
+func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, send func(*pb.SegmentChunk) error) error {
+	if request.Round != nil {
+		return g.sendRound(ctx, request.Round, send)
+	}
+	if request.Unit != nil {
+		entries, err := g.bulk.waitForUnit(ctx, decodeUnitID(request.Unit), send)
+		if err != nil {
+			return err
+		}
+		return sendFile(entries, spaceChunks(send))
+	}
+	var entries []segment.Entry
+	var size int
+	for _, name := range request.Orgs {
+		org := g.catalog.GetOrg(name)
+		if org == nil {
+			continue
+		}
+		for live := range g.GetIndex(org).GetSegments() {
+			entries = append(entries, segment.Entry{Org: name, Segment: live})
+			if size += live.GetSize(); size >= copyFileBytes {
+				if err := g.indexer.sendPacedFile(ctx, entries, send); err != nil {
+					return err
+				}
+				entries, size = nil, 0
+			}
+		}
+	}
+	return g.indexer.sendPacedFile(ctx, entries, send)
+}
+
+// sendPacedFile lets a copy that no build paces back off like one.
+func (x *Indexer) sendPacedFile(ctx context.Context, entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
+	return sendFile(entries, spaceChunks(func(chunk *pb.SegmentChunk) error {
+		x.Pacer.WaitForBytes(ctx, len(chunk.Data))
+		return send(chunk)
+	}))
+}
+
+// spaceChunks waits chunkInterval for each chunkBytes that it sends.
+func spaceChunks(send chunkWriter) chunkWriter {
+	unpacedBytes := 0
+	return func(chunk *pb.SegmentChunk) error {
+		if unpacedBytes += len(chunk.Data); unpacedBytes >= chunkBytes {
+			unpacedBytes -= chunkBytes
+			time.Sleep(chunkInterval)
+		}
+		return send(chunk)
+	}
+}
+
+// waitForUnit returns the segments of a unit that this replica builds, and sends keepalives until then.
+func (s *bulkScan) waitForUnit(ctx context.Context, id unitID, send func(*pb.SegmentChunk) error) ([]segment.Entry, error) {
+	ticker := time.NewTicker(keepaliveInterval)
+	defer ticker.Stop()
+	for queuedIntervals := 0; ; {
+		s.mutex.Lock()
+		awaited, state := s.units[id], unitDone
+		var entries []segment.Entry
+		if awaited != nil {
+			state, entries = awaited.state, awaited.entries
+		}
+		s.mutex.Unlock()
+		if state == unitQueued {
+			queuedIntervals++
+		}
+		if len(entries) > 0 {
+			return entries, nil
+		}
+		if state == unitDone || state == unitCopying || queuedIntervals > maxQueuedIntervals {
+			return nil, apierror.New(apierror.ReplicaNotReady, "this replica does not build the unit")
+		}
+		select {
+		case <-awaited.done:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-ticker.C:
+			if err := send(&pb.SegmentChunk{}); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+// chunkWriter sends what is written to it.
+type chunkWriter func(*pb.SegmentChunk) error
+
+func (send chunkWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, chunkBytes) {
+		if err := send(&pb.SegmentChunk{Data: chunk}); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func sendFile(entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := segment.WriteFile(chunkWriter(send), entries); err != nil {
+		return err
+	}
+	return send(&pb.SegmentChunk{EndsFile: true})
+}

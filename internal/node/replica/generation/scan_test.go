@@ -1,0 +1,173 @@
+package generation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// replicaSet connects fixtures that hold the same documents. Node N is replicas[N-1], and node 1 leads.
+type replicaSet struct {
+	replicas []*fixture
+	// copiedFileCount counts complete files, and damageChunk may alter or fail each chunk.
+	copiedFileCount atomic.Int64
+	damageChunk     func(*pb.SegmentChunk) error
+}
+
+// replicaPeers is one node's view of a replicaSet, and peerClient its connection to another.
+type (
+	replicaPeers struct {
+		set  *replicaSet
+		self NodeID
+	}
+	peerClient struct {
+		set    *replicaSet
+		target *fixture
+	}
+)
+
+func (p replicaPeers) GetNodes() (self, leader NodeID, voters []NodeID) {
+	for i := range p.set.replicas {
+		voters = append(voters, NodeID(i+1))
+	}
+	return p.self, 1, voters
+}
+
+func (p replicaPeers) DialNode(node NodeID, _ bool) (pb.SegmentsClient, error) {
+	return peerClient{p.set, p.set.replicas[node-1]}, nil
+}
+
+func (c peerClient) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest, _ ...grpc.CallOption) (*pb.ClaimUnitResponse, error) {
+	return c.target.generation.ClaimUnit(request), nil
+}
+
+// recordedStream replays chunks and then an error.
+type recordedStream struct {
+	grpc.ClientStream
+	chunks []*pb.SegmentChunk
+	err    error
+}
+
+func (s *recordedStream) RecvMsg(message any) error {
+	if len(s.chunks) == 0 {
+		return s.err
+	}
+	proto.Merge(message.(*pb.SegmentChunk), s.chunks[0])
+	s.chunks = s.chunks[1:]
+	return nil
+}
+
+func (c peerClient) CopySegments(ctx context.Context, request *pb.CopySegmentsRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[pb.SegmentChunk], error) {
+	stream := &recordedStream{}
+	// The whole stream is recorded first, so the receiver's watchdog must not end it.
+	stream.err = c.target.generation.SendSegments(context.WithoutCancel(ctx), request, func(chunk *pb.SegmentChunk) error {
+		chunk = chunk.CloneVT()
+		if chunk.EndsFile {
+			c.set.copiedFileCount.Add(1)
+		}
+		stream.chunks = append(stream.chunks, chunk)
+		return c.set.damageChunk(chunk)
+	})
+	if stream.err == nil {
+		stream.err = io.EOF
+	}
+	return &grpc.GenericClientStream[pb.CopySegmentsRequest, pb.SegmentChunk]{ClientStream: stream}, nil
+}
+
+// newReplicaSet returns replicas with a paused generation and about documentCount * 16 KiB of text.
+func newReplicaSet(t *testing.T, replicaCount, documentCount int) *replicaSet {
+	set := &replicaSet{damageChunk: func(*pb.SegmentChunk) error { return nil }}
+	for i := range replicaCount {
+		f := newFixture(t)
+		f.peers = replicaPeers{set, NodeID(i + 1)}
+		for document := range documentCount {
+			name := org
+			if document%4 == 0 {
+				name = fmt.Sprint("small", document%40)
+			}
+			f.applyOperation(storetest.NewPut(name, fmt.Sprint(document), 1, strings.Repeat(fmt.Sprintf("token w%08d ", document), 1024), nil))
+		}
+		f.reopenGeneration(true)
+		set.replicas = append(set.replicas, f)
+	}
+	return set
+}
+
+func buildOnReplicas(isReady bool, replicas ...*fixture) {
+	for _, f := range replicas {
+		settings := newSettings(false)
+		settings.Ready = isReady
+		f.generation.SetSettings(settings)
+	}
+	for _, f := range replicas {
+		f.waitUntilBuilt()
+		f.requireIndexEqualsStore()
+	}
+}
+
+func countBuiltUnits(f *fixture) (builtCount, unitCount int) {
+	s := f.generation.bulk
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, planned := range s.units {
+		builtCount += min(len(planned.entries), 1)
+	}
+	return builtCount, len(s.units)
+}
+
+func TestEachUnitIsBuiltOnceAndCopiedToTheOthers(t *testing.T) {
+	set := newReplicaSet(t, 3, 400)
+	for _, f := range set.replicas {
+		buildOnReplicas(false, f)
+	}
+	for i, f := range set.replicas {
+		builtCount, unitCount := countBuiltUnits(f)
+		if expected := unitCount * max(1-i, 0); unitCount < 4 || builtCount != expected || set.copiedFileCount.Load() != 2*int64(unitCount) {
+			t.Errorf("replica %d built %d of %d units, expected %d; %d files were copied", i, builtCount, unitCount, expected, set.copiedFileCount.Load())
+		}
+	}
+}
+
+func TestBuildCompletesWhenCopiesFailOrAreDamaged(t *testing.T) {
+	for name, damageChunk := range map[string]func(*pb.SegmentChunk) error{
+		"intact": func(*pb.SegmentChunk) error { return nil },
+		"broken": func(*pb.SegmentChunk) error { return errors.New("connection reset") },
+		"damaged": func(chunk *pb.SegmentChunk) error {
+			if len(chunk.Data) > 0 {
+				chunk.Data[len(chunk.Data)/2] ^= 1
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			set := newReplicaSet(t, 3, 200)
+			set.damageChunk = damageChunk
+			buildOnReplicas(false, set.replicas...)
+			for _, f := range set.replicas {
+				for live := range f.pinFreshView().Index.GetSegments() {
+					storetest.Check(t, live.Verify())
+				}
+			}
+		})
+	}
+}
+
+func TestNewReplicaCopiesAServingGeneration(t *testing.T) {
+	set := newReplicaSet(t, 2, minServingBulkBytes/(16<<10)+10)
+	buildOnReplicas(false, set.replicas[0])
+	set.replicas[0].generation.bulk.releaseUnits()
+	buildOnReplicas(true, set.replicas[1])
+	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); unitCount == 0 || builtCount != 0 || set.copiedFileCount.Load() == 0 {
+		t.Errorf("the new replica built %d of %d units and copied %d files, expected only copies", builtCount, unitCount, set.copiedFileCount.Load())
+	}
+}

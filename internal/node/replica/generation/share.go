@@ -1,0 +1,200 @@
+package generation
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// A bulk load is indexed once: the leader keeps the segments of its recent large rounds, and a
+// follower copies them. Like the bulk scan, this only saves work. The follower's catalog decides
+// which of the copied documents count, and its round indexes whatever is still missing.
+const (
+	// A task is bulk from minBulkTaskBytes in minBulkTaskDocuments, or from alwaysBulkDocuments.
+	// Below that, indexing costs no more than a request.
+	minBulkTaskBytes     = 64 << 10
+	minBulkTaskDocuments = 8
+	alwaysBulkDocuments  = 64
+	// minOfferDocuments is lower, because a follower's round can cover several of the leader's.
+	minOfferDocuments = 4
+
+	offerRetention = 5 * time.Second
+	maxOfferBytes  = 64 << 20
+	// The leader waits up to offerWait for its own round. A follower gives up after roundCopyTimeout.
+	offerWait         = time.Second
+	roundCopyTimeout  = 1500 * time.Millisecond
+	clockPollInterval = time.Millisecond
+)
+
+func (t task) isBulk() bool {
+	return t.textCount >= alwaysBulkDocuments || t.textCount >= minBulkTaskDocuments && t.bytes >= minBulkTaskBytes
+}
+
+// timestampRange is inclusive.
+type timestampRange struct{ first, last keyspace.Timestamp }
+
+var emptyTimestampRange = timestampRange{first: math.MaxUint64}
+
+func (r timestampRange) extend(timestamp keyspace.Timestamp) timestampRange {
+	return timestampRange{min(r.first, timestamp), max(r.last, timestamp)}
+}
+
+func getTextTimestamps(source *segment.Segment) timestampRange {
+	timestamps := emptyTimestampRange
+	for i := range source.GetDocumentCount() {
+		timestamps = timestamps.extend(keyspace.Timestamp(source.GetTextTimestamp(i)))
+	}
+	return timestamps
+}
+
+type offer struct {
+	ownedSegment
+	timestamps timestampRange
+	createdAt  time.Time
+}
+
+// offerQueue holds the offers of all generations of a node, oldest first.
+type offerQueue struct {
+	mutex  sync.Mutex
+	offers []offer
+	bytes  int
+}
+
+func (q *offerQueue) addOffer(added offer) {
+	q.mutex.Lock()
+	q.offers, q.bytes = append(q.offers, added), q.bytes+added.segment.GetSize()
+	q.mutex.Unlock()
+	q.dropOldOffers()
+}
+
+func (q *offerQueue) dropOldOffers() {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for len(q.offers) > 0 && (q.bytes > maxOfferBytes || time.Since(q.offers[0].createdAt) > offerRetention) {
+		q.bytes -= q.offers[0].segment.GetSize()
+		q.offers[0], q.offers = offer{}, q.offers[1:]
+	}
+}
+
+func (q *offerQueue) findOffers(t *tracker, timestamps timestampRange) (entries []segment.Entry) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, candidate := range q.offers {
+		if candidate.tracker == t && candidate.timestamps.first <= timestamps.last && candidate.timestamps.last >= timestamps.first {
+			entries = append(entries, segment.Entry{Org: t.org.Name, Segment: candidate.segment})
+		}
+	}
+	return entries
+}
+
+// offerSegment must precede the publication of built, which is what a waiting follower waits for.
+func (t *tracker) offerSegment(built *segment.Segment) {
+	if built.GetDocumentCount() < minOfferDocuments {
+		return
+	}
+	if self, leader, voters := t.generation.peers.GetNodes(); self == leader && len(voters) > 1 {
+		t.generation.indexer.offers.addOffer(offer{ownedSegment{t, built}, getTextTimestamps(built), time.Now()})
+	}
+}
+
+// waitForClock returns once the catalog has every text up to timestamp, or ctx ends. The replicas of
+// a partition are seldom more than one record apart.
+func (g *Generation) waitForClock(ctx context.Context, timestamp keyspace.Timestamp) {
+	for keyspace.Timestamp(g.clock.Load()) < timestamp && ctx.Err() == nil {
+		time.Sleep(clockPollInterval)
+	}
+}
+
+// sendRound sends the offered segments that have texts of the requested interval.
+func (g *Generation) sendRound(ctx context.Context, request *pb.RoundInterval, send func(*pb.SegmentChunk) error) error {
+	ctx, cancel := context.WithTimeout(ctx, offerWait)
+	defer cancel()
+	timestamps := timestampRange{keyspace.Timestamp(request.FirstTimestamp), keyspace.Timestamp(request.LastTimestamp)}
+	g.waitForClock(ctx, timestamps.last)
+	org := g.catalog.GetOrg(request.Org)
+	if org == nil {
+		return nil
+	}
+	g.WaitForWatermark(ctx, org, timestamps.last)
+	return sendFile(g.indexer.offers.findOffers(g.getTracker(org), timestamps), send)
+}
+
+// startCopy reports whether it has taken over tasks, to copy their documents from the leader first.
+func (r *round) startCopy(tasks []task) bool {
+	g := r.tracker.generation
+	if !tasks[0].isBulk() || r.tracker.isScanPending {
+		return false
+	}
+	self, leader, _ := g.peers.GetNodes()
+	if leader == 0 || leader == self {
+		return false
+	}
+	// The wait occupies no worker. An organization has one round, which bounds these goroutines.
+	g.running.Go(func() {
+		if err := r.copyFromLeader(leader, tasks); err != nil {
+			g.indexer.Logger.Debug("cannot copy a round", "directory", g.directory, "node", leader, "error", err)
+		}
+		g.submitJob(job{roundJob, func() { r.runTasks(tasks) }})
+	})
+	return true
+}
+
+// copyFromLeader adds the leader's segments to the index, and removes their documents from tasks.
+func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
+	t, g := r.tracker, r.tracker.generation
+	timestamps := emptyTimestampRange
+	for _, planned := range tasks {
+		for _, ordinal := range planned.ordinals {
+			if timestamp := r.view.GetDocument(ordinal).TextTimestamp; timestamp != 0 {
+				timestamps = timestamps.extend(timestamp)
+			}
+		}
+	}
+	ctx, cancel := context.WithTimeout(g.context, roundCopyTimeout)
+	defer cancel()
+	var data bytes.Buffer
+	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{Org: t.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last)}}
+	err := g.requestFiles(ctx, leader, request, func(copyFile func(io.Writer) error) error { return copyFile(&data) })
+	if err != nil || data.Len() == 0 {
+		return err
+	}
+	entries, err := segment.ParseFile(data.Bytes())
+	adopted := map[catalog.Ordinal]bool{}
+	for _, entry := range entries {
+		g.waitForClock(ctx, getTextTimestamps(entry.Segment).last)
+		r.adoptSegment(entry.Segment, adopted)
+	}
+	for i := range tasks {
+		planned := &tasks[i]
+		planned.ordinals = slices.DeleteFunc(planned.ordinals, func(ordinal catalog.Ordinal) bool {
+			if entry := r.view.GetDocument(ordinal).Entry; adopted[ordinal] && entry.TextTimestamp != 0 {
+				planned.textCount--
+				planned.bytes -= int(getCost(entry))
+			}
+			return adopted[ordinal]
+		})
+	}
+	return err
+}
+
+// adoptSegment adds the current, missing documents of copied to the index and to adopted. One that
+// is later than the round's view is pending in the subscription, so another round follows.
+func (r *round) adoptSegment(copied *segment.Segment, adopted map[catalog.Ordinal]bool) {
+	t := r.tracker
+	t.mutex.Lock()
+	t.addMissingLocked(copied, func(ordinal catalog.Ordinal, entry catalog.Entry) {
+		adopted[ordinal] = true
+		r.isPastView = r.isPastView || entry.TextTimestamp != r.view.GetDocument(ordinal).TextTimestamp
+	})
+	t.mutex.Unlock()
+	t.generation.addUnpersistedBytes(copied.GetSize())
+}

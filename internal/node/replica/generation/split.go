@@ -1,0 +1,105 @@
+package generation
+
+import (
+	"errors"
+	"io/fs"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// maxLinkAttempts bounds how often a split starts over because a file was rewritten meanwhile.
+const maxLinkAttempts = 3
+
+// Fork opens the generation for a new partition whose catalog, documents, is a copy of a part of
+// g's. No text is analyzed again: it shares g's heap segments and hard links to g's files, in which
+// the other documents are dead. Neither catalog may change during the call.
+//
+// The child is usable once attach has returned. Only documents must not change until then.
+func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp) (child *Generation, attach func(), err error) {
+	child, err = g.indexer.newGeneration(partition, peers, documents, clock, g.GetSettings())
+	if err != nil {
+		return nil, nil, err
+	}
+	heapSegments, err := g.linkFiles(child)
+	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
+		heapSegments, err = g.linkFiles(child)
+	}
+	if err != nil {
+		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again", "directory", child.directory, "error", err)
+	}
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	isServing := g.scan.isStarted && g.scan.pendingCount == 0 && g.GetSettings().Ready
+	return child, func() { child.attachInherited(heapSegments, isServing) }, nil
+}
+
+// attachInherited attaches a fork's segments and starts indexing.
+func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool) {
+	heapBytes := 0
+	for _, owned := range heapSegments {
+		g.scan.done.Add(owned.tracker.attachSegment(owned.segment, nil))
+		heapBytes += owned.segment.GetSize()
+	}
+	g.attachFiles(g.openFiles())
+	g.addUnpersistedBytes(heapBytes)
+	if isServing {
+		// Only the parent's backlog is missing, and queries are waiting: the first rounds do not queue.
+		g.mutex.Lock()
+		g.scan.isStarted = true
+		g.mutex.Unlock()
+		for _, t := range g.getTrackers() {
+			t.startRound()
+		}
+	}
+	g.startIndexing()
+	g.startPersistIfDue()
+}
+
+// linkFiles links the files that hold segments of the child's organizations into its directory, and
+// returns their heap segments with the child's trackers. It fails with fs.ErrNotExist if g deletes a
+// file first, by when g has published the segments that replace it.
+func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, err error) {
+	files := map[*segment.File]bool{}
+	for _, t := range child.getTrackers() {
+		for live := range g.getTracker(g.catalog.GetOrg(t.org.Name)).published.Load().index.GetSegments() {
+			if file := live.GetFile(); file != nil {
+				files[file] = true
+			} else {
+				heapSegments = append(heapSegments, ownedSegment{t, live})
+			}
+		}
+	}
+	if len(files) == 0 {
+		return heapSegments, nil
+	}
+	filesystem := g.indexer.FS
+	err = errors.Join(filesystem.RemoveAll(child.directory), filesystem.MkdirAll(child.directory, 0o700))
+	for file := range files {
+		err = errors.Join(err, filesystem.Link(file.GetPath(), filesystem.PathJoin(child.directory, filesystem.PathBase(file.GetPath()))))
+	}
+	// A lost link costs only indexing, so the split does not wait for this.
+	child.running.Go(func() {
+		for _, path := range []string{child.directory, g.indexer.getPartitionDirectory(child.partition), g.indexer.Directory} {
+			_ = statefile.SyncDirectory(filesystem, path)
+		}
+	})
+	return heapSegments, err
+}
+
+// NotifySplit is NotifyChanges for the organizations that catalog.RemoveSuffix changed.
+func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) {
+	g.NotifyChanges(orgs, clock)
+	g.mutex.Lock()
+	for _, org := range orgs {
+		// The last round of an organization that has left needs no entry here, once the scan has seen it.
+		if g.scan.isStarted && g.catalog.GetOrg(org.Name) == nil {
+			delete(g.trackers, org)
+		}
+	}
+	g.mutex.Unlock()
+	// The next pass releases the files that only those organizations used.
+	g.addUnpersistedBytes(1)
+}

@@ -1,0 +1,113 @@
+package generation
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// ErrCatchingUp means that an organization's index is too far behind on this replica to answer.
+var ErrCatchingUp = errors.New("the generation is catching up on this replica")
+
+// View is one consistent state of an organization's catalog and index.
+type View struct {
+	Catalog *catalog.View
+	Index   *search.View
+	// IsStale means that Index may lack documents of Catalog, or hold superseded ones.
+	IsStale bool
+}
+
+var emptyIndex = search.NewIndex().GetView()
+
+// PinView returns a view whose catalog is the current one or a later one. It waits up to maxWait
+// for the index to hold exactly that catalog's documents, and otherwise returns a stale view.
+func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.Duration) (View, error) {
+	org := g.catalog.GetOrg(orgName)
+	if org == nil {
+		return View{Catalog: catalog.GetEmptyView(), Index: emptyIndex}, nil
+	}
+	t, current := g.getTracker(org), org.GetView()
+	t.startMergesForQueries()
+	var timeout <-chan time.Time
+	for isExpired := false; ; {
+		published := t.published.Load()
+		switch exact := published.exactView; {
+		case exact != nil && exact.Revision >= current.Revision:
+			return View{Catalog: exact, Index: published.index}, nil
+		case exact != nil && exact.TextRevision == current.TextRevision, published.isComplete && fault.IsPlanted(fault.HideStaleness):
+			return View{Catalog: current, Index: published.index}, nil
+		case isExpired:
+			return t.pinStaleView()
+		case timeout == nil:
+			timeout = time.After(maxWait)
+		}
+		select {
+		case <-published.replaced:
+		case <-timeout:
+			isExpired = true
+		case <-ctx.Done():
+			return View{}, ctx.Err()
+		}
+	}
+}
+
+// PinViewFrom is PinView for a caller that accepts any catalog from minRevision on, unless that is 0.
+// It need not wait for the indexing of later changes.
+func (g *Generation) PinViewFrom(ctx context.Context, orgName string, minRevision keyspace.Timestamp, maxWait time.Duration) (View, error) {
+	if org := g.catalog.GetOrg(orgName); org != nil && minRevision != 0 {
+		if published := g.getTracker(org).published.Load(); published.exactView != nil && published.exactView.Revision >= minRevision {
+			return View{Catalog: published.exactView, Index: published.index}, nil
+		}
+	}
+	return g.PinView(ctx, orgName, maxWait)
+}
+
+func (t *tracker) pinStaleView() (View, error) {
+	t.mutex.Lock()
+	index, backlog := t.published.Load().index, t.subscription.GetBacklog()
+	t.mutex.Unlock()
+	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(t.generation.GetSettings().RequiredTimestamp))) {
+		return View{}, ErrCatchingUp
+	}
+	return View{Catalog: t.org.GetView(), Index: index, IsStale: true}, nil
+}
+
+// GetIndex returns an organization's index as it is now.
+func (g *Generation) GetIndex(org *catalog.Org) *search.View {
+	return g.getTracker(org).published.Load().index
+}
+
+// WaitForWatermark returns when an organization's changes up to timestamp are indexed, at once if
+// the organization is still being scanned, or when ctx ends.
+func (g *Generation) WaitForWatermark(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
+	t := g.getTracker(org)
+	for published := t.published.Load(); published.isComplete && !t.subscription.GetBacklog().IsAfter(timestamp); published = t.published.Load() {
+		select {
+		case <-published.replaced:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// ReportIndexError takes an error from reading an organization's index. A corrupt segment is
+// discarded and its documents are indexed again.
+func (g *Generation) ReportIndexError(org *catalog.Org, err error) {
+	g.getTracker(org).handleIndexError(err)
+}
+
+// ReindexDocuments discards the index entries of ordinals and indexes them again from the store.
+func (g *Generation) ReindexDocuments(org *catalog.Org, ordinals []search.Ordinal) {
+	t := g.getTracker(org)
+	t.repairIndex(func() []search.Ordinal {
+		for _, ordinal := range ordinals {
+			t.index.Remove(ordinal)
+		}
+		return ordinals
+	})
+}

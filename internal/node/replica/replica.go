@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+)
+
+// replica is the state machine of one partition.
+type replica struct {
+	service *Service
+	id      keyspace.PartitionID
+
+	// applyMutex is held while a record is applied or the state is replaced. A reader that holds it
+	// sees the store and the catalog at the same record. Searches do not take it.
+	applyMutex sync.RWMutex
+	stored     *pb.StoredPartition
+	// state is nil until the partition is initialized, and while it is being replaced.
+	state       atomic.Pointer[state]
+	checkpoints checkpointSet
+	// drops counts the dropped generations that are still being closed and deleted.
+	drops sync.WaitGroup
+	splitState
+}
+
+// state is replaced after each record, once the catalog and the generations have been told of it.
+type state struct {
+	// appliedIndex is a log index up to which the state reflects every record.
+	appliedIndex  uint64
+	keys          keyspace.Range
+	clock         keyspace.Timestamp
+	configuration *pb.Configuration
+	catalog       *catalog.Catalog
+	// catalogNumber is unique to catalog within the process.
+	catalogNumber uint64
+	// splits lists the partition's splits. splitTime is when this process applied the last split from or of it.
+	splits      []*pb.Split
+	splitTime   time.Time
+	generations map[generation.ID]*generation.Generation
+}
+
+var lastCatalogNumber atomic.Uint64
+
+func (r *replica) getState() (*state, error) {
+	if current := r.state.Load(); current != nil {
+		return current, nil
+	}
+	return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is not loaded on this node", r.id)
+}
+
+// hasApplied is false for the index 0, which stands for none.
+func (r *replica) hasApplied(index uint64) bool {
+	current := r.state.Load()
+	return index != 0 && current != nil && current.appliedIndex >= index
+}
+
+// checkKey returns WrongRange unless the partition holds key.
+func (s *state) checkKey(key keyspace.Key) error {
+	if !s.keys.Contains(key) {
+		return apierror.New(apierror.WrongRange, "key %s is outside the partition's range %s", key, s.keys)
+	}
+	return nil
+}
+
+// loadState builds the catalog and the generations from the store.
+func (r *replica) loadState() error {
+	stored, configuration, err := r.service.store.GetPartition(r.id)
+	if err != nil {
+		return fmt.Errorf("load partition %d: %w", r.id, err)
+	}
+	r.stored, r.reportedSplitCount = stored, 0
+	r.startedSplitCount.Store(int64(len(stored.Splits)))
+	if configuration == nil {
+		return nil
+	}
+	loaded := &state{appliedIndex: stored.AppliedIndex, keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
+	if loaded.catalog, err = catalog.Load(r.service.store.Reader, stored); err != nil {
+		return fmt.Errorf("load partition %d: %w", r.id, err)
+	}
+	if err := r.configureGenerations(loaded, configuration); err != nil {
+		return err
+	}
+	r.state.Store(loaded)
+	return nil
+}
+
+// unloadState stops all indexing. Requests that hold the old state finish on it.
+func (r *replica) unloadState() {
+	if previous := r.state.Swap(nil); previous != nil {
+		for _, g := range previous.generations {
+			g.Close()
+		}
+	}
+	r.drops.Wait()
+	r.checkpoints.discardAll()
+}
+
+// reloadState rebuilds a catalog that differs from the store.
+func (r *replica) reloadState(damaged *catalog.Catalog) error {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	if current := r.state.Load(); current == nil || current.catalog != damaged {
+		return nil
+	}
+	r.unloadState()
+	return r.loadState()
+}
+
+// configureGenerations opens, updates and drops the generations of next to match configuration.
+func (r *replica) configureGenerations(next *state, configuration *pb.Configuration) (err error) {
+	previous := next.generations
+	next.configuration, next.generations = configuration, map[generation.ID]*generation.Generation{}
+	for _, description := range configuration.Generations {
+		id := generation.ID(description.Id)
+		settings := generation.Settings{Generation: description, IsActive: description.Id == configuration.Route.GetActiveGenerationId()}
+		g := previous[id]
+		if g != nil {
+			g.SetSettings(settings)
+		} else if g, err = r.service.indexer.Open(r.id, r, next.catalog, next.clock, settings); err != nil {
+			return fmt.Errorf("partition %d: %w", r.id, err)
+		}
+		next.generations[id] = g
+	}
+	var dropped []*generation.Generation
+	for id, g := range previous {
+		if next.generations[id] == nil {
+			dropped = append(dropped, g)
+		}
+	}
+	// At load, files can remain from a drop that a crash interrupted.
+	if len(dropped) > 0 || previous == nil {
+		r.drops.Go(func() { r.deleteGenerations(dropped, configuration) })
+	}
+	return nil
+}
+
+func (r *replica) deleteGenerations(dropped []*generation.Generation, configuration *pb.Configuration) {
+	for _, g := range dropped {
+		g.Close()
+	}
+	if err := r.deleteFiles(dropped, func(id generation.ID) bool { return isDropped(configuration, id) }); err != nil {
+		r.service.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
+	}
+}
+
+// deleteFiles deletes the generations that isDeleted selects, and unmaps closed, which frees their disk blocks.
+func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(generation.ID) bool) error {
+	err := r.service.indexer.DeleteFiles(r.id, isDeleted)
+	for _, g := range closed {
+		err = errors.Join(err, g.ReleaseFiles())
+	}
+	return err
+}
+
+func isDropped(configuration *pb.Configuration, id generation.ID) bool {
+	return uint64(id) <= configuration.LastGenerationId &&
+		!slices.ContainsFunc(configuration.Generations, func(g *pb.Generation) bool { return g.Id == uint64(id) })
+}
+
+// GetAppliedIndex implements changelog.StateMachine.
+func (r *replica) GetAppliedIndex() uint64 { return r.stored.AppliedIndex }
+
+// Sync implements changelog.StateMachine.
+func (r *replica) Sync() error { return r.service.store.Sync() }
+
+// CreateSnapshot implements changelog.StateMachine.
+func (r *replica) CreateSnapshot() (changelog.Snapshot, error) {
+	return r.service.store.NewSnapshot(r.id), nil
+}
+
+// Restore implements changelog.StateMachine. Segment files are kept: those of their documents that
+// are still current need no indexing.
+func (r *replica) Restore(index uint64, input io.Reader) error {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	r.unloadState()
+	if err := r.service.store.RestorePartition(r.id, index, input); err != nil {
+		return fmt.Errorf("restore partition %d at index %d: %w", r.id, index, err)
+	}
+	defer r.publishRange()
+	return r.loadState()
+}
+
+// Destroy implements changelog.StateMachine.
+func (r *replica) Destroy() error {
+	defer r.service.removeReplica(r.id)
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	var generations []*generation.Generation
+	if current := r.state.Load(); current != nil {
+		generations = slices.Collect(maps.Values(current.generations))
+	}
+	r.unloadState()
+	if err := r.deleteFiles(generations, func(generation.ID) bool { return true }); err != nil {
+		return err
+	}
+	return r.service.store.DeletePartition(r.id)
+}

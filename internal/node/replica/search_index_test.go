@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// A search pins its view after it has read the state, so records can be applied in between. A replica
+// that has only the earlier index would score the new memberships against the old ACLs.
+func TestAppliedIndexOfAnswerCoversItsPrincipals(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	// A read with a MinAppliedIndex does not use the group.
+	n.config.GetGroup = func(changelog.GroupID) *changelog.Group { return &changelog.Group{} }
+	home := n.loadParent(1)
+	read := &pb.PartitionRead{PartitionId: uint32(home.id), MinAppliedIndex: 1}
+	request := &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", StatisticsOnly: true}
+	earlier := home.state.Load()
+	n.applyRecord(home, &pb.Record{Operations: []*pb.Operation{storetest.NewMembership(splitOrg, "staff", "user:u", 1, true)}})
+	later := home.state.Load()
+
+	for current, expectedIndex := range map[*state]uint64{earlier: 0, later: later.appliedIndex} {
+		home.state.Store(current)
+		answer, err := n.searchPartition(t.Context(), read, request)
+		if storetest.Check(t, err); len(answer.Response.Principals.Names) != 3 || answer.AppliedIndex != expectedIndex {
+			t.Errorf("answer from index %d = %v, expected the group staff and index %d", current.appliedIndex, answer, expectedIndex)
+		}
+	}
+}

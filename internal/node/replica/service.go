@@ -1,0 +1,234 @@
+// Package replica is a node's data plane: it applies each partition's log to the store, the catalog
+// and the generations, and serves writes, reads, searches and the gate's checks.
+package replica
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
+	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/paging"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// supersededTextRetention is how long a view can still read a text that has been replaced. A query
+// that takes longer fails and is retried.
+const supersededTextRetention = 10 * time.Second
+
+// Config configures a Service.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	NodeID    changelog.NodeID
+	// DialNode returns a connection to another node without blocking.
+	DialNode func(changelog.NodeID, transport.Traffic) (grpc.ClientConnInterface, error)
+	// GetGroup returns nil while the change log has no such group.
+	GetGroup func(changelog.GroupID) *changelog.Group
+	// OnFatalError reports a failure after which the node must stop. It must not block.
+	OnFatalError func(error)
+	Logger       *slog.Logger
+	// ResultCacheBytes bounds the cache of search responses. 0 disables it.
+	ResultCacheBytes uint64
+}
+
+// Service holds the partition replicas of one node and implements pb.DataServer and pb.SegmentsServer.
+type Service struct {
+	pb.UnimplementedDataServer
+	pb.UnimplementedSegmentsServer
+	config     Config
+	store      *store.Store
+	indexer    *generation.Indexer
+	cache      *resultCache // nil if disabled
+	limiter    *requestLimiter
+	searchLoad searchLoad
+	paging     paging.Monitor
+
+	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
+	rangeMutex sync.Mutex
+	// mutex guards replicas and isClosed.
+	mutex    sync.RWMutex
+	replicas map[keyspace.PartitionID]*replica
+	isClosed bool
+	// storeUsers counts the requests and goroutines that Close must wait for.
+	storeUsers sync.WaitGroup
+	stop       chan struct{}
+}
+
+// IsCorruption reports whether err means that the node's stored data is damaged.
+func IsCorruption(err error) bool { return store.IsCorruption(err) }
+
+// Open opens the store and starts the indexer.
+func Open(config Config) (*Service, error) {
+	documents, err := store.Open(store.Config{
+		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "store"), Logger: config.Logger, OnCorruption: config.OnFatalError,
+	})
+	if err != nil {
+		return nil, err
+	}
+	indexer, err := generation.StartIndexer(generation.IndexerConfig{
+		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "segments"), Store: documents.Reader,
+		Pacer: pacer.New(), Logger: config.Logger, OnFatalError: config.OnFatalError,
+	})
+	if err != nil {
+		return nil, errors.Join(err, documents.Close())
+	}
+	s := &Service{
+		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newRequestLimiter(int64(max(2, runtime.GOMAXPROCS(0)))),
+		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
+	}
+	s.storeUsers.Go(s.runSweeper)
+	s.storeUsers.Go(func() { s.paging.Run(s.stop) })
+	return s, nil
+}
+
+// IsPaging reports whether searches have recently read their indexes from the disk.
+func (s *Service) IsPaging() bool { return s.paging.IsPaging() }
+
+func (s *Service) runSweeper() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-s.stop:
+			return
+		case now := <-ticker.C:
+			if err := s.sweepTexts(now.Add(-supersededTextRetention)); err != nil {
+				s.config.OnFatalError(err)
+			}
+			s.limitCachedTexts()
+		}
+	}
+}
+
+// sweepTexts deletes the texts that were superseded before cutoff. Apply supersedes a text in the store
+// before it does so in the catalog, and to an indexer, a missing text that the catalog lists is
+// corruption. So the sweep waits for the records that are being applied.
+func (s *Service) sweepTexts(cutoff time.Time) error {
+	for _, r := range s.getReplicas() {
+		// A replica without a state has no catalog, and its restore can take minutes.
+		if r.state.Load() != nil {
+			r.waitForApply()
+		}
+	}
+	return s.store.SweepTexts(cutoff)
+}
+
+// OpenStateMachine loads the replica of a partition.
+func (s *Service) OpenStateMachine(group changelog.GroupID) (changelog.StateMachine, error) {
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	r := s.getReplica(keyspace.PartitionID(group))
+	if r == nil {
+		r = &replica{service: s, id: keyspace.PartitionID(group)}
+		if err := r.loadState(); err != nil {
+			return nil, err
+		}
+		s.addReplica(r)
+	}
+	r.isOpen = true
+	return r, nil
+}
+
+// Close waits for running requests and closes the store. The change log must be closed first.
+func (s *Service) Close() error {
+	s.mutex.Lock()
+	s.isClosed = true
+	s.mutex.Unlock()
+	close(s.stop)
+	s.storeUsers.Wait()
+	for _, r := range s.getReplicas() {
+		r.applyMutex.Lock()
+		r.unloadState()
+		r.applyMutex.Unlock()
+	}
+	s.indexer.Close()
+	return s.store.Close()
+}
+
+func (s *Service) getReplicas() []*replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return slices.Collect(maps.Values(s.replicas))
+}
+
+// serveRequest runs handle on the replica of a partition, while the store stays open.
+func serveRequest[Response any](s *Service, partition uint32, handle func(*replica, *changelog.Group) (*Response, error)) (*Response, error) {
+	group := s.config.GetGroup(changelog.GroupID(partition))
+	s.mutex.RLock()
+	r := s.replicas[keyspace.PartitionID(partition)]
+	if r == nil || group == nil || s.isClosed {
+		s.mutex.RUnlock()
+		return nil, apierror.New(apierror.ReplicaNotReady, "the node has no replica of partition %d", partition)
+	}
+	s.storeUsers.Add(1)
+	s.mutex.RUnlock()
+	defer s.storeUsers.Done()
+	response, err := handle(r, group)
+	if err == nil {
+		return response, nil
+	}
+	if IsCorruption(err) {
+		s.config.OnFatalError(err)
+	}
+	return nil, apierror.Convert(err)
+}
+
+// serveRead runs handle after the read barrier: state reflects every write that was acknowledged
+// before the request arrived.
+func serveRead[Response any](ctx context.Context, s *Service, partition uint32, handle func(*replica, *state) (*Response, error)) (*Response, error) {
+	return serveReadFrom(ctx, s, partition, 0, handle)
+}
+
+// serveReadFrom skips the barrier if minAppliedIndex is not 0 and the replica has applied it. The
+// caller has that index from a read behind the barrier, on any replica of the partition.
+func serveReadFrom[Response any](ctx context.Context, s *Service, partition uint32, minAppliedIndex uint64, handle func(*replica, *state) (*Response, error)) (*Response, error) {
+	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
+		if !r.hasApplied(minAppliedIndex) && !fault.IsPlanted(fault.SkipReadBarrier) {
+			start := time.Now()
+			if err := group.WaitForReadBarrier(ctx); err != nil {
+				return nil, err
+			}
+			s.limiter.window.RecordWait(time.Since(start))
+		}
+		return readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
+	})
+}
+
+// GetStatus implements pb.DataServer.
+func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatusResponse, error) {
+	usage, err := diskspace.Measure(s.config.FS, s.config.Directory)
+	if err != nil {
+		return nil, apierror.Convert(err)
+	}
+	response := &pb.GetStatusResponse{DiskBuildBytes: usage.GetBuildBytes()}
+	for _, r := range s.getReplicas() {
+		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load()}
+		response.Replicas = append(response.Replicas, status)
+		if current := r.state.Load(); current != nil {
+			size := current.catalog.GetSize()
+			status.Range, status.Clock, status.ConfigurationRevision = current.keys.Encode(), uint64(current.clock), current.configuration.Revision
+			status.DocumentCount, status.TextBytes = uint64(size.DocumentCount), uint64(size.TextBytes)
+			for _, g := range current.generations {
+				status.Generations = append(status.Generations, g.GetStatus())
+			}
+		}
+	}
+	return response, nil
+}

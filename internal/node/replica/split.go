@@ -1,0 +1,306 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// splitFreshnessWait is how long after a split queries wait for the indexes instead of answering stale.
+const splitFreshnessWait = time.Second
+
+// splitState is the part of a replica that concerns splits.
+//
+// All replicas of a node share the store, so no two of them may own the same key. A replica owns its
+// stored range until a smaller one, or its destruction, is durable.
+type splitState struct {
+	// The service's rangeMutex guards the next three fields.
+	// ownedRange is the stored range. A replica without one has a reservedRange while it gets a snapshot.
+	ownedRange, reservedRange *pb.KeyRange
+	// isOpen is false for a child that the change log has not asked for yet.
+	isOpen bool
+
+	// startedSplitCount rises before a split changes the catalog.
+	startedSplitCount atomic.Int64
+	// reportedSplitCount is the number of splits that TakeForks has returned. applyMutex guards it.
+	reportedSplitCount int
+	load               loadSampler
+}
+
+var _ changelog.ForkingStateMachine = (*replica)(nil)
+
+// SplitPartition implements pb.DataServer.
+func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartitionRequest) (*pb.SplitList, error) {
+	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.SplitList, error) {
+		// The barrier keeps a replica that is behind from judging the range.
+		if err := group.WaitForReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+		current, err := r.getState()
+		if err != nil {
+			return nil, err
+		}
+		if current.keys != keyspace.DecodeRange(request.ExpectedRange) {
+			return &pb.SplitList{Splits: current.splits}, nil
+		}
+		childRange, isFound := current.keys, true
+		switch {
+		case request.FirstKey != nil:
+			childRange.First = keyspace.DecodeKey(request.FirstKey)
+		case request.ByLoad:
+			childRange.First, isFound = chooseFirstKey(r.load.getSamples(current.keys))
+		default:
+			childRange.First, isFound = chooseFirstKey(sampleSize(current))
+		}
+		if _, isSuffix := current.keys.CutSuffix(childRange); !isFound || !isSuffix {
+			return nil, apierror.New(apierror.InvalidRequest, "no key divides partition %d", r.id)
+		}
+		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Voters: group.GetForkVoters()}
+		if err := group.CheckForkVoters(split.Voters); err != nil {
+			return nil, err
+		}
+		result, err := proposeRecord(ctx, group, &pb.Record{Split: split}, changelog.ClassUrgent)
+		if err != nil {
+			return nil, err
+		}
+		return &pb.SplitList{Splits: result.state.splits}, nil
+	})
+}
+
+// ListSplits implements pb.DataServer.
+func (s *Service) ListSplits(ctx context.Context, request *pb.ListSplitsRequest) (*pb.SplitList, error) {
+	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.SplitList, error) {
+		return &pb.SplitList{Splits: current.splits}, nil
+	})
+}
+
+// applySplit moves the end of the range to a child replica, and makes that durable. A repeated or
+// outdated record changes nothing.
+func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Split) (*applyResult, error) {
+	remainder, isSuffix := previous.keys.CutSuffix(keyspace.DecodeRange(split.ChildRange))
+	if !isSuffix {
+		return &applyResult{state: previous}, batch.Commit(r.stored)
+	}
+	start := time.Now()
+	split.Index, split.Clock = r.stored.AppliedIndex, uint64(previous.clock+1)
+	r.startedSplitCount.Add(1)
+	removeSuffix := sync.OnceValue(func() []*catalog.Org {
+		return previous.catalog.RemoveSuffix(keyspace.DecodeKey(split.ChildRange.First), keyspace.Timestamp(split.Clock))
+	})
+	child, err := r.commitSplit(batch, previous, split, removeSuffix)
+	if err != nil {
+		return nil, err
+	}
+	var tasks errgroup.Group
+	tasks.Go(r.service.store.Sync)
+	var forked *state
+	if child != nil {
+		defer child.applyMutex.Unlock()
+		forked, err = child.forkState(previous, &tasks)
+	}
+
+	next := *previous
+	next.appliedIndex, next.keys, next.clock, next.splits = split.Index, remainder, keyspace.Timestamp(split.Clock), r.stored.Splits
+	// Cached replies state the old range.
+	next.catalogNumber = lastCatalogNumber.Add(1)
+	changed := removeSuffix()
+	for _, g := range next.generations {
+		g.NotifySplit(changed, next.clock)
+	}
+	r.checkpoints.discardAll()
+	err = errors.Join(err, tasks.Wait())
+	next.splitTime = time.Now()
+	r.state.Store(&next)
+	if forked != nil {
+		forked.splitTime = next.splitTime
+		child.state.Store(forked)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.publishRange()
+	r.service.config.Logger.Info("applied a split", "partition", r.id, "child", split.ChildId,
+		"kept_documents", next.catalog.GetSize().DocumentCount, "duration", time.Since(start))
+	return &applyResult{state: &next}, nil
+}
+
+// commitSplit changes the store, and returns the child with its applyMutex held. It returns nil if
+// the child's leader has already created an empty replica here, which waits for a snapshot.
+func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Split, removeSuffix func() []*catalog.Org) (*replica, error) {
+	s, id := r.service, keyspace.PartitionID(split.ChildId)
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	keepsChild := s.getReplica(id) == nil
+	if !keepsChild {
+		// The commit deletes the texts at once. To an indexer, a missing text that the catalog lists is corruption.
+		removeSuffix()
+	}
+	stored, err := batch.CommitSplit(r.stored, previous.configuration, split, keepsChild)
+	if err != nil || !keepsChild {
+		return nil, err
+	}
+	child := &replica{service: s, id: id, stored: stored}
+	child.applyMutex.Lock()
+	s.addReplica(child)
+	return child, nil
+}
+
+// forkState builds a child's state from its parent's memory. It is complete when tasks have ended,
+// and the parent may change before that.
+func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error) {
+	// Links can remain from an attempt that a crash interrupted.
+	if err := r.service.indexer.DeleteFiles(r.id, func(generation.ID) bool { return true }); err != nil {
+		return nil, err
+	}
+	keys := keyspace.DecodeRange(r.stored.Range)
+	forked := &state{
+		appliedIndex: r.stored.AppliedIndex, keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
+		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
+		generations: map[generation.ID]*generation.Generation{},
+	}
+	for id, g := range parent.generations {
+		child, attach, err := g.Fork(r.id, r, forked.catalog, forked.clock)
+		if err != nil {
+			return forked, err
+		}
+		forked.generations[id] = child
+		tasks.Go(func() error {
+			attach()
+			return nil
+		})
+	}
+	return forked, nil
+}
+
+// hasSplitSince reports whether the catalog may lack a part of the range of an earlier state.
+func (r *replica) hasSplitSince(earlier *state) bool {
+	return r.startedSplitCount.Load() != int64(len(earlier.splits))
+}
+
+// readWithinRange runs read on the current state, and again if a split overlapped it. So the range
+// that a reply states is the range of the data that it was computed from.
+func readWithinRange[Response any](r *replica, read func(*state) (*Response, error)) (*Response, error) {
+	for current, err := r.getState(); ; {
+		if err != nil {
+			return nil, err
+		}
+		if response, err := read(current); !r.hasSplitSince(current) {
+			return response, err
+		}
+		r.applyMutex.RLock()
+		current, err = r.getState()
+		r.applyMutex.RUnlock()
+		if err == nil && r.hasSplitSince(current) {
+			err = apierror.New(apierror.ReplicaNotReady, "partition %d is splitting on this node", r.id)
+		}
+	}
+}
+
+// TakeForks implements changelog.ForkingStateMachine.
+func (r *replica) TakeForks() (forks []changelog.Fork, err error) {
+	r.applyMutex.Lock()
+	defer r.applyMutex.Unlock()
+	for _, split := range r.stored.Splits[r.reportedSplitCount:] {
+		hasState, err := r.service.hasUnopenedState(keyspace.PartitionID(split.ChildId))
+		if err != nil {
+			return nil, err
+		}
+		forks = append(forks, changelog.Fork{ID: changelog.GroupID(split.ChildId), Index: split.Index, Voters: split.Voters, HasState: hasState})
+	}
+	r.reportedSplitCount = len(r.stored.Splits)
+	return forks, nil
+}
+
+func (s *Service) hasUnopenedState(id keyspace.PartitionID) (bool, error) {
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	if r := s.getReplica(id); r != nil {
+		return !r.isOpen, nil
+	}
+	_, configuration, err := s.store.GetPartition(id)
+	return configuration != nil, err
+}
+
+// ReserveSnapshot implements changelog.ForkingStateMachine.
+func (r *replica) ReserveSnapshot(input io.Reader) error {
+	header, err := store.ReadSnapshotHeader(input)
+	if err != nil {
+		return err
+	}
+	s, incoming := r.service, header.Partition
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	// Ranges only shrink, and Raft accepts only a snapshot that is later than the replica's state.
+	if r.ownedRange != nil || incoming.Range == nil {
+		return nil
+	}
+	overlaps := func(keys *pb.KeyRange) bool {
+		return keys != nil && keyspace.DecodeRange(keys).Overlaps(keyspace.DecodeRange(incoming.Range))
+	}
+	for _, other := range s.getReplicas() {
+		// An ancestor without a range may still get its first one from its log.
+		isAncestor := slices.ContainsFunc(incoming.Ancestors, func(ancestor *pb.Ancestor) bool { return ancestor.PartitionId == uint32(other.id) })
+		if other != r && (overlaps(other.ownedRange) || overlaps(other.reservedRange) || isAncestor && other.ownedRange == nil) {
+			return apierror.New(apierror.ReplicaNotReady, "partition %d on this node still covers the range of partition %d", other.id, r.id)
+		}
+	}
+	r.reservedRange = incoming.Range
+	return nil
+}
+
+// checkInitialRange returns ErrCorrupt if another replica owns a part of keys. The log has then lost
+// the record of this replica's removal, and replaying it would overwrite the data of its descendant.
+func (r *replica) checkInitialRange(keys keyspace.Range) error {
+	r.service.rangeMutex.Lock()
+	defer r.service.rangeMutex.Unlock()
+	for _, other := range r.service.getReplicas() {
+		if other != r && other.ownedRange != nil && keyspace.DecodeRange(other.ownedRange).Overlaps(keys) {
+			return fmt.Errorf("%w: partition %d owns a part of the initial range of partition %d", store.ErrCorrupt, other.id, r.id)
+		}
+	}
+	return nil
+}
+
+// publishRange makes the replica the owner of its stored range, and of no other. It requires applyMutex.
+func (r *replica) publishRange() {
+	r.service.rangeMutex.Lock()
+	defer r.service.rangeMutex.Unlock()
+	r.ownedRange, r.reservedRange = r.stored.Range, nil
+}
+
+func (s *Service) getReplica(id keyspace.PartitionID) *replica {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.replicas[id]
+}
+
+// addReplica requires rangeMutex.
+func (s *Service) addReplica(added *replica) {
+	added.ownedRange = added.stored.Range
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.replicas[added.id] = added
+}
+
+func (s *Service) removeReplica(id keyspace.PartitionID) {
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.replicas, id)
+}

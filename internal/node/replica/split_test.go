@@ -1,0 +1,248 @@
+package replica
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+const (
+	splitOrg                                      = "acme"
+	splitParentID, splitChildID changelog.GroupID = 1, 2
+)
+
+var childKeys = keyspace.Range{First: keyspace.Key{OrgHash: keyspace.HashName(splitOrg), DocumentHash: 1 << 63}, Last: keyspace.FullRange.Last}
+
+// splitNode drives the state machines of one Service without a change log.
+type splitNode struct {
+	testing.TB
+	*Service
+}
+
+func openSplitNode(t testing.TB, directory string) splitNode {
+	service, err := Open(Config{
+		FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		GetGroup: func(changelog.GroupID) *changelog.Group { return nil }, OnFatalError: func(err error) { t.Error(err) },
+	})
+	storetest.Check(t, err)
+	t.Cleanup(func() {
+		if !service.isClosed {
+			storetest.Check(t, service.Close())
+		}
+	})
+	return splitNode{t, service}
+}
+
+func (n splitNode) openReplica(id changelog.GroupID) *replica {
+	opened, err := n.OpenStateMachine(id)
+	storetest.Check(n, err)
+	return opened.(*replica)
+}
+
+func (n splitNode) applyRecord(r *replica, record *pb.Record) *applyResult {
+	data, err := record.MarshalVT()
+	storetest.Check(n, err)
+	results, err := r.Apply([]changelog.Entry{{Index: r.stored.AppliedIndex + 1, Data: data}})
+	storetest.Check(n, err)
+	return results[0].(*applyResult)
+}
+
+// loadParent returns a partition of the whole key space whose documents are indexed.
+func (n splitNode) loadParent(documentCount int) *replica {
+	parent := n.openReplica(splitParentID)
+	n.applyRecord(parent, &pb.Record{Timestamp: 1000, InitialRange: keyspace.FullRange.Encode(), Configuration: &pb.Configuration{
+		Revision: 1, Route: &pb.Route{ActiveGenerationId: 1},
+		Generations: []*pb.Generation{{Id: 1, Scheme: []byte(analysis.InitialSchemeJSON), Ready: true}},
+	}})
+	acl, record := &pb.ACL{Version: 1, Allow: []string{"everyone"}}, &pb.Record{}
+	for i := range documentCount {
+		record.Operations = append(record.Operations, storetest.NewPut(splitOrg, fmt.Sprint(i), 1, fmt.Sprint("ticket ", i%1000), acl))
+		if len(record.Operations) == 1000 || i == documentCount-1 {
+			n.applyRecord(parent, record)
+			n.countIndexedDocuments(parent)
+			record.Operations = nil
+		}
+	}
+	return parent
+}
+
+func (n splitNode) splitParent(parent *replica) {
+	n.applyRecord(parent, &pb.Record{Split: &pb.Split{ChildId: uint32(splitChildID), ChildRange: childKeys.Encode()}})
+}
+
+// countIndexedDocuments waits for a fresh view.
+func (n splitNode) countIndexedDocuments(r *replica) (count int) {
+	view, err := r.state.Load().generations[1].PinView(n.Context(), splitOrg, time.Minute)
+	if storetest.Check(n, err); view.IsStale {
+		n.Fatalf("partition %d is stale", r.id)
+	}
+	for range view.Index.GetDocuments() {
+		count++
+	}
+	return count
+}
+
+func (n splitNode) encodeSnapshot(r *replica) []byte {
+	var stream bytes.Buffer
+	snapshot, err := r.CreateSnapshot()
+	storetest.Check(n, err)
+	_, err = snapshot.WriteTo(&stream)
+	storetest.Check(n, cmp.Or(err, snapshot.Close()))
+	return stream.Bytes()
+}
+
+func (n splitNode) requireFork(parent *replica, expectsState bool) {
+	n.Helper()
+	forks, err := parent.TakeForks()
+	if storetest.Check(n, err); len(forks) != 1 || forks[0].ID != splitChildID || forks[0].HasState != expectsState {
+		n.Fatalf("the forks are %+v, expected group %d with HasState=%t", forks, splitChildID, expectsState)
+	}
+}
+
+func TestSplitAnalyzesNoText(t *testing.T) {
+	const documentCount = 2500
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(documentCount)
+	// A generation that read a text now would report the store as corrupt.
+	storetest.Check(t, n.store.DeletePartition(parent.id))
+	n.splitParent(parent)
+	kept, moved := n.countIndexedDocuments(parent), n.countIndexedDocuments(n.openReplica(splitChildID))
+	if kept+moved != documentCount || min(kept, moved) < documentCount/3 {
+		t.Fatalf("the parent has %d documents and the child %d, expected about half of %d each", kept, moved, documentCount)
+	}
+}
+
+func TestRemovedParentIsNotReplayedOverItsChild(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(100)
+	data, err := (&pb.Record{InitialRange: keyspace.FullRange.Encode(), Configuration: parent.state.Load().configuration}).MarshalVT()
+	storetest.Check(t, err)
+	n.splitParent(parent)
+	storetest.Check(t, parent.Destroy())
+	if _, err := n.openReplica(splitParentID).Apply([]changelog.Entry{{Index: 2, Data: data}}); !IsCorruption(err) {
+		t.Fatalf("Apply returned %v, expected corruption", err)
+	}
+}
+
+func TestChildSurvivesCrashBeforeItsGroupExists(t *testing.T) {
+	directory := t.TempDir()
+	n := openSplitNode(t, directory)
+	parent := n.loadParent(100)
+	n.splitParent(parent)
+	n.splitParent(parent)
+	storetest.Check(t, n.Close())
+
+	n = openSplitNode(t, directory)
+	parent = n.openReplica(splitParentID)
+	n.requireFork(parent, true)
+	child := n.openReplica(splitChildID)
+	if count := n.countIndexedDocuments(parent) + n.countIndexedDocuments(child); count != 100 {
+		t.Fatalf("the partitions have %d documents, expected 100", count)
+	}
+	storetest.Check(t, cmp.Or(child.Destroy(), n.Close()))
+
+	n = openSplitNode(t, directory)
+	n.requireFork(n.openReplica(splitParentID), false)
+}
+
+func TestChildSnapshotWaitsForLocalParent(t *testing.T) {
+	source := openSplitNode(t, t.TempDir())
+	sourceParent := source.loadParent(100)
+	wideSnapshot := source.encodeSnapshot(sourceParent)
+	source.splitParent(sourceParent)
+	childSnapshot := source.encodeSnapshot(source.openReplica(splitChildID))
+	requireRefusal := func(r *replica, snapshot []byte) {
+		t.Helper()
+		if err := r.ReserveSnapshot(bytes.NewReader(snapshot)); !apierror.HasCode(err, apierror.ReplicaNotReady) {
+			t.Fatalf("error is %v, expected %s", err, apierror.ReplicaNotReady)
+		}
+	}
+
+	n := openSplitNode(t, t.TempDir())
+	child, parent := n.openReplica(splitChildID), n.openReplica(splitParentID)
+	requireRefusal(child, childSnapshot)
+	storetest.Check(t, parent.ReserveSnapshot(bytes.NewReader(wideSnapshot)))
+	requireRefusal(child, childSnapshot)
+	storetest.Check(t, parent.Restore(3, bytes.NewReader(wideSnapshot)))
+	requireRefusal(child, childSnapshot)
+
+	// The parent leaves the existing child alone, and deletes its own copy of the range.
+	n.splitParent(parent)
+	n.requireFork(parent, false)
+	storetest.Check(t, cmp.Or(child.ReserveSnapshot(bytes.NewReader(childSnapshot)), child.Restore(2, bytes.NewReader(childSnapshot))))
+	expectedCount := n.countIndexedDocuments(child)
+	if count := n.countIndexedDocuments(parent) + expectedCount; count != 100 {
+		t.Fatalf("the partitions have %d documents, expected 100", count)
+	}
+
+	storetest.Check(t, parent.Destroy())
+	requireRefusal(n.openReplica(splitParentID), wideSnapshot)
+	if !bytes.Equal(n.encodeSnapshot(child)[len(childSnapshot)/2:], childSnapshot[len(childSnapshot)/2:]) {
+		t.Fatal("destroying the parent changed the child's data")
+	}
+}
+
+// The split deletes the child's texts if the child has a replica already. A round that misses a text
+// which the catalog lists reports the store as corrupt.
+func TestSplitThatDeletesChildRangeDuringIndexingIsNoCorruption(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(1)
+	n.openReplica(splitChildID)
+	setPaused := func(isPaused bool) {
+		configuration := parent.state.Load().configuration.CloneVT()
+		configuration.Revision++
+		configuration.Generations[0].Paused = isPaused
+		n.applyRecord(parent, &pb.Record{Configuration: configuration})
+	}
+	setPaused(true)
+	record := &pb.Record{}
+	for i := range 2000 {
+		record.Operations = append(record.Operations, storetest.NewPut(fmt.Sprint("org-", i), "d", 1, strings.Repeat("ticket ", 2000), nil))
+	}
+	n.applyRecord(parent, record)
+	setPaused(false)
+	n.splitParent(parent)
+	n.requireFork(parent, false)
+}
+
+func TestReadThatOverlapsSplitRunsAgain(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	parent := n.loadParent(100)
+	covered, err := readWithinRange(parent, func(current *state) (*keyspace.Range, error) {
+		n.splitParent(parent)
+		return &current.keys, nil
+	})
+	if storetest.Check(t, err); covered.Overlaps(childKeys) {
+		t.Fatalf("the reply covers %s, which includes keys of the child", covered)
+	}
+}
+
+// BenchmarkSplit measures the pause of a partition of the default limit: until both sides are fresh.
+func BenchmarkSplit(b *testing.B) {
+	for range b.N {
+		b.StopTimer()
+		n := openSplitNode(b, b.TempDir())
+		parent := n.loadParent(500_000)
+		b.StartTimer()
+		n.splitParent(parent)
+		for _, r := range []*replica{parent, n.openReplica(splitChildID)} {
+			_, err := r.state.Load().generations[1].PinView(b.Context(), splitOrg, time.Minute)
+			storetest.Check(b, err)
+		}
+		b.StopTimer()
+		storetest.Check(b, n.Close())
+	}
+}

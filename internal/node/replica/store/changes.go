@@ -1,0 +1,90 @@
+package store
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// maxScannedPositions bounds the work of one ReadChanges call whose filter matches little.
+const maxScannedPositions = 100_000
+
+// ReadChanges returns the registers of the snapshot's partition that changed in the requested
+// interval, in position order.
+func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+	state, _, err := s.GetPartition(s.partition)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.ReadChangesResponse{Range: state.Range, Clock: state.Clock}
+	if request.Limit == 0 {
+		return response, nil
+	}
+	response.ScannedTimestamp = min(state.Clock, request.LastTimestamp)
+	var scannedCount, replyBytes int
+	err = s.scanPositions(s.partition, state, keyspace.Timestamp(request.FirstTimestamp), func(key, registerKey []byte) error {
+		timestamp := binary.BigEndian.Uint64(key[len(key)-8:])
+		if timestamp > request.LastTimestamp {
+			return errStopScan
+		}
+		var org []byte
+		if err := decodeRegisterKey(registerKey, &org); err != nil {
+			return err
+		}
+		if request.Org == "" || request.Org == string(org) {
+			operation, err := s.buildChange(registerKey, timestamp)
+			if err != nil {
+				return err
+			}
+			response.Changes = append(response.Changes, &pb.Change{Timestamp: timestamp, Operation: operation, AncestorId: uint32(FindAncestor(state.Ancestors, timestamp))})
+			replyBytes += operation.SizeVT()
+		}
+		if scannedCount++; scannedCount == maxScannedPositions || len(response.Changes) == int(request.Limit) || replyBytes > int(request.MaxBytes) {
+			response.ScannedTimestamp = timestamp
+			return errStopScan
+		}
+		return nil
+	})
+	mergeErasures(response, state, request)
+	return response, err
+}
+
+// buildChange returns the operation that reproduces the register written at timestamp.
+func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation, error) {
+	if registerKey[0] == tableResets {
+		return r.buildReset(registerKey)
+	}
+	var org, id, principal []byte
+	if registerKey[0] == tableMemberships {
+		if err := decodeRegisterKey(registerKey, &org, &id, &principal); err != nil {
+			return nil, err
+		}
+		membership, err := r.getMembership(string(org), string(id), string(principal))
+		operation := &pb.Operation{
+			Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: membership.Org, Id: membership.Group,
+			Principal: membership.Principal, Version: membership.Version,
+		}
+		if membership.Removed {
+			operation.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+		}
+		return operation, err
+	}
+	if err := decodeRegisterKey(registerKey, &org, &id); err != nil {
+		return nil, err
+	}
+	document, err := r.GetDocument(string(org), string(id))
+	switch {
+	case err != nil:
+		return nil, err
+	case document.ContentTimestamp == timestamp && document.IsLive():
+		return r.buildPutChange(document)
+	case document.ContentTimestamp == timestamp:
+		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: document.Org, Id: document.ID, Version: document.Version}, nil
+	case document.AclTimestamp == timestamp:
+		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: document.Org, Id: document.ID, Acl: document.Acl}, nil
+	default:
+		return nil, fmt.Errorf("%w: no register of document %q has timestamp %d", ErrCorrupt, document.ID, timestamp)
+	}
+}

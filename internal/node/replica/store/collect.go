@@ -1,0 +1,223 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
+)
+
+// The collector keeps no counters that a crash could falsify. It scans the text table to measure
+// the files, picks some, scans again to relocate whatever refers to them, and then deletes them.
+const (
+	// A collection reduces garbage to 1/garbageDivisor of the live bytes. It picks the emptiest files
+	// first, so it copies at most garbageDivisor bytes for each that it frees.
+	garbageDivisor = 10
+	// A file older than maxGarbageAge is collected if it has any garbage, which erases deleted text.
+	maxGarbageAge = 7 * 24 * time.Hour
+	// Files below 1/smallFileDivisor of the full size are merged if there are over maxSmallFileCount.
+	smallFileDivisor  = 8
+	maxSmallFileCount = 16
+	// One collection copies at most 1/copyDivisor of the live bytes, or minCopyFileCount full files.
+	copyDivisor      = 16
+	minCopyFileCount = 4
+	// scanChunkKeyCount bounds the time for which a scan retains obsolete Pebble files.
+	scanChunkKeyCount    = 50_000
+	relocationBatchBytes = 1 << 20
+)
+
+type fileUsage struct {
+	textfile.FileInfo
+	liveBytes int64
+}
+
+func (u fileUsage) getLiveRatio() float64 {
+	return float64(u.liveBytes) / float64(max(u.RecordBytes, 1))
+}
+
+// CollectTexts reclaims the space of swept texts, given the current time. The store calls it in the
+// background. It reports whether another call would reclaim more.
+func (s *Store) CollectTexts(ctx context.Context, now time.Time) (hasMore bool, err error) {
+	s.collectMutex.Lock()
+	defer s.collectMutex.Unlock()
+	usages, err := s.measureFiles(ctx)
+	if err != nil {
+		return false, s.reportTextError(err)
+	}
+	spareBytes := int64(math.MaxInt64)
+	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil {
+		spareBytes = int64(usage.AvailableBytes / 2)
+	}
+	selected, hasMore := selectFiles(usages, s.config.TextFileBytes, spareBytes, now)
+	if len(selected) == 0 {
+		return false, s.texts.DeleteRetiredFiles()
+	}
+	for number := range selected {
+		if err := s.texts.SealFile(number); err != nil {
+			return false, err
+		}
+	}
+	if err := s.relocateTexts(ctx, selected); err != nil {
+		return false, s.reportTextError(err)
+	}
+	// The sweeps and relocations that freed the files must survive a crash before the files go.
+	if err := s.syncUnlessCanceled(ctx); err != nil {
+		return false, err
+	}
+	for number := range selected {
+		s.texts.RetireFile(number)
+	}
+	return hasMore, s.texts.DeleteRetiredFiles()
+}
+
+// scanLocations visits every text that has one location throughout the call. visit must not retain key.
+func (s *Store) scanLocations(ctx context.Context, visit func(key []byte, location textfile.Location) error) error {
+	for span := getRangeSpan(tableTexts, keyspace.FullRange); span.Start != nil; {
+		var keyCount int
+		var nextKey []byte
+		err := s.scanSpan(span, func(key, value []byte) error {
+			if keyCount++; keyCount > scanChunkKeyCount {
+				nextKey = bytes.Clone(key)
+				return errStopScan
+			}
+			record, location, err := decodeTextValue(value)
+			if record != nil || err != nil {
+				return err
+			}
+			return visit(key, location)
+		})
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+		span.Start = nextKey
+	}
+	return nil
+}
+
+// measureFiles is approximate for a file that is being appended to. Safety does not depend on it.
+func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error) {
+	files, liveBytes := s.texts.ListFiles(), map[textfile.Number]int64{}
+	err = s.scanLocations(ctx, func(_ []byte, location textfile.Location) error {
+		liveBytes[location.File] += int64(location.Length)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range files {
+		usages = append(usages, fileUsage{file, min(liveBytes[file.Number], file.RecordBytes)})
+	}
+	for _, file := range s.texts.ListFiles() {
+		delete(liveBytes, file.Number)
+	}
+	for number, count := range liveBytes {
+		return nil, fmt.Errorf("%w: file %08x with %d live bytes", textfile.ErrNoFile, number, count)
+	}
+	return usages, nil
+}
+
+// selectFiles picks the files to collect, whose live bytes do not exceed spareBytes.
+func selectFiles(usages []fileUsage, fileBytes, spareBytes int64, now time.Time) (selected map[textfile.Number]bool, hasMore bool) {
+	slices.SortFunc(usages, func(a, b fileUsage) int {
+		return cmp.Or(cmp.Compare(a.getLiveRatio(), b.getLiveRatio()), cmp.Compare(a.Number, b.Number))
+	})
+	var liveBytes, garbageBytes int64
+	var smallFileCount int
+	for _, usage := range usages {
+		liveBytes += usage.liveBytes
+		garbageBytes += usage.RecordBytes - usage.liveBytes
+		if usage.RecordBytes < fileBytes/smallFileDivisor {
+			smallFileCount++
+		}
+	}
+	budget := min(spareBytes, max(liveBytes/copyDivisor, minCopyFileCount*fileBytes))
+	selected = map[textfile.Number]bool{}
+	for _, usage := range usages {
+		isDue := usage.liveBytes == 0 || garbageBytes > liveBytes/garbageDivisor ||
+			usage.liveBytes < usage.RecordBytes && now.Sub(usage.CreatedAt) > maxGarbageAge ||
+			usage.RecordBytes < fileBytes/smallFileDivisor && smallFileCount > maxSmallFileCount
+		if !isDue {
+			continue
+		}
+		if usage.liveBytes > budget && len(selected) > 0 || usage.liveBytes > spareBytes {
+			return selected, true
+		}
+		selected[usage.Number] = true
+		budget = max(0, budget-usage.liveBytes)
+		garbageBytes -= usage.RecordBytes - usage.liveBytes
+	}
+	return selected, false
+}
+
+// relocation is a batch of texts on their way out of the files that are being collected.
+type relocation struct {
+	keys      [][]byte
+	locations []textfile.Location
+	records   *textfile.Buffer
+}
+
+// relocateTexts leaves no reference to the selected files, which must be sealed. It copies in key order, which
+// brings the texts of an organization together.
+func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]bool) error {
+	pending, input := relocation{records: textfile.NewBuffer()}, textfile.NewBuffer()
+	defer pending.records.Release()
+	defer input.Release()
+	err := s.scanLocations(ctx, func(key []byte, location textfile.Location) error {
+		if !selected[location.File] {
+			return nil
+		}
+		record, err := s.texts.Read(key, location, input)
+		if err != nil {
+			return err
+		}
+		pending.keys, pending.locations = append(pending.keys, bytes.Clone(key)), append(pending.locations, location)
+		pending.records.AddRecord(key, record)
+		if int64(pending.records.GetSize()) < min(relocationBatchBytes, s.config.TextFileBytes) {
+			return nil
+		}
+		return s.commitRelocation(&pending)
+	})
+	if err != nil || len(pending.keys) == 0 {
+		return err
+	}
+	return s.commitRelocation(&pending)
+}
+
+// commitRelocation empties pending. It skips the texts that were deleted or replaced since the scan.
+func (s *Store) commitRelocation(pending *relocation) (err error) {
+	appended, finishAppend, err := s.texts.Append(textfile.RelocatedRecords, pending.records)
+	if err != nil {
+		return err
+	}
+	defer finishAppend()
+	s.garbage.sweepMutex.Lock()
+	defer s.garbage.sweepMutex.Unlock()
+	iterator, err := s.db.NewIter(nil)
+	if err != nil {
+		return err
+	}
+	batch := s.db.NewBatch()
+	defer func() { err = errors.Join(err, iterator.Close(), batch.Close()) }()
+	for i, key := range pending.keys {
+		location, err := seekLocation(iterator, key)
+		if err == nil && location == pending.locations[i] {
+			err = setLocation(batch, key, pending.records.GetLocation(appended, i))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	pending.keys, pending.locations = pending.keys[:0], pending.locations[:0]
+	pending.records.Reset()
+	return batch.Commit(pebble.NoSync)
+}

@@ -1,0 +1,113 @@
+package store_test
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+const (
+	damageFlushCount  = 3
+	documentsPerFlush = 20
+	syncedCount       = damageFlushCount * documentsPerFlush
+)
+
+func openOnDisk(directory string, onCorruption func(error)) (*store.Store, error) {
+	return store.Open(store.Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnCorruption: onCorruption})
+}
+
+// createFlushedStore returns the directory of a closed store in which each entry adds one document.
+func createFlushedStore(t *testing.T) string {
+	t.Chdir(t.TempDir())
+	t.Run("write", func(t *testing.T) {
+		writer := storetest.OpenWriter(t, vfs.Default)
+		text, random := make([]byte, 200), rand.NewChaCha8([32]byte{})
+		for index := range syncedCount {
+			_, _ = random.Read(text) // It cannot fail.
+			writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(index), 1, base64.StdEncoding.EncodeToString(text), nil))
+			if (index+1)%documentsPerFlush == 0 {
+				storetest.Check(t, writer.Sync())
+			}
+		}
+	})
+	return "store"
+}
+
+// readWholeStore requires every entry, since all were synced. The change log cannot replay a store
+// that has gone back before a split or a destruction.
+func readWholeStore(directory string) (err error) {
+	var reported atomic.Pointer[error]
+	opened, err := openOnDisk(directory, func(err error) { reported.Store(&err) })
+	if err != nil {
+		return err
+	}
+	defer func() {
+		if err = errors.Join(err, opened.Close()); reported.Load() != nil {
+			err = errors.Join(err, *reported.Load())
+		}
+	}()
+	state, _, err := opened.GetPartition(storetest.Partition)
+	if err != nil {
+		return err
+	}
+	var count uint64
+	err = opened.ScanDocuments(keyspace.FullRange, func(document store.Document) error {
+		count++
+		_, err := opened.BuildPut(document)
+		return err
+	})
+	if err == nil && (count != syncedCount || state.GetAppliedIndex() != syncedCount) {
+		err = fmt.Errorf("%d documents at applied index %d, expected %d", count, state.GetAppliedIndex(), syncedCount)
+	}
+	return err
+}
+
+// A node rejoins by itself only after an error that IsCorruption accepts. Any other error stops it,
+// or fails the same requests for good.
+func TestDamagedFileIsHarmlessOrReportedAsCorruption(t *testing.T) {
+	original := createFlushedStore(t)
+	paths, err := filepath.Glob(filepath.Join(original, "*"))
+	storetest.Check(t, err)
+	nestedPaths, err := filepath.Glob(filepath.Join(original, "*", "*"))
+	storetest.Check(t, err)
+	for _, path := range append(paths, nestedPaths...) {
+		content, err := os.ReadFile(path)
+		if err != nil || len(content) == 0 {
+			continue
+		}
+		variants := map[string][]byte{"removed": nil}
+		for _, offset := range []int{0, len(content) / 3, len(content) / 2, len(content) * 9 / 10, len(content) * 99 / 100, len(content) - 1} {
+			flipped, zeroed := slices.Clone(content), slices.Clone(content)
+			flipped[offset] ^= 4
+			clear(zeroed[offset:])
+			variants[fmt.Sprint("flipped at ", offset)], variants[fmt.Sprint("zeroed from ", offset)] = flipped, zeroed
+			variants[fmt.Sprint("truncated to ", offset)] = content[:offset]
+		}
+		for description, damaged := range variants {
+			directory := t.TempDir()
+			storetest.Check(t, os.CopyFS(directory, os.DirFS(original)))
+			damagedPath := filepath.Join(directory, strings.TrimPrefix(path, original))
+			storetest.Check(t, os.Remove(damagedPath))
+			if damaged != nil {
+				storetest.Check(t, os.WriteFile(damagedPath, damaged, 0o600))
+			}
+			if err := readWholeStore(directory); err != nil && !store.IsCorruption(err) {
+				t.Errorf("%s %s: %v", path, description, err)
+			}
+		}
+	}
+}

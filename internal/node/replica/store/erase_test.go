@@ -1,0 +1,158 @@
+package store_test
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func newErasure(org string) *pb.Operation {
+	return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: org, Version: 1, Range: keyspace.GetOrgRange(org).Encode()}
+}
+
+func writeSnapshot(t *testing.T, writer *storetest.Writer) *bytes.Buffer {
+	var stream bytes.Buffer
+	snapshot := writer.NewSnapshot(storetest.Partition)
+	_, err := snapshot.WriteTo(&stream)
+	storetest.Check(t, cmp.Or(err, snapshot.Close()))
+	return &stream
+}
+
+func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
+	random, writer := rand.New(rand.NewPCG(1, 1)), storetest.OpenWriter(t, vfs.NewMem())
+	for range 600 {
+		writer.ApplyOperation(storetest.DrawOperation(random, 40, 9))
+	}
+	for _, org := range []string{"org0", "org1"} {
+		writer.ApplyOperation(storetest.NewDelete(org, "stuck", 99))
+		repair := storetest.NewPut(org, "stuck", 1, "text", nil)
+		repair.StuckVersion = 99
+		writer.ApplyOperation(repair)
+	}
+	textKeys := map[store.TextKey]bool{}
+	storetest.Check(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) error {
+		if document.IsLive() {
+			textKeys[document.GetTextKey()] = document.Org == "org1"
+		}
+		return nil
+	}))
+	expected := slices.DeleteFunc(readPartitionChanges(t, writer.Store, storetest.Partition), func(change *pb.Change) bool { return change.Operation.Org == "org0" })
+	result, _ := writer.ApplyOperation(newErasure("org0"))
+	expected = append(expected, &pb.Change{Timestamp: result.Timestamp, Operation: &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: "org0", Version: 1}})
+	storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Second)))
+
+	stream, restored := writeSnapshot(t, writer), storetest.OpenWriter(t, vfs.NewMem())
+	if count := bytes.Count(stream.Bytes(), []byte("org0")); count != 1 {
+		t.Errorf("the snapshot names the erased organization %d times, expected 1", count)
+	}
+	storetest.Check(t, restored.RestorePartition(storetest.Partition, 1, stream))
+	if actual := readPartitionChanges(t, restored.Store, storetest.Partition); !slices.EqualFunc(actual, expected, (*pb.Change).EqualVT) {
+		t.Errorf("the restored partition has %d changes, which differ from the expected %d", len(actual), len(expected))
+	}
+	for key, isKept := range textKeys {
+		if err := restored.ReadText(key, func(_, _ []byte) error { return nil }); (err == nil) != isKept {
+			t.Fatalf("reading text %v returned %v, expected isKept=%t", key, err, isKept)
+		}
+	}
+	var err error
+	restored.State, _, err = restored.GetPartition(storetest.Partition)
+	storetest.Check(t, err)
+	if result, _ := restored.ApplyOperation(storetest.NewPut("org0", "late", 1, "text", nil)); result.Outcome != pb.Outcome_OUTCOME_ORG_ERASED {
+		t.Errorf("a late put has the outcome %s, expected ORG_ERASED", result.Outcome)
+	}
+}
+
+// A copy that reads the feed at random times must end with the source's registers, although repairs
+// lower versions and reuse them for other values.
+func TestFeedReproducesRepairs(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 1))
+	source, copied := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem())
+	listState := func(writer *storetest.Writer) (state []string) {
+		for _, change := range readPartitionChanges(t, writer.Store, storetest.Partition) {
+			operation := change.Operation
+			if operation.Acl != nil {
+				state = append(state, fmt.Sprint(operation.Org, operation.Id, operation.Acl))
+			}
+			if operation.Acl = nil; operation.Kind != pb.OperationKind_OPERATION_KIND_SET_ACL {
+				state = append(state, operation.String())
+			}
+		}
+		return slices.Compact(slices.Sorted(slices.Values(state)))
+	}
+	var replayedTimestamp uint64
+	for step := range 4000 {
+		operation := storetest.DrawOperation(random, 4, 5)
+		if operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL {
+			operation.Version = operation.Acl.Version
+			operation.Acl.Allow = []string{fmt.Sprint("user:u", step)}
+		}
+		if random.IntN(2) == 0 && (operation.Acl == nil || operation.Content == nil) {
+			operation.StuckVersion = operation.Version + 1 + random.Int64N(3)
+		}
+		source.ApplyOperation(operation)
+		if random.IntN(60) > 0 {
+			continue
+		}
+		for _, change := range readPartitionChanges(t, source.Store, storetest.Partition) {
+			if change.Timestamp > replayedTimestamp {
+				if result, _ := copied.ApplyOperation(change.Operation); result.Outcome == pb.Outcome_OUTCOME_VERSION_CONFLICT {
+					t.Fatalf("step=%d: %v conflicts in the copy", step, change.Operation)
+				}
+				replayedTimestamp = change.Timestamp
+			}
+		}
+		if actual, expected := listState(copied), listState(source); !slices.Equal(actual, expected) {
+			t.Fatalf("step=%d: the copy has %q, expected %q", step, actual, expected)
+		}
+	}
+}
+
+func BenchmarkEraseOrg(b *testing.B) {
+	for _, documentCount := range []int{100, 100_000} {
+		b.Run(fmt.Sprint("documents=", documentCount), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				writer := storetest.OpenWriter(b, vfs.NewMem())
+				batch := writer.NewBatch(storetest.Partition)
+				for i := range documentCount {
+					writer.State.Clock++
+					_, err := batch.ApplyOperation(storetest.NewPut("org", fmt.Sprint(i), 1, "text", nil), keyspace.Timestamp(writer.State.Clock))
+					storetest.Check(b, err)
+				}
+				storetest.Check(b, cmp.Or(batch.Commit(writer.State), batch.Close(), writer.Sync()))
+				b.StartTimer()
+				writer.ApplyOperation(newErasure("org"))
+			}
+		})
+	}
+}
+
+func TestPutInFeedOmitsACLOfLaterRepair(t *testing.T) {
+	source, copied := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem())
+	newACLWrite := func(version, stuckVersion int64, principal string) *pb.Operation {
+		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: "org", Id: "d", Version: version, StuckVersion: stuckVersion,
+			Acl: &pb.ACL{Version: version, Allow: []string{principal}}}
+	}
+	copied.ApplyOperation(newACLWrite(1, 0, "user:old"))
+	source.ApplyOperation(storetest.NewPut("org", "d", 1, "text", nil))
+	source.ApplyOperation(newACLWrite(99, 0, "user:mistaken"))
+	source.ApplyOperation(newACLWrite(1, 99, "user:new"))
+	for _, change := range readPartitionChanges(t, source.Store, storetest.Partition) {
+		copied.ApplyOperation(change.Operation)
+	}
+	document, err := copied.GetDocument("org", "d")
+	if storetest.Check(t, err); !document.IsLive() || !slices.Equal(document.Acl.GetAllow(), []string{"user:new"}) {
+		t.Fatalf("the copy has %v, expected the text and the repaired ACL", document.StoredDocument)
+	}
+}

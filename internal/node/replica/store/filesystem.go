@@ -1,0 +1,96 @@
+package store
+
+import (
+	"errors"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
+)
+
+const fullDiskRetryInterval = 100 * time.Millisecond
+
+// pebbleFilesystem is the filesystem as Pebble sees it. Pebble flushes when it likes, and a flush
+// takes effect through a write to the manifest. Syncing the texts before each such write means that
+// no location is ever durable before its text.
+type pebbleFilesystem struct {
+	vfs.FS
+	texts *textfile.Set
+}
+
+func (f pebbleFilesystem) Unwrap() vfs.FS { return f.FS }
+
+// Create lets only a table fail for a full disk. Pebble survives no other failure: it panics for the
+// manifest, and an Open that fails at the OPTIONS file leaves its background work running.
+func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	for {
+		file, err := f.FS.Create(name, category)
+		switch isTable := strings.HasSuffix(name, ".sst"); {
+		case errors.Is(delayIfDiskIsFull(err), syscall.ENOSPC) && !isTable:
+			continue
+		case err != nil:
+			return nil, err
+		case isTable:
+			return tableFile{file}, nil
+		case strings.HasPrefix(f.PathBase(name), "MANIFEST-"):
+			return manifestFile{metadataFile{file}, f.texts}, nil
+		default:
+			return metadataFile{file}, nil
+		}
+	}
+}
+
+// removeOptionsFiles deletes Pebble's record of the options that it last ran with. It has no checksum,
+// so damage to it looks like a wrong configuration, and the format version makes it redundant.
+func removeOptionsFiles(filesystem vfs.FS, directory string) error {
+	names, err := filesystem.List(directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, filesystem.Remove(filesystem.PathJoin(directory, name)))
+		}
+	}
+	return err
+}
+
+// delayIfDiskIsFull returns err. Pebble repeats a failed flush or compaction without a pause.
+func delayIfDiskIsFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		time.Sleep(fullDiskRetryInterval)
+	}
+	return err
+}
+
+type tableFile struct{ vfs.File }
+
+func (f tableFile) Write(data []byte) (int, error) {
+	count, err := f.File.Write(data)
+	return count, delayIfDiskIsFull(err)
+}
+
+type metadataFile struct{ vfs.File }
+
+// Write waits while the disk is full.
+func (f metadataFile) Write(data []byte) (written int, err error) {
+	for {
+		count, err := f.File.Write(data[written:])
+		if written += count; !errors.Is(delayIfDiskIsFull(err), syscall.ENOSPC) {
+			return written, err
+		}
+	}
+}
+
+type manifestFile struct {
+	metadataFile
+	texts *textfile.Set
+}
+
+// Write syncs the texts, and Sync does not, because unsynced bytes can survive a crash too.
+func (f manifestFile) Write(data []byte) (int, error) {
+	if err := f.texts.Sync(); err != nil {
+		return 0, err
+	}
+	return f.metadataFile.Write(data)
+}

@@ -1,0 +1,63 @@
+package store
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// minPrefetchCount is the number of documents from which one iterator costs less than separate reads.
+const minPrefetchCount = 8
+
+// PrefetchDocuments reads the documents of operations, which the batch is about to apply, in key order
+// through one iterator. Pebble's Get opens an iterator for each level every time, and ignores the
+// last level's Bloom filters, so it reads a block for each document that does not exist.
+func (b *Batch) PrefetchDocuments(operations []*pb.Operation) error {
+	if len(operations) < minPrefetchCount {
+		return nil
+	}
+	keys := make([]string, 0, len(operations))
+	for _, o := range operations {
+		if o.Kind != pb.OperationKind_OPERATION_KIND_ADD_MEMBER && o.Kind != pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER {
+			keys = append(keys, string(encodeRegisterKey(tableDocuments, keyspace.GetDocumentKey(o.Org, o.Id), o.Org, o.Id)))
+		}
+	}
+	slices.Sort(keys)
+	iterator, err := b.batch.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return err
+	}
+	b.prefetched = make(map[string]*pb.StoredDocument, len(keys))
+	for _, key := range keys {
+		stored := &pb.StoredDocument{}
+		// The comparer's prefix is the whole key.
+		if iterator.SeekPrefixGE([]byte(key)) {
+			var value []byte
+			if value, err = iterator.ValueAndErr(); err == nil {
+				err = decodeMessage(value, stored)
+			}
+		}
+		if err = errors.Join(err, iterator.Error()); err != nil {
+			break
+		}
+		b.prefetched[key] = stored
+	}
+	return errors.Join(err, iterator.Close())
+}
+
+// takeDocument uses a prefetched document only once, since the batch may then change it.
+func (b *Batch) takeDocument(org, id string) (Document, error) {
+	if len(b.prefetched) > 0 {
+		document := Document{Key: keyspace.GetDocumentKey(org, id), Org: org, ID: id}
+		key := document.encodeKey()
+		if document.StoredDocument = b.prefetched[string(key)]; document.StoredDocument != nil {
+			delete(b.prefetched, string(key))
+			return document, nil
+		}
+	}
+	return b.GetDocument(org, id)
+}

@@ -1,0 +1,78 @@
+package store_test
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func readPartitionChanges(t *testing.T, s *store.Store, id keyspace.PartitionID) []*pb.Change {
+	t.Helper()
+	snapshot := s.NewSnapshot(id)
+	response, err := snapshot.ReadChanges(&pb.ReadChangesRequest{LastTimestamp: math.MaxUint64, Limit: math.MaxInt32, MaxBytes: math.MaxInt32})
+	storetest.Check(t, cmp.Or(err, snapshot.Close()))
+	return response.Changes
+}
+
+// A store that splits at random must have the changes of one that does not, whichever of its
+// partitions are deleted and restored.
+func TestSplitPartitionsHoldEachChangeOnce(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	whole, split := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem())
+	states := []*pb.StoredPartition{split.State}
+	for step := 1; step <= 3000; step++ {
+		operation := storetest.DrawOperation(random, 100, int64(step/100+1))
+		key := keyspace.GetOperationKey(operation)
+		index := slices.IndexFunc(states, func(state *pb.StoredPartition) bool { return keyspace.DecodeRange(state.Range).Contains(key) })
+		id, state := keyspace.PartitionID(index+1), states[index]
+		whole.ApplyOperation(operation)
+		batch := split.NewBatch(id)
+		batch.Ancestors, state.Clock = state.Ancestors, whole.State.Clock
+		_, err := batch.ApplyOperation(operation, keyspace.Timestamp(state.Clock))
+		storetest.Check(t, err)
+		if keys := keyspace.DecodeRange(state.Range); step%200 == 0 && keys.First != key {
+			keys.First = key
+			child, err := batch.CommitSplit(state, &pb.Configuration{}, &pb.Split{ChildId: uint32(len(states) + 1), ChildRange: keys.Encode(), Clock: state.Clock}, true)
+			storetest.Check(t, err)
+			states = append(states, child)
+		} else {
+			storetest.Check(t, batch.Commit(state))
+		}
+		storetest.Check(t, batch.Close())
+		if step%70 == 0 {
+			var stream bytes.Buffer
+			snapshot := split.NewSnapshot(id)
+			_, err := snapshot.WriteTo(&stream)
+			storetest.Check(t, cmp.Or(err, snapshot.Close(), split.DeletePartition(id), split.RestorePartition(id, 1, &stream)))
+		}
+	}
+	var actual []*pb.Change
+	for i := range states {
+		actual = append(actual, readPartitionChanges(t, split.Store, keyspace.PartitionID(i+1))...)
+	}
+	slices.SortFunc(actual, func(a, b *pb.Change) int { return cmp.Compare(a.Timestamp, b.Timestamp) })
+	expected := readPartitionChanges(t, whole.Store, storetest.Partition)
+	if !slices.EqualFunc(actual, expected, func(a, b *pb.Change) bool { return a.Timestamp == b.Timestamp && a.Operation.EqualVT(b.Operation) }) {
+		t.Fatalf("%d partitions have %d changes, which differ from the %d of one partition", len(states), len(actual), len(expected))
+	}
+
+	// The first partition covers the whole range again, so it would list any entry that remains.
+	for i := range states {
+		storetest.Check(t, split.DeletePartition(keyspace.PartitionID(i+1)))
+	}
+	batch := split.NewBatch(storetest.Partition)
+	storetest.Check(t, cmp.Or(batch.Commit(whole.State), batch.Close()))
+	if remaining := readPartitionChanges(t, split.Store, storetest.Partition); len(remaining) > 0 {
+		t.Fatalf("%d changes remain after all partitions are deleted", len(remaining))
+	}
+}

@@ -1,0 +1,201 @@
+// Package store holds the compacted change log of all partitions of a node, in one Pebble database:
+// the winning value of each register, an index by position, and the location of each text in the
+// append-only files of package textfile.
+//
+// Pebble's own write-ahead log is off. The change log is the write-ahead log, and every batch
+// records the index of the entry that it applies, so a crash only rewinds the store to an earlier
+// entry.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
+)
+
+const (
+	formatVersion        = 2
+	defaultTextFileBytes = 64 << 20
+	memTableBytes        = 16 << 20
+	cacheBytesPerCore    = 24 << 20
+	maxCacheBytes        = 1 << 30
+)
+
+// ErrCorrupt marks stored data that is damaged or contradicts other stored data.
+var ErrCorrupt = textfile.ErrCorrupt
+
+// IsCorruption reports whether err means that stored data is damaged or that a file is missing.
+func IsCorruption(err error) bool {
+	return errors.Is(err, ErrCorrupt) || pebble.IsCorruptionError(err)
+}
+
+// Config configures a Store.
+type Config struct {
+	FS        vfs.FS
+	Directory string
+	Logger    *slog.Logger
+	// OnCorruption is called when any read or compaction finds damaged data.
+	OnCorruption func(error)
+	// TextFileBytes is the size at which a text file is complete. The default is 64 MiB.
+	TextFileBytes int64
+}
+
+// Store is safe for concurrent use. Each partition has at most one writer at a time.
+type Store struct {
+	Reader
+	db        *pebble.DB
+	config    Config
+	texts     *textfile.Set
+	garbage   garbageQueue
+	locations locationCache
+
+	// collectMutex is held during a collection.
+	collectMutex sync.Mutex
+	// sweptBytes is the uncompressed length of the texts that were swept since the last collection.
+	sweptBytes atomic.Int64
+	// isFlushRequested is set during a flush that maxUnsyncedBytes has started.
+	isFlushRequested atomic.Bool
+	stopBackground   context.CancelFunc
+	background       sync.WaitGroup
+
+	// syncMutex guards nextSync, and flushMutex is held during a flush.
+	syncMutex  sync.Mutex
+	nextSync   func() error
+	flushMutex sync.Mutex
+	syncs      syncCounter
+}
+
+// Open opens or creates the store in config.Directory.
+func Open(config Config) (*Store, error) {
+	config.TextFileBytes = cmp.Or(config.TextFileBytes, defaultTextFileBytes)
+	texts, err := textfile.Open(config.FS, config.FS.PathJoin(config.Directory, "texts"), config.TextFileBytes)
+	if err != nil {
+		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
+	}
+	var db *pebble.DB
+	if err = removeOptionsFiles(config.FS, config.Directory); err == nil {
+		db, err = pebble.Open(config.Directory, buildOptions(config, texts))
+	}
+	// Pebble marks neither a missing nor a truncated table as corruption, and has no type for the latter.
+	if errors.Is(err, fs.ErrNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
+		err = errors.Join(ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	s := &Store{db: db, config: config, texts: texts, locations: newLocationCache(), stopBackground: cancel}
+	s.Reader = Reader{db, s}
+	if err := errors.Join(s.checkFormatVersion(), s.openSyncCounter(), s.loadGarbage()); err != nil {
+		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())
+	}
+	s.background.Go(func() { s.runWriteback(ctx) })
+	s.background.Go(func() { s.runCollector(ctx) })
+	return s, nil
+}
+
+// getCacheBytes grows with the cores, since memory does on most machines, and so that the nodes
+// that share a machine do not each take a whole node's share. Two memtables are charged to the cache.
+func getCacheBytes() int64 {
+	return 2*memTableBytes + min(int64(runtime.GOMAXPROCS(0))*cacheBytesPerCore, maxCacheBytes)
+}
+
+func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
+	// GOMAXPROCS rises while the node is paging, when the disk has nothing to spare.
+	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
+	options := &pebble.Options{
+		FS:                          pebbleFilesystem{config.FS, texts},
+		Logger:                      pebbleLogger{config.Logger},
+		FormatMajorVersion:          pebble.FormatValueSeparation,
+		DisableWAL:                  true,
+		CacheSize:                   getCacheBytes(),
+		MemTableSize:                memTableBytes,
+		MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold:       4,
+		// A write stall would delay revocations too; admission control limits writes instead.
+		L0StopWritesThreshold:      1000,
+		MaxOpenFiles:               8192,
+		CompactionConcurrencyRange: func() (int, int) { return 1, compactionCount },
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				config.OnCorruption(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+			},
+			BackgroundError: func(err error) {
+				config.Logger.Warn("store flush or compaction failed", "error", err)
+			},
+		},
+	}
+	options.TargetFileSizes[0] = 16 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// Registers repeat their names and ACLs. journal/document-bodies.md has the gain and the cost.
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	return options
+}
+
+func (s *Store) checkFormatVersion() error {
+	key := []byte{tableFormat}
+	found, err := s.readValue(key, func(value []byte) error {
+		if len(value) != 1 || value[0] != formatVersion {
+			return fmt.Errorf("format version is %x, expected %02x", value, formatVersion)
+		}
+		return nil
+	})
+	if found || err != nil {
+		return err
+	}
+	return s.db.Set(key, []byte{formatVersion}, pebble.NoSync)
+}
+
+// Sync makes every batch that was committed before the call durable. Calls that arrive during a
+// flush share the next one.
+func (s *Store) Sync() error {
+	s.syncMutex.Lock()
+	if s.nextSync == nil {
+		s.nextSync = sync.OnceValue(func() error {
+			s.flushMutex.Lock()
+			defer s.flushMutex.Unlock()
+			s.syncMutex.Lock()
+			s.nextSync = nil
+			s.syncMutex.Unlock()
+			return s.flushWithSyncCount()
+		})
+	}
+	flush := s.nextSync
+	s.syncMutex.Unlock()
+	return flush()
+}
+
+// Close closes the store. Batches since the last Sync may be lost.
+func (s *Store) Close() error {
+	s.stopBackground()
+	s.background.Wait()
+	return errors.Join(s.db.Close(), s.texts.Close(), s.syncs.closeMarker())
+}
+
+// pebbleLogger adapts slog to Pebble.
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error(fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic(fmt.Sprintf(format, arguments...))
+}

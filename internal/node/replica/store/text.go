@@ -1,0 +1,164 @@
+package store
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
+)
+
+// A value of the text table starts with one of these bytes. What follows is the text's record,
+// which is the document's ID and the encoded text, or the location of that record. Only a full disk
+// makes a record inline.
+const (
+	inlineRecord  = 0
+	locatedRecord = 1
+)
+
+// ErrTextNotFound means that a text was superseded and has been swept.
+var ErrTextNotFound = errors.New("text is not in the store")
+
+// decodeTextValue returns either the record, as a subslice, or else nil and its location.
+func decodeTextValue(value []byte) (record []byte, location textfile.Location, err error) {
+	switch {
+	case len(value) > 1 && value[0] == inlineRecord:
+		return value[1:], location, nil
+	case len(value) > 1 && value[0] == locatedRecord:
+		location, err = textfile.DecodeLocation(value[1:])
+		return nil, location, err
+	default:
+		return nil, location, fmt.Errorf("%w: text table value of %d bytes has no known type", ErrCorrupt, len(value))
+	}
+}
+
+func setLocation(batch *pebble.Batch, key []byte, location textfile.Location) error {
+	value := [16]byte{locatedRecord}
+	return batch.Set(key, location.Append(value[:1]), nil)
+}
+
+// pendingTexts is the texts of a Pebble batch that are not yet in a file.
+type pendingTexts struct {
+	keys    [][]byte
+	records *textfile.Buffer
+}
+
+// addText adds the record that is the concatenation of parts. It retains key.
+func (p *pendingTexts) addText(key []byte, parts ...[]byte) {
+	if p.records == nil {
+		p.records = textfile.NewBuffer()
+	}
+	p.keys = append(p.keys, key)
+	p.records.AddRecord(key, parts...)
+}
+
+func (p *pendingTexts) getSize() int {
+	if p.records == nil {
+		return 0
+	}
+	return p.records.GetSize()
+}
+
+func (p *pendingTexts) release() {
+	if p.records != nil {
+		p.records.Release()
+	}
+	*p = pendingTexts{}
+}
+
+// commitWithTexts appends texts to a file with one write, and commits batch with their locations.
+// On a full disk they go into the batch instead, so that the revocations behind them in the log are
+// applied for as long as the memtables have room.
+func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error {
+	if texts.records == nil {
+		return batch.Commit(pebble.NoSync)
+	}
+	defer texts.release()
+	appended, finishAppend, err := s.texts.Append(textfile.NewRecords, texts.records)
+	isDiskFull := errors.Is(err, syscall.ENOSPC)
+	if err == nil {
+		defer finishAppend()
+	} else if !isDiskFull {
+		return err
+	}
+	for i, key := range texts.keys {
+		if isDiskFull {
+			err = batch.Set(key, append([]byte{inlineRecord}, texts.records.GetValue(i)...), nil)
+		} else {
+			location := texts.records.GetLocation(appended, i)
+			s.locations.exchangeLocation(key, location)
+			err = setLocation(batch, key, location)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+// resolveRecord returns the record that a value of the text table holds or refers to. The result
+// is a subslice of value or of buffer.
+func (r Reader) resolveRecord(key, value []byte, buffer *textfile.Buffer) ([]byte, error) {
+	record, location, err := decodeTextValue(value)
+	if record != nil || err != nil {
+		return record, err
+	}
+	return r.store.texts.Read(key, location, buffer)
+}
+
+func consumeRecord(record []byte, consume func(id, text []byte) error) error {
+	id, text, err := cutName(record)
+	if err != nil {
+		return err
+	}
+	return consume(id, text)
+}
+
+// ReadText passes a document's ID and encoded text to consume, which must not retain them. A
+// Batch cannot read the texts that it has written before it is committed.
+func (r Reader) ReadText(key TextKey, consume func(id, text []byte) error) error {
+	return r.readText(key, func(textfile.Location) {}, consume)
+}
+
+// readText passes the zero value to onLocation for an inline record.
+func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consume func(id, text []byte) error) error {
+	buffer := textfile.NewBuffer()
+	defer buffer.Release()
+	encodedKey := key.encode(tableTexts)
+	readOnce := func() error {
+		found, err := r.readValue(encodedKey, func(value []byte) error {
+			record, err := r.resolveRecord(encodedKey, value, buffer)
+			if err != nil {
+				return err
+			}
+			_, location, _ := decodeTextValue(value)
+			onLocation(location)
+			return consumeRecord(record, consume)
+		})
+		if err == nil && !found {
+			return fmt.Errorf("%w: key=%s, timestamp=%d", ErrTextNotFound, key.Key, key.Timestamp)
+		}
+		return err
+	}
+	err := readOnce()
+	if errors.Is(err, textfile.ErrNoFile) {
+		// The text may have been relocated between the lookup and the read. Under a pin it cannot be.
+		defer r.store.texts.PinFiles()()
+		err = readOnce()
+	}
+	return r.store.reportTextError(err)
+}
+
+// reportTextError passes corruption to Config.OnCorruption. The caller must know that no file
+// that it tried to read has been retired.
+func (s *Store) reportTextError(err error) error {
+	if errors.Is(err, textfile.ErrNoFile) {
+		err = errors.Join(ErrCorrupt, err)
+	}
+	if errors.Is(err, ErrCorrupt) {
+		s.config.OnCorruption(err)
+	}
+	return err
+}

@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+)
+
+const verifyPollInterval = 2 * time.Millisecond
+
+// Verify implements pb.DataServer.
+func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
+	return serveRequest(s, request.PartitionId, func(r *replica, _ *changelog.Group) (*pb.VerifyResponse, error) {
+		response, current, err := r.waitForWatermarks(ctx, request)
+		if err != nil || request.VerificationId == 0 {
+			return response, err
+		}
+		if response.BuiltFailure != "" || response.LagFailure != "" {
+			response.DocumentsFailure = "not checked: the generations have not reached the verification record"
+			response.PermissionsFailure = response.DocumentsFailure
+			return response, nil
+		}
+		captured := r.checkpoints.acquireCheckpoint(request.VerificationId, keyspace.Timestamp(request.Timestamp))
+		if captured == nil {
+			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no state of verification %d on this node", r.id, request.VerificationId)
+		}
+		audit := &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}
+		s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
+		r.checkpoints.releaseCheckpoint(captured)
+		if err != nil {
+			return nil, err
+		}
+		if r.hasSplitSince(captured.state) {
+			return nil, apierror.New(apierror.WrongRange, "partition %d split after verification %d", r.id, request.VerificationId)
+		}
+		response.DocumentsFailure, response.PermissionsFailure = audit.documents.String(), audit.permissions.String()
+		response.PermissionsDigest, response.DocumentCount = uint64(audit.permissionsDigest), audit.documentCount
+		if audit.isCatalogDamaged {
+			s.config.Logger.Error("the catalog differs from the store; reloading it", "partition", r.id)
+			if err := r.reloadState(captured.state.catalog); err != nil {
+				s.config.OnFatalError(err)
+			}
+		}
+		return response, nil
+	})
+}
+
+// getVerifiedGenerations returns the candidate and then the active generation, or nil if one is unknown.
+func (s *state) getVerifiedGenerations(request *pb.VerifyRequest) []*generation.Generation {
+	candidate, active := s.generations[generation.ID(request.CandidateGenerationId)], s.generations[generation.ID(request.ActiveGenerationId)]
+	switch {
+	case candidate == nil || active == nil:
+		return nil
+	case candidate == active:
+		return []*generation.Generation{candidate}
+	default:
+		return []*generation.Generation{candidate, active}
+	}
+}
+
+// waitForWatermarks repeats the built and lag checks until they pass or the request's wait ends.
+func (r *replica) waitForWatermarks(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, *state, error) {
+	deadline := time.Now().Add(time.Duration(request.WaitMilliseconds) * time.Millisecond)
+	for {
+		current, err := r.getState()
+		if err != nil {
+			return nil, nil, err
+		}
+		response, mayPass := current.checkWatermarks(request)
+		if !mayPass || response.BuiltFailure == "" && response.LagFailure == "" || time.Now().After(deadline) {
+			return response, current, nil
+		}
+		select {
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		case <-time.After(verifyPollInterval):
+		}
+	}
+}
+
+// checkWatermarks runs the built and lag checks. mayPass is false if waiting cannot change a failure.
+func (s *state) checkWatermarks(request *pb.VerifyRequest) (response *pb.VerifyResponse, mayPass bool) {
+	response = &pb.VerifyResponse{Range: s.keys.Encode()}
+	timestamp := keyspace.Timestamp(request.Timestamp)
+	generations := s.getVerifiedGenerations(request)
+	if generations == nil {
+		response.BuiltFailure = "the replica does not have the generation"
+		response.LagFailure = response.BuiltFailure
+		return response, s.clock < timestamp
+	}
+	if status := generations[0].GetStatus(); !status.Built {
+		response.BuiltFailure = fmt.Sprintf("the scan is not complete and durable: %d of %d documents indexed", status.DocumentsDone, status.DocumentsTotal)
+	}
+	if s.clock < timestamp {
+		response.LagFailure = "the replica has not applied the verification record"
+		return response, true
+	}
+	for _, g := range generations {
+		if settings := g.GetSettings(); settings.Paused {
+			response.LagFailure = fmt.Sprintf("generation %q is paused", settings.Name)
+			return response, false
+		} else if backlog := g.GetBacklog(); !backlog.IsAfter(timestamp) {
+			response.LagFailure = fmt.Sprintf("generation %q is %.1f s behind the log", settings.Name, backlog.GetAge().Seconds())
+			break
+		}
+	}
+	return response, true
+}

@@ -1,0 +1,124 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/rollout"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+)
+
+const (
+	// A large record is acknowledged once this replica has indexed it, or after maxIndexingWait. That
+	// paces a bulk load to the indexer, and keeps the next query fresh.
+	maxIndexingWait = time.Second
+
+	// Text is refused for an organization whose active generation lags by more than this.
+	maxLagForBulk  = 2 * time.Second
+	maxLagForEdits = 4 * time.Second
+)
+
+// Write implements pb.DataServer.
+func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
+	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.WriteResponse, error) {
+		class := changelog.ClassUrgent
+		if request.Class != pb.WriteClass_WRITE_CLASS_PERMISSION {
+			var maxLag time.Duration
+			if class, maxLag = changelog.ClassEdit, maxLagForEdits; request.Class == pb.WriteClass_WRITE_CLASS_BULK {
+				class, maxLag = changelog.ClassBulk, maxLagForBulk
+			}
+			if current := r.state.Load(); current != nil && group.GetStatus().IsLeader {
+				if err := current.checkIndexingLag(request.Operations, maxLag); err != nil {
+					return nil, err
+				}
+			}
+		}
+		cost := estimateCost(request.Operations)
+		if group.GetStatus().IsLeader {
+			release, err := s.limiter.admitRecord(ctx, request, cost)
+			if err != nil {
+				return nil, err
+			}
+			defer release()
+		}
+		start := time.Now()
+		result, err := proposeRecord(ctx, group, &pb.Record{Operations: request.Operations}, class)
+		if err != nil {
+			return nil, err
+		}
+		if fault.IsPlanted(fault.ApplyRefusedWrites) {
+			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
+		}
+		if len(request.Operations) == 1 {
+			s.indexer.Pacer.RecordWait(time.Since(start))
+		}
+		if cost <= largeRecordBytes {
+			s.limiter.window.RecordWait(time.Since(start))
+		} else if class != changelog.ClassUrgent {
+			result.waitForIndexing(ctx)
+		}
+		return &pb.WriteResponse{Results: result.writes}, nil
+	})
+}
+
+// Append implements pb.DataServer.
+func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.AppendResponse, error) {
+	return serveRequest(s, request.PartitionId, func(_ *replica, group *changelog.Group) (*pb.AppendResponse, error) {
+		result, err := proposeRecord(ctx, group, &pb.Record{
+			Timestamp: request.CloseTimestamp, Configuration: request.Configuration,
+			VerificationId: request.VerificationId, InitialRange: request.InitialRange,
+		}, changelog.ClassUrgent)
+		if err != nil {
+			return nil, err
+		}
+		return &pb.AppendResponse{
+			Range: result.state.keys.Encode(), Timestamp: uint64(result.state.clock), ConfigurationRevision: result.state.configuration.Revision,
+		}, nil
+	})
+}
+
+func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Record, class changelog.Class) (*applyResult, error) {
+	record.Timestamp = max(record.Timestamp, uint64(max(fault.GetWallTime().UnixNano(), 1)))
+	data, err := record.MarshalVT()
+	if err != nil {
+		return nil, fmt.Errorf("encode log record: %w", err)
+	}
+	applied, err := group.Propose(ctx, data, class)
+	if err != nil {
+		return nil, err
+	}
+	result := applied.(*applyResult)
+	return result, result.refusal
+}
+
+func (s *state) checkIndexingLag(operations []*pb.Operation, maxLag time.Duration) error {
+	for i, operation := range operations {
+		if i > 0 && operation.Org == operations[i-1].Org {
+			continue
+		}
+		active := s.generations[generation.ID(rollout.GetGenerationID(s.configuration.Route, operation.Org))]
+		if org := s.catalog.GetOrg(operation.Org); org != nil && active != nil {
+			if lag := active.GetReplayLag(org); lag > maxLag {
+				return apierror.New(apierror.Overloaded, "indexing of organization %q lags by %s, limit %s", org.Name, lag.Round(time.Millisecond), maxLag)
+			}
+		}
+	}
+	return nil
+}
+
+func (result *applyResult) waitForIndexing(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, maxIndexingWait)
+	defer cancel()
+	for _, g := range result.state.generations {
+		if g.GetSettings().Ready {
+			for _, org := range result.changedTexts {
+				g.WaitForWatermark(ctx, org, result.state.clock)
+			}
+		}
+	}
+}

@@ -1,0 +1,135 @@
+package console
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
+)
+
+const (
+	markupText = `<img src=x onerror="document.title='run'"><b>bold</b>`
+	newCard    = `[data-name="g2"] `
+)
+
+func requireNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestRolloutInBrowser(t *testing.T) {
+	b := startBrowser(t)
+	cluster := testcluster.Start(t, localcluster.Config{RouterCount: 1, PartitionCount: 2})
+	api := client.New(cluster.GetRouterURLs(), cluster.Token)
+	defer api.Close()
+	var operations []client.Operation
+	for i, body := range []string{"café 東京 resetting " + markupText, "reset the token"} {
+		operations = append(operations, client.Operation{Op: client.OpPut, Org: "acme", ID: fmt.Sprint("t/", i), Version: 1,
+			Title: markupText, Body: body, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}})
+	}
+	_, err := api.WriteBulk(t.Context(), operations)
+	requireNoError(t, err)
+	requireAnswerFrom := func(expected string) {
+		t.Helper()
+		response, err := api.Search(t.Context(), "acme", client.SearchRequest{Query: "reset", User: "u"})
+		if err != nil || response.Generation != expected {
+			t.Fatalf("response is %+v with error %v, expected one from %s", response, err, expected)
+		}
+	}
+	_, err = api.Search(t.Context(), "acme", client.SearchRequest{Query: "resets <b>", User: "u"})
+	requireNoError(t, err)
+
+	runAction(b, chromedp.Navigate(cluster.GetRouterURLs()[0]+"/console"))
+	b.typeText("#token", "wrong")
+	b.clickElement("#sign-in button")
+	b.waitForText("#sign-in-error", "not an admin token")
+	b.typeText("#token", cluster.Token)
+	b.clickElement("#sign-in button")
+	b.waitForText("#nodes", cluster.Nodes[0].Address)
+	b.waitForText("#route-active", "g1")
+
+	b.clickElement("#create")
+	b.setValue("#scheme", `{"analyzer": {"tokenizer": "none"}}`)
+	b.clickElement("#dialog-confirm")
+	b.waitForText("#dialog-error", "scheme.analyzer.tokenizer")
+	b.setValue("#preset", "technical")
+	b.saveScreenshot("create")
+	b.confirmDialog()
+	b.waitForText(newCard+".state", "ready")
+
+	b.clickElement(newCard + ".pause")
+	b.waitForText(newCard+".state", "paused")
+	b.clickElement(newCard + ".verify")
+	b.waitForText(newCard+".gate", "failed")
+	b.saveScreenshot("failed gate")
+	b.clickElement(newCard + ".pause")
+	b.waitForText(newCard+".state", "ready")
+	b.clickElement(newCard + ".verify")
+	b.waitForText(newCard+".gate", "2 documents match")
+
+	b.clickElement("#compare")
+	b.waitForText("#comparison .link", "resets <b>")
+	b.clickElement("#comparison .link")
+	b.waitForText("#results .hits:last-child .hit strong", markupText)
+	b.waitUntil(`[...document.querySelectorAll("#results mark")].some((mark) => mark.textContent === "resetting")`)
+	b.waitUntil(`document.querySelectorAll("main img, main b").length === 0 && document.title === "genswitch console"`)
+	b.typeText("#query", "reset")
+	b.clickElement("#search button")
+	b.waitForText("#results .hits:first-child", "1 hit")
+	b.waitForText("#results .hits:last-child", "2 hits")
+	b.clickElement("#results .hits:last-child .hit .link")
+	b.waitForText("#results .hits:last-child .explanation", "chunk 1 of 1")
+
+	b.clickElement(newCard + ".cut-over")
+	b.saveScreenshot("cutover")
+	b.confirmDialog()
+	b.waitForText("#route-rollout", "g2 · 10%")
+	b.clickElement(newCard + ".cut-over")
+	b.setValue("#scope", "orgs")
+	b.typeText("#orgs", "acme")
+	b.confirmDialog()
+	b.waitForText("#route-rollout", "10% and 1 named")
+	requireAnswerFrom("g2")
+	b.saveScreenshot("rollout")
+
+	// The route changes while the dialog is open, so its confirmation no longer applies.
+	b.clickElement(newCard + ".cut-over")
+	b.setValue("#scope", "all")
+	_, err = api.RollBack(t.Context(), client.RollbackRequest{From: "g2"})
+	requireNoError(t, err)
+	b.clickElement("#dialog-confirm")
+	b.waitForText("#dialog-error", "if_epoch is 3")
+	b.clickElement("#dialog-cancel")
+	requireAnswerFrom("g1")
+
+	b.waitForText("#route-summary", "epoch 4")
+	b.waitUntil(`document.querySelector("#roll-back").hidden`)
+	b.clickElement(newCard + ".cut-over")
+	b.typeText("#percent", "100")
+	b.confirmDialog()
+	b.waitForText("#route-active", "g2 · all organizations")
+	requireAnswerFrom("g2")
+	b.clickElement("#roll-back")
+	b.confirmDialog()
+	b.waitForText("#route-active", "g1 · all organizations")
+	requireAnswerFrom("g1")
+
+	b.clickElement(newCard + ".drop")
+	b.typeText("#typed-name", "g1")
+	b.waitUntil(`!document.querySelector("dialog form").checkValidity()`)
+	b.typeText("#typed-name", "g2")
+	b.confirmDialog()
+	b.waitUntil(`document.querySelectorAll("#generations article").length === 1`)
+
+	requireNoError(t, cluster.Nodes[2].Kill())
+	b.waitForText("#nodes", "unreachable")
+	requireNoError(t, cluster.Routers[0].Kill())
+	b.waitForText("#connection", "not current")
+	b.saveScreenshot("outage")
+}

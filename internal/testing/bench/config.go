@@ -1,0 +1,145 @@
+// Package bench runs the main job on a real cluster under live traffic, checks every answer and
+// measures it. It uses only the measured binary's public command line and HTTP API, so one
+// version can measure another.
+package bench
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/testing/corpus"
+	"github.com/genswitch/genswitch/internal/testing/workload"
+)
+
+// Profile is a corpus size and a cluster shape.
+type Profile struct {
+	Name          string `json:"name"`
+	DocumentCount int    `json:"documents"`
+	OrgCount      int    `json:"organizations"`
+	// HasShortDocuments selects documents of 60 to 200 bytes in place of a mean of 6.7 KB.
+	HasShortDocuments bool `json:"short_documents,omitempty"`
+	NodeCount         int  `json:"nodes"`
+	RouterCount       int  `json:"routers"`
+	// CoreCount is the number of cores of the whole cluster. It also sets the live load.
+	CoreCount int `json:"cores"`
+	// TrafficCoreCount, if not 0, selects the live load of that many cores in place of CoreCount.
+	TrafficCoreCount int `json:"traffic_cores,omitempty"`
+	// PartitionCount is passed to `init`. Zero selects the binary's default.
+	PartitionCount int `json:"partitions,omitempty"`
+	// LargestOrgPartitionCount is the number of partitions that the largest organization spans.
+	LargestOrgPartitionCount int `json:"largest_organization_partitions"`
+	// WarmUpDuration is the time under traffic before the rebuild or the first measurement.
+	WarmUpDuration time.Duration `json:"warm_up_ns"`
+	// ServeDuration is the time under traffic after each of the three switches, or of each measurement.
+	ServeDuration time.Duration `json:"serve_ns"`
+}
+
+var profiles = []Profile{
+	{Name: "small", DocumentCount: 20_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 4,
+		LargestOrgPartitionCount: 2, WarmUpDuration: 10 * time.Second, ServeDuration: 10 * time.Second},
+	{Name: "resize", DocumentCount: 40_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 6, PartitionCount: 48,
+		LargestOrgPartitionCount: 4, WarmUpDuration: 5 * time.Second, ServeDuration: 2 * time.Second},
+	{Name: "coordination", DocumentCount: 200, OrgCount: 200, NodeCount: 100, RouterCount: 2, CoreCount: 24, PartitionCount: 2000,
+		LargestOrgPartitionCount: 1, WarmUpDuration: 3 * time.Second, ServeDuration: 20 * time.Second},
+	{Name: "standard", DocumentCount: 1_500_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
+		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+	// The load generator needs more cores than the cluster to saturate it.
+	{Name: "serving", DocumentCount: 100_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
+		LargestOrgPartitionCount: 2, WarmUpDuration: 5 * time.Second, ServeDuration: 4 * time.Second},
+	{Name: "wide", DocumentCount: 50_000_000, OrgCount: 40_000, HasShortDocuments: true, NodeCount: 24, RouterCount: 300, CoreCount: 24,
+		LargestOrgPartitionCount: 8, WarmUpDuration: 20 * time.Second, ServeDuration: 15 * time.Second},
+	// This one needs an existing cluster on separate machines, and several generators.
+	{Name: "large", DocumentCount: 50_000_000, OrgCount: 2200, NodeCount: 64, RouterCount: 16, CoreCount: 256,
+		LargestOrgPartitionCount: 32, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+}
+
+// FindProfile returns the profile with a name.
+func FindProfile(name string) (Profile, error) {
+	var names []string
+	for _, profile := range profiles {
+		if profile.Name == name {
+			return profile, nil
+		}
+		names = append(names, profile.Name)
+	}
+	return Profile{}, fmt.Errorf("unknown profile %q, expected one of %q", name, names)
+}
+
+// ApplyOverrides returns p with each cluster size, document count and duration that is not zero
+// in overrides. The name shows that there was one.
+func (p Profile) ApplyOverrides(overrides Profile) Profile {
+	original := p
+	p.DocumentCount = cmp.Or(overrides.DocumentCount, p.DocumentCount)
+	p.OrgCount = cmp.Or(overrides.OrgCount, p.OrgCount)
+	p.TrafficCoreCount = cmp.Or(overrides.TrafficCoreCount, p.TrafficCoreCount)
+	p.NodeCount = cmp.Or(overrides.NodeCount, p.NodeCount)
+	p.RouterCount = cmp.Or(overrides.RouterCount, p.RouterCount)
+	p.CoreCount = cmp.Or(overrides.CoreCount, p.CoreCount)
+	p.PartitionCount = cmp.Or(overrides.PartitionCount, p.PartitionCount)
+	if p.PartitionCount > 0 {
+		p.LargestOrgPartitionCount = min(p.LargestOrgPartitionCount, p.PartitionCount)
+	}
+	p.WarmUpDuration = cmp.Or(overrides.WarmUpDuration, p.WarmUpDuration)
+	p.ServeDuration = cmp.Or(overrides.ServeDuration, p.ServeDuration)
+	if p != original {
+		p.Name += " (modified)"
+	}
+	return p
+}
+
+// getLiveTraffic returns the load that the cluster carries during a run.
+func (p Profile) getLiveTraffic() workload.Traffic {
+	return workload.GetLiveTraffic(cmp.Or(p.TrafficCoreCount, p.CoreCount))
+}
+
+// Config describes one run.
+type Config struct {
+	Profile Profile
+	Seed    uint64
+	// CorpusPath, if set, is an NDJSON file that replaces the profile's synthetic corpus.
+	CorpusPath string
+	// MeanDocumentBytes, if set, replaces the synthetic corpus's mean body size.
+	MeanDocumentBytes int
+	// TextStyle, if set, selects what the synthetic text mostly consists of.
+	TextStyle corpus.Style
+	// LoadQueriesPerSecond is the rate of checked queries during the load.
+	LoadQueriesPerSecond float64
+	// InitArguments are extra flags for the cluster's `init`.
+	InitArguments []string
+	// Binary is the genswitch executable to measure. The default is the running one.
+	Binary string
+	// RouterURLs and Token, if set, select an existing cluster, which must be new and have
+	// Profile.CoreCount cores. Its resources are not measured, and its data is not deleted.
+	RouterURLs []string
+	Token      string
+	// PeerProcessIDs, if set, says that RouterURLs lead to a gateway to another product, whose
+	// processes these are. Their CPU time and memory are measured. The product has no change feed,
+	// so nothing is read back, and the report's rules describe promises that it does not make.
+	PeerProcessIDs []int
+	// GeneratorAddresses lists processes of `bench generator` that share the load and the traffic.
+	GeneratorAddresses []string
+	// NodeArguments are extra flags for every node.
+	NodeArguments []string
+	// RestartsNode kills and restarts one node of a local cluster between the main job and the audit.
+	RestartsNode bool
+	// KillsNode kills one node of a local cluster, for good, when half of the build is done.
+	KillsNode bool
+	// NoTraffic rebuilds an otherwise idle cluster, to measure the cost per CPU-second.
+	NoTraffic bool
+	// EnableProfiling prints the address at which each process serves pprof.
+	EnableProfiling bool
+	// TemporaryDirectory is the parent of the run's directory. The default is os.TempDir.
+	TemporaryDirectory string
+	// KeepData keeps the run's directory, with the history, the logs and the nodes' data.
+	KeepData bool
+	// Progress receives a line of text for each step and about every two seconds.
+	Progress io.Writer
+
+	// These are set by the benchmark itself.
+	spareNodeCount    int
+	orgDocumentCounts []int
+}
+
+func (c *Config) usesExistingCluster() bool { return len(c.RouterURLs) > 0 }

@@ -1,0 +1,183 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/testing/workload"
+)
+
+// replicaTimeout bounds the wait after cutover for every replica to be able to answer.
+const replicaTimeout = time.Minute
+
+// RunRebuild measures the main job. To keep the load generator off the cluster's cores, it
+// permanently restricts the calling process to the others.
+func RunRebuild(ctx context.Context, config Config) (*Result, error) {
+	result := &Result{Profile: config.Profile, Seed: config.Seed, Corpus: cmp.Or(config.CorpusPath, "synthetic"), HasTraffic: !config.NoTraffic}
+	cores, err := config.planCores()
+	if err != nil {
+		return nil, err
+	}
+	if config.usesExistingCluster() {
+		result.addNote("the cluster is external: its core count is as stated, and the partitions of the largest organization are not known")
+		result.Profile.LargestOrgPartitionCount = 0
+	} else {
+		result.recordCores(cores)
+	}
+	err = runPinned(ctx, config, cores, func(ctx context.Context, e *environment) error {
+		run := &rebuildRun{environment: e, result: result, monitor: e.startResourceMonitor()}
+		defer run.monitor.stop()
+		return run.measureRebuild(ctx)
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.computeVerdict()
+	return result, nil
+}
+
+// rebuildRun fills in a Result.
+type rebuildRun struct {
+	*environment
+	result  *Result
+	monitor *resourceMonitor
+	// killedAddress is set once Config.KillsNode has acted.
+	killedAddress string
+
+	loadCPU, buildStartCPU, rebuildCPU CPUUsage
+}
+
+func (r *rebuildRun) measureRebuild(ctx context.Context) (err error) {
+	traffic := r.result.Profile.getLiveTraffic()
+	if err := r.measureLoad(ctx, traffic.PermissionChangesPerSecond); err != nil {
+		return err
+	}
+	if err := r.measureMainJob(ctx, traffic); err != nil {
+		return err
+	}
+	if r.result.Resources, err = r.monitor.collectResources(r.loadCPU, r.rebuildCPU); err != nil {
+		return fmt.Errorf("measure resources: %w", err)
+	}
+	if r.cluster != nil && r.killedAddress == "" {
+		if r.result.LiveHeapBytes, err = measureLiveHeap(ctx, r.cluster.Nodes); err != nil {
+			return err
+		}
+	}
+	if r.config.RestartsNode {
+		if r.result.Restart, err = r.measureRestart(ctx); err != nil {
+			return err
+		}
+	}
+	r.result.Report, err = r.checkHistory(ctx)
+	return err
+}
+
+func (r *rebuildRun) measureLoad(ctx context.Context, revocationsPerSecond float64) error {
+	startCPU := r.monitor.readCPUUsage()
+	loaded, err := r.loadWithRevocations(ctx, revocationsPerSecond)
+	if err != nil {
+		return err
+	}
+	r.result.Load = loaded
+	r.waitUntilIdle(ctx, "load")
+	r.loadCPU = r.monitor.readCPUUsage().subtract(startCPU)
+
+	cluster, err := r.client.GetCluster(ctx)
+	if err != nil {
+		return fmt.Errorf("describe the cluster: %w", err)
+	}
+	source, profile := r.workload.GetSource(), &r.result.Profile
+	profile.DocumentCount, profile.OrgCount = source.GetDocumentCount(), len(source.GetOrgs())
+	profile.NodeCount, profile.PartitionCount = len(cluster.Nodes), len(cluster.Partitions)
+	r.result.ReplicaCount = len(cluster.Partitions[0].Replicas)
+	if r.config.usesExistingCluster() {
+		profile.RouterCount = len(r.config.RouterURLs)
+	}
+	return nil
+}
+
+// waitUntilIdle keeps the background work of one step out of the figures of the next.
+func (r *rebuildRun) waitUntilIdle(ctx context.Context, step string) {
+	if !r.monitor.waitUntilIdle(ctx) {
+		r.result.addNote("the cluster was still busy %s after the %s", idleTimeout, step)
+	}
+}
+
+func (r *rebuildRun) measureMainJob(ctx context.Context, traffic workload.Traffic) error {
+	var replicaErr, routerErr error
+	probeRouters := func() {
+		duration, err := r.workload.ProbeAllRouters(ctx)
+		r.result.Job.RouterWaits, routerErr = append(r.result.Job.RouterWaits, duration), cmp.Or(routerErr, err)
+	}
+	job := workload.Job{OnPhase: func(phase workload.Phase) {
+		switch phase {
+		case workload.PhaseBuild:
+			r.buildStartCPU = r.monitor.readCPUUsage()
+		case workload.PhaseServePrevious, workload.PhaseServeAgain:
+			probeRouters()
+		case workload.PhaseServe:
+			var probe sync.WaitGroup
+			probe.Go(probeRouters)
+			r.result.Job.ReplicaWait, replicaErr = r.waitUntilReplicasAnswer(ctx)
+			probe.Wait()
+			if r.config.NoTraffic {
+				r.waitUntilIdle(ctx, "cutover")
+			}
+			r.rebuildCPU = r.monitor.readCPUUsage().subtract(r.buildStartCPU)
+		}
+	}}
+	var killErr error
+	job.OnProgress = func(generation client.Generation) {
+		if progress := generation.Progress; r.config.KillsNode && r.killedAddress == "" && progress.BytesDone > progress.BytesTotal/2 {
+			killErr = r.killNode()
+		}
+	}
+	if r.config.NoTraffic {
+		defer callPeriodically(progressInterval, func() { r.progress.printStatus("") })()
+	} else {
+		job.ServeDuration = r.config.Profile.ServeDuration
+		defer r.startTraffic(ctx, traffic)()
+	}
+	timings, err := r.runMainJob(ctx, job)
+	figures := &r.result.Job
+	figures.SnapshotBytes, figures.Build, figures.Cutover = timings.SnapshotBytes, timings.Build, timings.Cutover
+	figures.CreateToCutover, figures.Rollback, figures.SecondCutover = timings.Rebuild, timings.Rollback, timings.SecondCutover
+	return cmp.Or(err, killErr, replicaErr, routerErr)
+}
+
+func (r *rebuildRun) killNode() error {
+	node := r.cluster.Nodes[len(r.cluster.Nodes)-1]
+	r.killedAddress = node.Address
+	r.progress.printStep("Killing %s", node.Name)
+	r.result.addNote("%s was killed halfway through the build, so resources are not reported", node.Name)
+	r.monitor.stop()
+	r.monitor = nil
+	defer r.workload.BeginFault("kill " + node.Name)()
+	return node.Kill()
+}
+
+// waitUntilReplicasAnswer returns how long after the call every replica could answer. The gate has
+// verified the generation on every replica that it could reach, so if all are healthy at the first
+// look, the wait is zero.
+func (r *rebuildRun) waitUntilReplicasAnswer(ctx context.Context) (time.Duration, error) {
+	hasUnhealthyReplica := func(partition client.Partition) bool {
+		return slices.ContainsFunc(partition.Replicas, func(replica client.Replica) bool { return !replica.Healthy && replica.Address != r.killedAddress })
+	}
+	start := time.Now()
+	for waited := time.Duration(0); waited < replicaTimeout; waited = time.Since(start) {
+		cluster, err := r.client.GetCluster(ctx)
+		if err == nil && !slices.ContainsFunc(cluster.Partitions, hasUnhealthyReplica) {
+			return waited, nil
+		}
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+			return 0, err
+		}
+	}
+	return 0, fmt.Errorf("a replica was not healthy %s after cutover", replicaTimeout)
+}

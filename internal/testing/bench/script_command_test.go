@@ -1,0 +1,57 @@
+package bench_test
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/testing/bench"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
+)
+
+func TestScriptContinuesAfterInvalidAndCanceledSteps(t *testing.T) {
+	testcluster.RunInParallel(t)
+	command, assertCleanedUp := newRunCommand(t, "bench script --json --cores=2")
+	command.Stdin = strings.NewReader(`traffic 1 # a comment
+traffic many
+wait 1h
+cancel
+fault 1s nothing
+build g2
+cutover g2
+rollback g2
+drop g2
+recover
+wait 2s
+end
+wait 2h`)
+	var progress strings.Builder
+	command.Stderr = &progress
+	output, err := command.Output()
+	var result bench.ScriptResult
+	if err := errors.Join(err, json.Unmarshal(output, &result)); err != nil {
+		t.Fatalf("%v\n%s\n%s", err, &progress, output)
+	}
+	assertCleanedUp(progress.String())
+
+	hasFailed := map[string]bool{}
+	for _, step := range result.Steps {
+		hasFailed[step.Line] = step.Error != ""
+	}
+	expected := map[string]bool{
+		"traffic 1": false, "traffic many": true, "wait 1h": true, "fault 1s nothing": false, "build g2": false,
+		"cutover g2": false, "rollback g2": false, "drop g2": false, "recover": false, "wait 2s": false,
+	}
+	if !maps.Equal(hasFailed, expected) || result.Guards[0].Held {
+		t.Errorf("failed steps are %v with guards %+v, expected %v and a broken guard", hasFailed, result.Guards, expected)
+	}
+	queryCount := 0
+	for _, second := range result.Report.Seconds {
+		queryCount += second.Queries.Count
+	}
+	if expected := result.Report.Figures.Queries.Count; queryCount == 0 || queryCount != expected || len(result.Generations) == 0 {
+		t.Errorf("the seconds have %d of %d queries, and there are %d generation samples", queryCount, expected, len(result.Generations))
+	}
+}

@@ -1,0 +1,152 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/testing/history"
+	"github.com/genswitch/genswitch/internal/testing/workload"
+)
+
+const (
+	bytesPerMegabyte = 1e6
+	warmUpPhase      = "warm_up"
+	// minLoadParallelism bulk requests are in flight, or one for each core if that is more.
+	minLoadParallelism = 8
+	pollInterval       = 100 * time.Millisecond
+)
+
+var phaseDescriptions = map[workload.Phase]string{
+	workload.PhaseBuild:         "Building g2 under the new scheme while g1 serves",
+	workload.PhaseCutover:       "Running the gate and cutting over to g2",
+	workload.PhaseServe:         "Serving from g2, with g1 kept current",
+	workload.PhaseRollback:      "Rolling back to g1",
+	workload.PhaseServePrevious: "Serving from g1, with g2 kept current",
+	workload.PhaseSecondCutover: "Cutting over to g2 again",
+	workload.PhaseServeAgain:    "Serving from g2",
+}
+
+func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, error) {
+	source := e.workload.GetSource()
+	e.progress.printStep("Loading %d documents of %d organizations", source.GetDocumentCount(), len(source.GetOrgs()))
+	defer callPeriodically(progressInterval, func() { e.progress.printStatus("") })()
+	options := workload.LoadOptions{Parallelism: max(minLoadParallelism, e.config.Profile.CoreCount), QueriesPerSecond: e.config.LoadQueriesPerSecond}
+	options.OnProgress = func(p workload.LoadProgress) {
+		e.progress.setStatus(uint64(p.DocumentsDone), uint64(p.DocumentsTotal),
+			fmt.Sprintf("%d documents, %.0f MB/s", p.DocumentsDone, getMegabyteRate(p.TextBytes, p.Elapsed)))
+	}
+	loaded, err := e.workload.Load(ctx, options)
+	if err != nil {
+		return loaded, fmt.Errorf("load the corpus: %w", err)
+	}
+	e.progress.printStep("Loaded %.0f MB in %.1f s", float64(loaded.TextBytes)/bytesPerMegabyte, loaded.Elapsed.Seconds())
+	return loaded, e.waitUntilIndexed(ctx, initialGeneration)
+}
+
+// loadWithRevocations is loadCorpus with a probe of the latency of revocations.
+func (e *environment) loadWithRevocations(ctx context.Context, revocationsPerSecond float64) (LoadFigures, error) {
+	stopProbe := startRevocationProbe(ctx, e.client, revocationsPerSecond)
+	loaded, err := e.loadCorpus(ctx)
+	return LoadFigures{loaded.TextBytes, loaded.Elapsed, getMegabyteRate(loaded.TextBytes, loaded.Elapsed), stopProbe()}, err
+}
+
+// waitUntilIndexed returns once the generation with a name has indexed the acknowledged writes.
+func (e *environment) waitUntilIndexed(ctx context.Context, name string) error {
+	const maxLagSeconds = 0.25
+	for {
+		generation, err := e.client.GetGeneration(ctx, name)
+		if err != nil || generation.LagSeconds <= maxLagSeconds {
+			return err
+		}
+		e.showBuildProgress(*generation)
+		if err := ctxtime.Sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+// startTraffic starts the traffic and warms up. stop is idempotent.
+func (e *environment) startTraffic(ctx context.Context, traffic workload.Traffic) (stop func()) {
+	e.workload.MarkPhase(warmUpPhase)
+	stop = e.startReportedTraffic(traffic)
+	_ = ctxtime.Sleep(ctx, e.config.Profile.WarmUpDuration) // The next step reports a cancellation.
+	return stop
+}
+
+// startReportedTraffic starts the traffic and prints its counters periodically. stop is idempotent.
+func (e *environment) startReportedTraffic(traffic workload.Traffic) (stop func()) {
+	e.progress.printStep("Starting traffic: %.0f queries, %.0f edits and %.1f permission changes a second",
+		traffic.QueriesPerSecond, traffic.EditsPerSecond, traffic.PermissionChangesPerSecond)
+	stopTraffic := e.workload.StartTraffic(traffic)
+	stopPrinting := callPeriodically(progressInterval, func() {
+		c := e.workload.GetCounters()
+		e.progress.printStatus(fmt.Sprintf("%d queries, %d edits, %d permission changes; %d stale, %d refused, %d failed, %d slow queries",
+			c.Queries, c.Edits, c.PermissionChanges, c.Stale, c.Refused, c.Failed, c.SlowQueries))
+	})
+	return func() {
+		stopTraffic()
+		stopPrinting()
+	}
+}
+
+// runMainJob runs job and shows its progress. job.OnPhase may be nil.
+func (e *environment) runMainJob(ctx context.Context, job workload.Job) (workload.JobTimings, error) {
+	onPhase, onProgress := job.OnPhase, job.OnProgress
+	job.Generation = newGeneration
+	job.OnProgress = func(generation client.Generation) {
+		e.showBuildProgress(generation)
+		if onProgress != nil {
+			onProgress(generation)
+		}
+	}
+	job.OnPhase = func(phase workload.Phase) {
+		e.progress.printStep("%s", phaseDescriptions[phase])
+		if onPhase != nil {
+			onPhase(phase)
+		}
+	}
+	timings, err := e.workload.RunMainJob(ctx, job)
+	if err != nil {
+		return timings, fmt.Errorf("run the main job: %w", err)
+	}
+	return timings, nil
+}
+
+// buildGeneration creates the generation with a name and waits until it is ready. onProgress may be nil.
+func (e *environment) buildGeneration(ctx context.Context, name string, onProgress func(client.Generation)) error {
+	if err := e.workload.CreateGeneration(ctx, name, analysis.BenchmarkSchemeJSON, false); err != nil {
+		return err
+	}
+	_, err := e.workload.WaitUntilReady(ctx, name, onProgress)
+	return err
+}
+
+func (e *environment) showBuildProgress(generation client.Generation) {
+	p := generation.Progress
+	e.progress.setStatus(p.BytesDone, p.BytesTotal, fmt.Sprintf("%s %s, %d documents;", generation.Name, generation.State, p.DocumentsDone))
+}
+
+// checkHistory reads everything back and checks the history. The traffic must have stopped.
+func (e *environment) checkHistory(ctx context.Context) (*history.Report, error) {
+	if len(e.config.PeerProcessIDs) == 0 {
+		e.progress.printStep("Reading back what was written")
+		if err := e.workload.Audit(ctx); err != nil {
+			return nil, fmt.Errorf("audit: %w", err)
+		}
+	}
+	finished := e.workload
+	e.workload = nil
+	e.progress.printStep("Checking every answer against the promises")
+	return finished.CloseAndCheck(ctx)
+}
+
+func getMegabyteRate(byteCount int64, duration time.Duration) float64 {
+	if duration <= 0 {
+		return 0
+	}
+	return float64(byteCount) / bytesPerMegabyte / duration.Seconds()
+}

@@ -1,0 +1,172 @@
+package e2e
+
+import (
+	"math"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+)
+
+// requireErased requires that org has no hits or documents, refuses writes, and has one change.
+func (o *organization) requireErased() {
+	o.t.Helper()
+	o.requireMatchingIDs(o.api, client.SearchRequest{Query: commonTerm})
+	for index := range 20 {
+		requireCode(o.t, o.sendOperations(o.newPut(formatID(index))), client.CodeOrgErased)
+		_, err := callUntilAnswered(o.ctx, func() (*client.Document, error) { return o.api.GetDocument(o.ctx, o.name, formatID(index)) })
+		requireCode(o.t, err, client.CodeNotFound)
+	}
+	requireCode(o.t, o.sendOperations(o.newMembership(client.OpAddMember, "staff", "user:late")), client.CodeOrgErased)
+	if changes, _ := followFeed(o.fixture, o.name, ""); len(changes) != 1 || changes[0].Op != client.OpEraseOrg {
+		o.t.Fatalf("the feed has %+v, expected only the erasure", changes)
+	}
+}
+
+func TestErasureSurvivesSplitsRestartsAndReplay(t *testing.T) {
+	source := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	destination := startFixture(t, localcluster.Config{PartitionCount: 1})
+	erased, kept := source.newOrganization("erased"), source.newOrganization("kept")
+	for _, org := range []*organization{erased, kept} {
+		org.loadDocuments(80)
+		org.writeRange(0, 20, org.newChange)
+		org.writeOperations(org.newMembership(client.OpAddMember, "staff", "user:member"))
+	}
+	erased.splitInto(3)
+	changes, next := followFeed(source, "", "")
+	destination.newOrganization("").writeOperations(changes...)
+
+	eraseOrg := func() *client.WriteResult {
+		result, err := callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.EraseOrg(source.ctx, erased.name) })
+		requireNoError(t, err)
+		return result
+	}
+	position := eraseOrg().Position
+	erased.requireErased()
+	erased.splitInto(6)
+	source.buildNewGeneration()
+	source.cutOver()
+	source.killProcesses(source.Nodes...)
+	source.restartProcesses(source.Nodes...)
+	erased.requireErased()
+	kept.requireActiveAnswers(newGeneration)
+	if result := eraseOrg(); result.Result != client.ResultDuplicate || result.Position != position {
+		t.Fatalf("the repeated erasure is %+v, expected a duplicate at %s", result, position)
+	}
+
+	changes, _ = followFeed(source, "", next)
+	destination.newOrganization("").writeOperations(changes...)
+	erased.fixture, kept.fixture = destination, destination
+	erased.requireErased()
+	kept.requireActiveAnswers(oldGeneration)
+}
+
+// Only one of the routers receives the erasure.
+func TestNoRouterListsQueriesOfErasedOrg(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{RouterCount: 2, SplitOrgs: map[string]int{"erased": 2}})
+	for _, router := range f.routerClients {
+		for _, org := range []string{"erased", "kept"} {
+			_, err := callUntilAnswered(f.ctx, func() (*client.SearchResponse, error) {
+				return router.Search(f.ctx, org, client.SearchRequest{Query: commonTerm, User: readerUser})
+			})
+			requireNoError(t, err)
+		}
+	}
+	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.EraseOrg(f.ctx, "erased") })
+	requireNoError(t, err)
+	queries, err := f.api.ListRecentQueries(f.ctx)
+	requireNoError(t, err)
+	if len(queries) != 2 || slices.ContainsFunc(queries, func(query client.ComparedQuery) bool { return query.Org != "kept" }) {
+		t.Fatalf("the recent queries are %+v, expected one of kept from each router", queries)
+	}
+}
+
+// Writes race with the erasure, and a build that began before it must still pass the gate.
+func TestErasureDuringWritesAndBuildLeavesNothing(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"erased": 3}})
+	erased := f.newOrganization("erased")
+	erased.loadDocuments(1500)
+	f.createNewGeneration(false)
+	writeError := make(chan error, 1)
+	go func() {
+		for index := 0; ; index++ {
+			if err := erased.sendOperations(erased.newChange(index)); err != nil {
+				writeError <- err
+				return
+			}
+		}
+	}()
+	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.EraseOrg(f.ctx, erased.name) })
+	requireNoError(t, err)
+	requireCode(t, <-writeError, client.CodeOrgErased)
+	erased.requireErased()
+	f.waitUntilNewGenerationIsReady()
+	f.cutOver()
+	erased.requireErased()
+}
+
+func TestRepairLowersStuckVersionsInSourceAndCopy(t *testing.T) {
+	const stuckVersion = math.MaxInt64
+	source := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"acme": 2}})
+	destination := startFixture(t, localcluster.Config{PartitionCount: 1})
+	org, copied := source.newOrganization("acme"), destination.newOrganization("acme")
+	var next string
+	replayFeed := func() (changes []client.Operation) {
+		changes, next = followFeed(source, "", next)
+		copied.writeOperations(changes...)
+		return changes
+	}
+	repairRegister := func(version int64, write client.Operation) (*client.WriteResult, error) {
+		return callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.RepairRegister(source.ctx, version, write) })
+	}
+	// The second round repeats the mistake.
+	for range 2 {
+		stuckWrites := []client.Operation{org.newPut("d"), org.newRevocation("d"), org.newMembership(client.OpRemoveMember, "staff", "user:member")}
+		writes := []client.Operation{org.newPut("d"), org.newOperation(client.OpSetACL, "d"), org.newMembership(client.OpAddMember, "staff", "user:member")}
+		stuckWrites[0].ACL, writes[0].ACL, writes[1].Allow = nil, nil, []string{"group:staff"}
+		for i := range stuckWrites {
+			stuckWrites[i].Version = stuckVersion
+		}
+		org.writeOperations(stuckWrites...)
+		replayFeed()
+		for _, write := range writes {
+			_, err := repairRegister(stuckVersion-1, write)
+			requireCode(t, err, client.CodeVersionConflict)
+			for range 2 {
+				result, err := repairRegister(stuckVersion, write)
+				if requireNoError(t, err); result.Version != write.Version {
+					t.Fatalf("the repair of %s returned %+v, expected version %d", write.Op, result, write.Version)
+				}
+			}
+		}
+		org.documents["d"] = writes[0]
+		org.requireMatchingIDs(source.api, client.SearchRequest{Query: commonTerm, User: "member"}, "d")
+		// A later write takes the repaired one out of the feed, but not the reset.
+		later := org.newPut("d")
+		later.ACL = nil
+		org.writeOperations(later)
+		resets := slices.DeleteFunc(replayFeed(), func(change client.Operation) bool { return change.Version > 2 })
+		if len(resets) != len(writes) {
+			t.Fatalf("the feed has the resets %+v, expected %d", resets, len(writes))
+		}
+		copied.writeOperations(resets...)
+		copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm, User: "member"}, "d")
+		copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm, User: "other"})
+		if expected, actual := listState(source), listState(destination); !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("the copy has %+v, expected %+v", actual, expected)
+		}
+	}
+}
+
+// listState returns the whole feed by operation name, without positions.
+func listState(f *fixture) map[string][]client.Operation {
+	changes, _ := followFeed(f, "", "")
+	state := map[string][]client.Operation{}
+	for _, change := range changes {
+		change.Position = ""
+		state[change.Op] = append(state[change.Op], change)
+	}
+	return state
+}

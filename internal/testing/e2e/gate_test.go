@@ -1,0 +1,106 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+)
+
+// Each fault is on one replica only, since the gate must hear from every reachable replica.
+func TestGateRefusesPlantedFault(t *testing.T) {
+	const documentCount = 300
+	tests := []struct {
+		check string
+		// passingChecks must not be affected by the fault.
+		passingChecks []string
+		// expectedDetail must be in the description of the failure.
+		expectedDetail string
+		plantFault     func(org *organization, faulty []*localcluster.Process)
+	}{
+		{
+			check: "built",
+			plantFault: func(org *organization, faulty []*localcluster.Process) {
+				org.plantBugs(faulty, fault.StallScan)
+				org.createNewGeneration(false)
+			},
+		},
+		{
+			check:         "lag",
+			passingChecks: []string{"built"},
+			plantFault: func(org *organization, faulty []*localcluster.Process) {
+				org.buildNewGeneration()
+				waitUntilGatePasses(org.fixture)
+				org.plantBugs(faulty, fault.StallReplay)
+				org.writeRange(0, 100, org.newChange)
+			},
+		},
+		{
+			check:          "documents",
+			passingChecks:  []string{"built", "lag"},
+			expectedDetail: "t-00", // The prefix of the omitted IDs.
+			plantFault: func(org *organization, faulty []*localcluster.Process) {
+				org.plantBugs(faulty, fault.OmitDocuments)
+				org.buildNewGeneration()
+			},
+		},
+		{
+			check:         "permissions",
+			passingChecks: []string{"built", "lag", "documents"},
+			plantFault: func(org *organization, faulty []*localcluster.Process) {
+				org.buildNewGeneration()
+				waitUntilGatePasses(org.fixture)
+				org.plantBugs(faulty, fault.IgnoreCatalogACLs)
+				org.writeOperations(org.newRevocation(formatID(7)))
+			},
+		},
+	}
+	t.Parallel()
+	for _, test := range tests {
+		t.Run(test.check, func(t *testing.T) {
+			f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
+			org := f.newOrganization("acme")
+			org.loadDocuments(documentCount)
+			faulty := f.Nodes[2:]
+			test.plantFault(org, faulty)
+
+			// Every attempt must be refused. Attempts repeat only while other checks fail too.
+			waitUntil(t, "only the planted fault fails the gate", func() error {
+				_, err := f.api.CutOver(f.ctx, newGeneration, client.CutoverRequest{})
+				requireCode(t, err, client.CodeGateFailed)
+				failed := getFailedChecks(err)
+				for _, check := range test.passingChecks {
+					if failed[check] != "" {
+						return fmt.Errorf("failed checks: %v", failed)
+					}
+				}
+				if detail := failed[test.check]; detail == "" || !strings.Contains(detail, test.expectedDetail) {
+					t.Fatalf("failed checks are %v, expected %s with %q in its detail", failed, test.check, test.expectedDetail)
+				}
+				return nil
+			})
+			route, err := f.api.GetRoute(f.ctx)
+			requireNoError(t, err)
+			requireNoError(t, checkRoute(route, oldGeneration))
+
+			f.plantBugs(faulty)
+			waitUntilGatePasses(f)
+			f.cutOver()
+			f.runOnReplica(faulty[0], func(api *client.Client) { org.requireReferenceAnswers(api, newGeneration, true) })
+		})
+	}
+}
+
+func waitUntilGatePasses(f *fixture) {
+	f.t.Helper()
+	waitUntil(f.t, "the gate passes", func() error {
+		verification, err := f.api.VerifyGeneration(f.ctx, newGeneration)
+		if err == nil && !verification.Passed {
+			return fmt.Errorf("checks: %+v", verification.Checks)
+		}
+		return err
+	})
+}

@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/rollout"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+)
+
+func TestStagedRolloutSurvivesRestart(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 4, SplitOrgs: map[string]int{"acme": 2}})
+	org := f.newOrganization("acme")
+	org.loadDocuments(60)
+	f.buildNewGeneration()
+	waitUntilGatePasses(f)
+	addStage := func(request client.CutoverRequest) {
+		t.Helper()
+		route, err := callUntilAnswered(f.ctx, func() (*client.Route, error) { return f.api.CutOver(f.ctx, newGeneration, request) })
+		requireNoError(t, err)
+		requireNoError(t, checkRoute(route, oldGeneration))
+	}
+	// Organizations without documents are routed too, and spread over all partitions.
+	requireMoved := func(percent float64) {
+		t.Helper()
+		for i := range 40 {
+			other, expected := f.newOrganization(fmt.Sprint("org", i)), oldGeneration
+			if rollout.IsInPercent(other.name, newGeneration, percent) {
+				expected = newGeneration
+			}
+			if actual := other.searchUntilFresh(f.routerClients[i%2], sampleQueries[0]).Generation; actual != expected {
+				t.Fatalf("%s answered %s at %v%%, expected %s", actual, other.name, percent, expected)
+			}
+		}
+	}
+
+	addStage(client.CutoverRequest{Orgs: []string{org.name}})
+	org.requireActiveAnswers(newGeneration)
+	requireMoved(0)
+	addStage(client.CutoverRequest{Percent: new(40.0)})
+	requireMoved(40)
+	requireCode(t, f.api.DropGeneration(f.ctx, newGeneration, true), client.CodeGenerationInUse)
+
+	f.killProcesses(f.Nodes...)
+	f.restartProcesses(f.Nodes...)
+	requireMoved(40)
+	org.requireActiveAnswers(newGeneration)
+
+	f.waitUntilHealthy()
+	f.rollBack()
+	requireMoved(0)
+	org.requireActiveAnswers(oldGeneration)
+}
+
+func TestExplainAndCompareAgreeWithSearch(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 3, SplitOrgs: map[string]int{"acme": 2}})
+	org := f.newOrganization("acme")
+	org.loadDocuments(80)
+	org.writeOperations(org.newRevocation(formatID(7)), org.newDelete(formatID(8)))
+	f.createNewGeneration(true)
+	queries := []client.ComparedQuery{{Org: org.name, User: readerUser, Query: "printed"}}
+	_, err := f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: oldGeneration, Candidate: newGeneration, Queries: queries})
+	requireCode(t, err, client.CodeGenerationNotReady)
+	_, err = f.api.ResumeGeneration(f.ctx, newGeneration)
+	requireNoError(t, err)
+	waitUntilGatePasses(f)
+
+	for _, generation := range []string{oldGeneration, newGeneration} {
+		for _, query := range sampleQueries {
+			query.Generation = generation
+			for _, hit := range org.searchUntilFresh(f.api, query).Hits {
+				explanation, err := f.api.Explain(f.ctx, org.name, hit.ID,
+					client.ExplainRequest{Query: query.Query, User: readerUser, Operator: query.Operator, Generation: generation})
+				requireNoError(t, err)
+				sum := 0.0
+				for _, term := range slices.Concat(explanation.Title.Terms, explanation.Chunk.Terms) {
+					sum += term.Score
+				}
+				if explanation.Score != hit.Score || math.Abs(sum-hit.Score) > 1e-9*hit.Score || explanation.Version != hit.Version {
+					t.Fatalf("query %q: %+v sums to %v, expected the hit %+v", query.Query, explanation, sum, hit)
+				}
+			}
+		}
+	}
+	for _, id := range []string{formatID(7), formatID(8), "absent"} {
+		_, err := f.api.Explain(f.ctx, org.name, id, client.ExplainRequest{Query: commonTerm, User: readerUser})
+		requireCode(t, err, client.CodeNotFound)
+	}
+	_, err = f.api.Explain(f.ctx, org.name, formatID(7), client.ExplainRequest{Query: commonTerm})
+	requireCode(t, err, client.CodeInvalidRequest)
+
+	// Only this query is sampled, since the others named their generation. Only stemming finds it.
+	org.searchUntilFresh(f.routerClients[1], client.SearchRequest{Query: "printed"})
+	recent, err := f.api.ListRecentQueries(f.ctx)
+	requireNoError(t, err)
+	if len(recent) == 0 || slices.ContainsFunc(recent, func(query client.ComparedQuery) bool { return query.Query != "printed" }) {
+		t.Fatalf("recent queries are %+v, expected %+v", recent, queries)
+	}
+	comparison, err := f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: oldGeneration, Candidate: newGeneration, Queries: recent[:1]})
+	requireNoError(t, err)
+	if comparison.NoLongerEmptyCount != 1 || len(comparison.ChangedQueries[0].CandidateIDs) != 10 {
+		t.Errorf("comparison is %+v, expected one query that gained 10 hits", comparison)
+	}
+}

@@ -1,0 +1,109 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/testing/history"
+)
+
+const (
+	// feedDocumentBudget bounds the documents that the audit reads through the feed.
+	feedDocumentBudget = 50_000
+	// changedReadBudget bounds the GETs of documents that traffic changed.
+	changedReadBudget = 200_000
+	// sampleReadCount is the number of GETs of documents that are drawn uniformly.
+	sampleReadCount = 1000
+
+	// The audit keeps auditReadsPerRouter requests in flight, within these limits.
+	auditReadsPerRouter                      = 4
+	minAuditParallelism, maxAuditParallelism = 32, 128
+	feedPageSize                             = 500
+)
+
+// Audit reads the final state back, so that the checker can find lost writes. It reads whole
+// organizations, with ACLs and memberships, through the feed: all of them if the corpus has at most
+// 50,000 documents, and otherwise a random selection of that size. It reads changed documents (up to
+// 200,000) and a sample of all with GET. It retries until ctx ends.
+// With several generators, each does so for its own organizations.
+func (w *Workload) Audit(ctx context.Context) error {
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(min(max(auditReadsPerRouter*len(w.routers), minAuditParallelism), maxAuditParallelism))
+	readers.Go(func() error {
+		_, err := callFollowers[Empty](ctx, &w.followers, "Audit", Empty{})
+		return err
+	})
+	events := w.events
+	budget := feedDocumentBudget
+	for _, index := range events.random.Perm(len(events.ownOrgs)) {
+		if org := events.ownOrgs[index]; org.DocumentCount <= budget {
+			budget -= org.DocumentCount
+			readers.Go(func() error { return w.auditFeed(ctx, org) })
+		}
+	}
+	for _, document := range slices.Sorted(maps.Keys(events.documents)) {
+		if drawChance(events.random, changedReadBudget/float64(len(events.documents))) {
+			readers.Go(func() error { return w.auditDocument(ctx, document) })
+		}
+	}
+	for range min(sampleReadCount, events.getOwnDocumentCount()) {
+		document := events.drawOrg().DrawDocument(events.random)
+		readers.Go(func() error { return w.auditDocument(ctx, document) })
+	}
+	return readers.Wait()
+}
+
+func (w *Workload) auditDocument(ctx context.Context, document history.DocumentIndex) error {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	return w.retryUntilDone(ctx, fmt.Sprintf("audit document %d", document), func(error) bool { return true }, func() error {
+		if read := w.readDocument(ctx, w.events.findOrg(document), document, "", w.chooseRouter()); read.Outcome != history.OutcomeOK {
+			return errors.New(read.Error)
+		}
+		return nil
+	})
+}
+
+func (w *Workload) auditFeed(ctx context.Context, org *orgLayout) error {
+	feed := &history.Feed{Call: history.Call{Start: w.recorder.GetTime(), Outcome: history.OutcomeOK}, Org: org.Index}
+	request := client.ChangesRequest{Limit: feedPageSize, Org: org.Name}
+	for page := new(client.ChangesResponse); !page.CaughtUp; request.After = page.Next {
+		err := w.retryUntilDone(ctx, "read the feed of "+org.Name, client.IsTransient, func() error {
+			call := history.Call{Router: w.chooseRouter()}
+			return w.runAttempt(ctx, &call, attemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
+				page, err = router.ReadChanges(ctx, request)
+				return err
+			})
+		})
+		if err != nil {
+			return err
+		}
+		for i := range page.Changes {
+			feed.Changes = append(feed.Changes, w.summarizeChange(org, &page.Changes[i]))
+		}
+	}
+	feed.End = w.recorder.GetTime()
+	w.recorder.AddRecord(history.Record{Feed: feed})
+	return nil
+}
+
+func (w *Workload) summarizeChange(org *orgLayout, o *client.Operation) history.Change {
+	change := history.Change{Op: o.Op, Version: o.Version, Group: o.Group, Principal: o.Principal}
+	if o.ID != "" {
+		change.Document = w.findDocument(org.Index, o.ID)
+	}
+	switch o.Op {
+	case client.OpPut:
+		change.Content, change.ACL = summarizeContent(o.Title, o.Body, decodeAttributes(o.Attributes)), (*history.ACL)(o.ACL)
+	case client.OpSetACL:
+		change.Version, change.ACL = 0, &history.ACL{Version: o.Version, Allow: o.Allow, Deny: o.Deny}
+	}
+	return change
+}

@@ -1,0 +1,284 @@
+// Package workload drives a cluster through its HTTP API, as a helpdesk would, and records every
+// call in a history. It needs only router URLs and a token, so it can run on any machine.
+//
+// Load, StartTraffic (with its stop function), Audit and Close must be called one after another.
+// All other methods are safe for concurrent use at any time before Close.
+package workload
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/testing/corpus"
+	"github.com/genswitch/genswitch/internal/testing/history"
+)
+
+// Config describes the cluster and the corpus. The cluster must not have had any write to the
+// corpus's organizations.
+type Config struct {
+	RouterURLs []string
+	Token      string
+	Corpus     history.Corpus
+	// Seed determines the permissions and the sequence of events.
+	Seed uint64
+	// HistoryPath is the file to record to.
+	HistoryPath string
+	// WaitsForDiskSpace retries the creation of a generation that is refused for a full disk.
+	WaitsForDiskSpace bool
+	// GeneratorAddresses lists further processes, each in ServeGenerator, that share the organizations
+	// with this one. They take part in every method but MeasureTraffic, and CloseAndCheck merges
+	// their verdicts and figures.
+	GeneratorAddresses []string
+	// Logger defaults to one that discards.
+	Logger *slog.Logger
+}
+
+// QueryLatencyLimit is the promised p99 of queries.
+const QueryLatencyLimit = 150 * time.Millisecond
+
+// Counters are running totals of the scheduled traffic.
+type Counters struct {
+	Queries, Edits, PermissionChanges int64
+	Stale, Refused, Failed            int64
+	// SlowQueries took longer than QueryLatencyLimit from their scheduled time.
+	SlowQueries int64
+}
+
+// Workload is the client side of one run.
+type Workload struct {
+	logger            *slog.Logger
+	source            corpus.Source
+	orgs              []corpus.Org
+	routers           []*client.Client
+	recorder          *history.Recorder
+	historyPath       string
+	followers         followerSet
+	events            *eventSource
+	generations       generationSet
+	nextRouter        atomic.Uint64
+	hitCount          atomic.Int64 // of scheduled queries
+	waitsForDiskSpace bool
+
+	mutex      sync.Mutex
+	counters   Counters
+	samples    *sampleSet // nil outside MeasureTraffic
+	openFaults map[*history.Fault]IntervalID
+}
+
+// New opens the corpus, reads the cluster's generations and route, and starts the history.
+func New(ctx context.Context, config Config) (*Workload, error) {
+	w, err := openShard(ctx, config, Shard{Count: 1 + len(config.GeneratorAddresses)})
+	if err != nil {
+		return nil, err
+	}
+	if err := w.connectFollowers(ctx, config); err != nil {
+		return nil, errors.Join(err, w.Close())
+	}
+	return w, nil
+}
+
+func openShard(ctx context.Context, config Config, shard Shard) (*Workload, error) {
+	if len(config.RouterURLs) == 0 || config.HistoryPath == "" {
+		return nil, errors.New("a workload needs RouterURLs and HistoryPath")
+	}
+	source, err := config.Corpus.Open()
+	if err != nil {
+		return nil, fmt.Errorf("open corpus: %w", err)
+	}
+	if source.GetDocumentCount() == 0 {
+		return nil, errors.New("the corpus has no document")
+	}
+	if orgCount := len(source.GetOrgs()); orgCount < shard.Count {
+		return nil, fmt.Errorf("the corpus has %d organizations, expected at least one for each of %d generators", orgCount, shard.Count)
+	}
+	w := &Workload{
+		historyPath:       config.HistoryPath,
+		logger:            config.Logger,
+		source:            source,
+		orgs:              source.GetOrgs(),
+		events:            newEventSource(config.Seed, source, shard),
+		openFaults:        map[*history.Fault]IntervalID{},
+		waitsForDiskSpace: config.WaitsForDiskSpace,
+	}
+	if w.logger == nil {
+		w.logger = slog.New(slog.DiscardHandler)
+	}
+	for _, url := range config.RouterURLs {
+		// The history must see each attempt, so retries are the workload's.
+		w.routers = append(w.routers, client.New([]string{url}, config.Token,
+			client.WithoutRetries(), client.WithAttemptTimeout(longAttemptTimeout)))
+	}
+	header, err := w.readHeader(ctx, config)
+	if err != nil {
+		return nil, err
+	}
+	header.IsFollower = shard.Index > 0
+	if w.recorder, err = history.NewRecorder(config.HistoryPath, header); err != nil {
+		return nil, err
+	}
+	return w, nil
+}
+
+func (w *Workload) readHeader(ctx context.Context, config Config) (history.Header, error) {
+	header := history.Header{Corpus: config.Corpus, Seed: config.Seed, Orgs: w.orgs, Routers: config.RouterURLs, Schemes: map[string]json.RawMessage{}}
+	cluster := client.New(config.RouterURLs, config.Token)
+	defer cluster.Close()
+	route, err := cluster.GetRoute(ctx)
+	if err != nil {
+		return header, fmt.Errorf("read the route: %w", err)
+	}
+	if len(route.PendingPartitions) > 0 {
+		return header, fmt.Errorf("the switch to %s is pending on partitions %v", route.Active, route.PendingPartitions)
+	}
+	header.Route = *convertRoute(route)
+	w.generations.setActive(route.Active)
+	generations, err := cluster.ListGenerations(ctx)
+	if err != nil {
+		return header, fmt.Errorf("list the generations: %w", err)
+	}
+	for _, generation := range generations {
+		header.Schemes[generation.Name] = generation.Scheme
+		w.generations.setLive(generation.Name, isLive(&generation))
+	}
+	return header, nil
+}
+
+func (w *Workload) findDocument(org history.OrgIndex, id string) history.DocumentIndex {
+	if index, found := w.source.FindDocument(w.orgs[org], id); found {
+		return history.DocumentIndex(index)
+	}
+	return history.UnknownDocument
+}
+
+// GetSource returns the corpus.
+func (w *Workload) GetSource() corpus.Source { return w.source }
+
+// GetTime returns the present on the clock of the history.
+func (w *Workload) GetTime() history.Time { return w.recorder.GetTime() }
+
+// GetCounters returns the totals so far.
+func (w *Workload) GetCounters() Counters {
+	others := notifyFollowers[Counters](&w.followers, "GetCounters", Empty{})
+	w.mutex.Lock()
+	total := w.counters
+	w.mutex.Unlock()
+	for _, c := range others {
+		total = Counters{
+			total.Queries + c.Queries, total.Edits + c.Edits, total.PermissionChanges + c.PermissionChanges,
+			total.Stale + c.Stale, total.Refused + c.Refused, total.Failed + c.Failed, total.SlowQueries + c.SlowQueries,
+		}
+	}
+	return total
+}
+
+// countCall adds a completed call to *total, a field of w.counters, if it was scheduled.
+func (w *Workload) countCall(total *int64, call *history.Call, isStale bool) {
+	if call.Scheduled == 0 {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	*total++
+	w.addSampleLocked(total, call, isStale)
+	if total == &w.counters.Queries && call.End-call.Scheduled > QueryLatencyLimit {
+		w.counters.SlowQueries++
+	}
+	switch {
+	case isStale:
+		w.counters.Stale++
+	case call.Outcome == history.OutcomeRefused:
+		w.counters.Refused++
+	case call.Outcome != history.OutcomeOK:
+		w.counters.Failed++
+	}
+}
+
+// MarkPhase starts a period for which the checker reports separate figures.
+func (w *Workload) MarkPhase(name string) {
+	w.recorder.AddRecord(history.Record{Phase: &history.Phase{Start: w.recorder.GetTime(), Name: name}})
+}
+
+// BeginFault opens a period in which slow and stale answers are excused. Call it before injecting
+// a fault or overload, and call end once that is over. Close ends the periods that are still open.
+func (w *Workload) BeginFault(description string) (end func()) {
+	fault := &history.Fault{Start: w.recorder.GetTime(), Description: description}
+	id := w.followers.beginInterval()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.openFaults[fault] = id
+	return func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		if _, isOpen := w.openFaults[fault]; isOpen {
+			w.endFaultLocked(fault)
+		}
+	}
+}
+
+func (w *Workload) endFaultLocked(fault *history.Fault) {
+	w.followers.endInterval(w.openFaults[fault], history.Record{Fault: fault})
+	delete(w.openFaults, fault)
+	fault.End = w.recorder.GetTime()
+	w.recorder.AddRecord(history.Record{Fault: fault})
+}
+
+// Close completes the history file. Traffic must have been stopped.
+func (w *Workload) Close() error {
+	return errors.Join(w.closeHistory(), w.followers.disconnect())
+}
+
+// CloseAndCheck is Close, followed by a check of each generator's history on its own machine.
+func (w *Workload) CloseAndCheck(ctx context.Context) (*history.Report, error) {
+	var shares []*history.Share
+	err := w.closeHistory()
+	if err == nil {
+		// CheckShare cannot be cancelled, and an interrupt must not wait for it.
+		checked := make(chan error, 1)
+		var own *history.Share
+		go func() {
+			var err error
+			own, err = history.CheckShare(w.historyPath)
+			checked <- err
+		}()
+		var others []*history.Share
+		others, err = w.followers.checkHistories(ctx)
+		select {
+		case ownErr := <-checked:
+			shares, err = append([]*history.Share{own}, others...), errors.Join(err, ownErr)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	if err = errors.Join(err, w.followers.disconnect()); err != nil {
+		return nil, err
+	}
+	return history.MergeShares(shares), nil
+}
+
+func (w *Workload) closeHistory() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for fault := range w.openFaults {
+		w.endFaultLocked(fault)
+	}
+	for _, router := range w.routers {
+		router.Close()
+	}
+	return w.recorder.Close()
+}
+
+// forkRandom returns an independent generator for another goroutine.
+func forkRandom(random *rand.Rand) *rand.Rand {
+	return rand.New(rand.NewPCG(random.Uint64(), random.Uint64()))
+}
+
+// drawChance returns true with the given probability.
+func drawChance(random *rand.Rand, probability float64) bool { return random.Float64() < probability }
