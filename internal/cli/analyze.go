@@ -28,14 +28,7 @@ type analysisColumn struct {
 func (c *analysisColumn) analyzeText(text []byte) {
 	analyzer, field := analysis.NewAnalyzer(c.Scheme), &analysis.Field{}
 	analyzer.AnalyzeField(text, field)
-	terms := make([]string, analyzer.GetTermCount())
-	for id := range terms {
-		terms[id] = string(analyzer.GetTerm(analysis.TermID(id)))
-	}
-	c.Tokens, c.Chunks = make([]analysis.Token, len(field.Terms)), append([]analysis.Chunk{}, field.Chunks...)
-	for i, id := range field.Terms {
-		c.Tokens[i] = analysis.Token{Term: terms[id], Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
-	}
+	c.Tokens, c.Chunks = analyzer.GetTokens(field), append([]analysis.Chunk{}, field.Chunks...)
 }
 
 func newAnalyzeCommand() *cobra.Command {

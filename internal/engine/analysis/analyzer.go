@@ -27,6 +27,13 @@ type Field struct {
 	Terms                   []TermID
 	Positions, Starts, Ends []uint32
 	Chunks                  []Chunk
+	Variants                []FieldVariant // In the order of their tokens.
+}
+
+// FieldVariant is a Variant of the token at TokenIndex of a Field.
+type FieldVariant struct {
+	Term                   TermID
+	TokenIndex, Start, End uint32
 }
 
 // Analyzer analyzes many texts with one scheme, with the same result as Scheme.Analyze and Scheme.SplitChunks.
@@ -103,6 +110,19 @@ func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
 	} else {
 		a.analyzePlainText(text, field)
 	}
+}
+
+// GetTokens converts field, a result of AnalyzeField, to the form that Scheme.Analyze returns.
+func (a *Analyzer) GetTokens(field *Field) []Token {
+	tokens := make([]Token, len(field.Terms))
+	for i, id := range field.Terms {
+		tokens[i] = Token{Term: string(a.GetTerm(id)), Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
+	}
+	for _, variant := range field.Variants {
+		token := &tokens[variant.TokenIndex]
+		token.Variants = append(token.Variants, Variant{string(a.GetTerm(variant.Term)), int(variant.Start), int(variant.End)})
+	}
+	return tokens
 }
 
 func (a *Analyzer) analyzePlainText(text []byte, field *Field) {

@@ -59,16 +59,20 @@ func generateScheme(random *rand.Rand) *Scheme {
 	return scheme
 }
 
+func isEqualToken(left, right Token) bool {
+	return left.Term == right.Term && left.Start == right.Start && left.End == right.End && left.Position == right.Position &&
+		slices.Equal(left.Variants, right.Variants)
+}
+
 // checkAnalyzer compares the Analyzer with Scheme.Analyze, and checks the invariants of Token.
 func checkAnalyzer(t testing.TB, analyzer *Analyzer, field *Field, text []byte) {
 	t.Helper()
 	scheme := analyzer.scheme
 	expected := scheme.Analyze(text)
 	analyzer.AnalyzeField(text, field)
-	previous := Token{Position: -1}
+	tokens, previous := analyzer.GetTokens(field), Token{Position: -1}
 	for i, token := range expected[:min(len(expected), len(field.Terms))] {
-		actual := Token{string(analyzer.GetTerm(field.Terms[i])), int(field.Starts[i]), int(field.Ends[i]), int(field.Positions[i])}
-		if actual != token {
+		if actual := tokens[i]; !isEqualToken(actual, token) {
 			t.Fatalf("%v on %+.300q: token %d is %#v, expected %#v", scheme.Analyzer, text, i, actual, token)
 		}
 		if token.Term == "" || len(token.Term) > MaxTermBytes || !utf8.ValidString(token.Term) || strings.Contains(token.Term, " ") ||
@@ -175,9 +179,9 @@ func TestUnicodeTokenizerEqualsLibrary(t *testing.T) {
 			word := strings.TrimLeftFunc(segments.Value(), func(r rune) bool { return !isAlphanumeric(r) && !unicode.Is(unicode.Pc, r) })
 			start := segments.End() - len(word)
 			word = strings.TrimRightFunc(word, func(r rune) bool { return unicode.In(r, unicode.Cf, unicode.White_Space) })
-			expected = append(expected, Token{string(cutTerm([]byte(word))), start, start + len(word), len(expected)})
+			expected = append(expected, Token{string(cutTerm([]byte(word))), start, start + len(word), len(expected), nil})
 		}
-		if actual := scheme.Analyze([]byte(text)); !slices.Equal(actual, expected) {
+		if actual := scheme.Analyze([]byte(text)); !slices.EqualFunc(actual, expected, isEqualToken) {
 			t.Fatalf("tokens of %+q are %v, expected %v", text, actual, expected)
 		}
 	}

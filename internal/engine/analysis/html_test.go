@@ -61,9 +61,8 @@ func TestHTMLAnalyzerEqualsAnalyze(t *testing.T) {
 			source = append(source, parts[random.IntN(len(parts))]...)
 		}
 		analyzer.AnalyzeField(source, &field)
-		actual, expected := []Token{}, scheme.Analyze(source)
-		for i, id := range field.Terms {
-			actual = append(actual, Token{string(analyzer.GetTerm(id)), int(field.Starts[i]), int(field.Ends[i]), int(field.Positions[i])})
+		actual, expected := analyzer.GetTokens(&field), scheme.Analyze(source)
+		for i := range field.Terms {
 			if field.Starts[i] >= field.Ends[i] || int(field.Ends[i]) > len(source) {
 				t.Fatalf("source=%q: token=%+v, expected a non-empty range of the source", source, actual[i])
 			}

@@ -17,6 +17,16 @@ type Token struct {
 	Start    int    `json:"start"`
 	End      int    `json:"end"`
 	Position int    `json:"position"`
+	// Variants are distinct from each other and from Term.
+	Variants []Variant `json:"variants,omitempty"`
+}
+
+// Variant is a further term at the position of a token, such as a part of an identifier or the form before stemming.
+// It counts in the frequencies of its own term, but in no length and no window.
+type Variant struct {
+	Term  string `json:"term"`
+	Start int    `json:"start"`
+	End   int    `json:"end"`
 }
 
 // Analyze returns the tokens of text, which must be shorter than 1 GiB. Invalid UTF-8 separates tokens, so every
