@@ -9,67 +9,6 @@ import (
 	"strconv"
 )
 
-// The values of Operation.Op.
-const (
-	OpPut          = "put"
-	OpDelete       = "delete"
-	OpSetACL       = "set_acl"
-	OpAddMember    = "add_member"
-	OpRemoveMember = "remove_member"
-
-	// The feed uses these to reproduce EraseOrg and RepairRegister.
-	OpEraseOrg     = "erase_org"
-	OpResetContent = "reset_content"
-	OpResetACL     = "reset_acl"
-	OpResetMember  = "reset_member"
-)
-
-// Operation is one line of a bulk request, or one change of the feed.
-type Operation struct {
-	Op      string `json:"op"`
-	Org     string `json:"org"`
-	Version int64  `json:"version"`
-	// ID is for OpPut, OpDelete and OpSetACL.
-	ID string `json:"id,omitempty"`
-	// Title, Body, Attributes and ACL are for OpPut.
-	Title      string     `json:"title,omitempty"`
-	Body       string     `json:"body,omitempty"`
-	Attributes Attributes `json:"attributes,omitempty"`
-	ACL        *ACL       `json:"acl,omitempty"`
-	// Allow and Deny are for OpSetACL.
-	Allow []string `json:"allow,omitempty"`
-	Deny  []string `json:"deny,omitempty"`
-	// Group and Principal are for OpAddMember and OpRemoveMember.
-	Group     string `json:"group,omitempty"`
-	Principal string `json:"principal,omitempty"`
-	// Position is set by the feed and ignored by bulk requests.
-	Position string `json:"position,omitempty"`
-}
-
-// BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail.
-type BulkItem struct {
-	// Line counts from 1.
-	Line   int `json:"line"`
-	Status int `json:"status"`
-	WriteResult
-	Code   string `json:"code,omitempty"`
-	Detail string `json:"detail,omitempty"`
-}
-
-// GetError returns the item's failure as an *Error, or nil.
-func (i BulkItem) GetError() error {
-	if i.Status == http.StatusOK {
-		return nil
-	}
-	return &Error{Status: i.Status, Code: i.Code, Detail: i.Detail}
-}
-
-// BulkResponse has one item for each non-blank line, in order.
-type BulkResponse struct {
-	Errors bool       `json:"errors"`
-	Items  []BulkItem `json:"items"`
-}
-
 // WriteBulk sends operations, at most 64 MiB of JSON, and returns one item for each. Unless retries
 // are off, it sends again the operations whose items have the status 429 or 503.
 func (c *Client) WriteBulk(ctx context.Context, operations []Operation) (*BulkResponse, error) {
@@ -159,17 +98,6 @@ type ChangesRequest struct {
 	Org   string
 	// Shard is "I/N" for part I, from 0, of N disjoint parts of the organizations. It excludes Org.
 	Shard string
-}
-
-// ChangesResponse is a page of the change feed, in position order. It can be empty although
-// CaughtUp is false.
-type ChangesResponse struct {
-	Changes []Operation `json:"changes"`
-	Next    string      `json:"next"`
-	// CaughtUp means that no write acknowledged before the request is after Next.
-	CaughtUp bool `json:"caught_up"`
-	// Latest is the end of the feed during the request.
-	Latest string `json:"latest"`
 }
 
 // ReadChanges returns a page of the change feed.

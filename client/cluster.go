@@ -3,77 +3,18 @@ package client
 import (
 	"context"
 	"net/http"
+
+	"github.com/genswitch/genswitch/api"
 )
-
-// Node is one data node.
-type Node struct {
-	ID           string `json:"id"`
-	Address      string `json:"address"`
-	Healthy      bool   `json:"healthy"`
-	ReplicaCount int    `json:"replica_count"`
-	LeaderCount  int    `json:"leader_count"`
-	Zone         string `json:"zone,omitempty"`
-	Draining     bool   `json:"draining,omitempty"`
-}
-
-// Replica is one node's copy of a partition.
-type Replica struct {
-	Address string `json:"address"`
-	// Healthy means that the replica is reachable and can answer.
-	Healthy bool   `json:"healthy"`
-	NodeID  string `json:"node_id"`
-	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "indexing",
-	// "unproven", "missing" or "unreachable".
-	State        string `json:"state"`
-	AppliedIndex uint64 `json:"applied_index"`
-	// AwaitedNodes are the voters that an unproven replica waits for.
-	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
-}
-
-// Partition is one range of the key space.
-type Partition struct {
-	ID uint32 `json:"id"`
-	// Leader is the address of the leader, or empty.
-	Leader   string    `json:"leader"`
-	Replicas []Replica `json:"replicas"`
-	// Readers are the addresses of the read-only replicas of a hot partition.
-	Readers []string `json:"readers,omitempty"`
-	// MoveTarget is the address of a replica that is being created.
-	MoveTarget string `json:"move_target,omitempty"`
-	// Range is the first and the last key. The control group has none.
-	Range string `json:"range,omitempty"`
-	// Healthy means that there is a leader and that every replica is healthy.
-	Healthy bool `json:"healthy"`
-}
-
-// Cluster describes the nodes and partitions.
-type Cluster struct {
-	ControlLeader string      `json:"control_leader"`
-	Nodes         []Node      `json:"nodes"`
-	Partitions    []Partition `json:"partitions"`
-	Control       Partition   `json:"control"`
-	MapVersion    uint64      `json:"map_version"`
-	// MoveCount is the number of groups that are creating a replica.
-	MoveCount int `json:"move_count"`
-	// Healthy means that every node and every replica is.
-	Healthy bool `json:"healthy"`
-}
 
 // GetCluster returns the replicas, the leaders and their health.
 func (c *Client) GetCluster(ctx context.Context) (*Cluster, error) {
 	return callJSON[Cluster](ctx, c, http.MethodGet, "/v1/cluster", nil)
 }
 
-// OrgPartitions lists the partitions that an organization spans.
-type OrgPartitions struct {
-	Partitions int `json:"partitions"`
-	// PartitionIDs is in key order, so the home partition is the first.
-	PartitionIDs []uint32 `json:"partition_ids"`
-}
-
 // SplitOrg splits partitions online until org spans at least partitionCount.
 func (c *Client) SplitOrg(ctx context.Context, org string, partitionCount int) (*OrgPartitions, error) {
-	return callJSON[OrgPartitions](ctx, c, http.MethodPost, formatOrgPath(org)+"/split", map[string]int{"partitions": partitionCount})
+	return callJSON[OrgPartitions](ctx, c, http.MethodPost, formatOrgPath(org)+"/split", api.SplitRequest{Partitions: partitionCount})
 }
 
 // CheckReady returns nil if a router can serve requests.

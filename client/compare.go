@@ -2,70 +2,13 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net/http"
 	"slices"
 	"sync"
+
+	"github.com/genswitch/genswitch/api"
 )
-
-// ComparedQuery is one query of a comparison. Its fields are those of SearchRequest.
-type ComparedQuery struct {
-	Org      string          `json:"org"`
-	User     string          `json:"user"`
-	Query    string          `json:"query"`
-	Operator string          `json:"operator,omitempty"`
-	Filter   json.RawMessage `json:"filter,omitempty"`
-}
-
-// CompareRequest names two ready or active generations.
-type CompareRequest struct {
-	Baseline  string `json:"baseline"`
-	Candidate string `json:"candidate"`
-	// Queries defaults to the sample of the router that gets the request. At most 10,000.
-	Queries []ComparedQuery `json:"queries,omitzero"`
-}
-
-// Comparison says how the first 10 hits differ between two generations.
-type Comparison struct {
-	Baseline  GenerationSummary `json:"baseline"`
-	Candidate GenerationSummary `json:"candidate"`
-	// QueryCount does not include SkippedCount, the queries with a stale or refused answer and
-	// those that did not start within 40 s.
-	QueryCount   int `json:"query_count"`
-	SkippedCount int `json:"skipped_count"`
-	// OverlapAt10 is the mean share of common hits, or nil if no query had any hit.
-	OverlapAt10        *float64      `json:"overlap_at_10"`
-	TopHitChangedCount int           `json:"top_hit_changed_count"`
-	NewlyEmptyCount    int           `json:"newly_empty_count"`
-	NoLongerEmptyCount int           `json:"no_longer_empty_count"`
-	ChangedQueries     []QueryChange `json:"changed_queries"`
-	ChangedOrgs        []OrgChange   `json:"changed_orgs"`
-}
-
-// GenerationSummary describes the answers of one generation in a comparison.
-type GenerationSummary struct {
-	Generation      string  `json:"generation"`
-	EmptyCount      int     `json:"empty_count"`
-	P50Milliseconds float64 `json:"p50_ms"`
-	P99Milliseconds float64 `json:"p99_ms"`
-}
-
-// QueryChange is a query whose hits differ.
-type QueryChange struct {
-	ComparedQuery
-	Overlap      float64  `json:"overlap"`
-	BaselineIDs  []string `json:"baseline_ids"`
-	CandidateIDs []string `json:"candidate_ids"`
-}
-
-// OrgChange summarizes the queries of an organization that had a hit in either generation.
-type OrgChange struct {
-	Org             string  `json:"org"`
-	QueryCount      int     `json:"query_count"`
-	Overlap         float64 `json:"overlap"`
-	NewlyEmptyCount int     `json:"newly_empty_count"`
-}
 
 // CompareGenerations runs queries on two generations.
 func (c *Client) CompareGenerations(ctx context.Context, comparison CompareRequest) (*Comparison, error) {
@@ -75,7 +18,7 @@ func (c *Client) CompareGenerations(ctx context.Context, comparison CompareReque
 // ListRecentQueries returns the samples of all routers, interleaved with the newest first. It fails
 // only if no router answers.
 func (c *Client) ListRecentQueries(ctx context.Context) ([]ComparedQuery, error) {
-	samples, errs := make([]struct{ Queries []ComparedQuery }, len(c.urls)), make([]error, len(c.urls))
+	samples, errs := make([]api.RecentQueries, len(c.urls)), make([]error, len(c.urls))
 	var calls sync.WaitGroup
 	for i, routerURL := range c.urls {
 		calls.Go(func() {

@@ -1,58 +1,11 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"net/http"
 	"net/url"
 	"strconv"
 )
-
-// Attributes maps names to JSON scalars or arrays of scalars. Decoded numbers have the type
-// json.Number, so that integers stay exact.
-type Attributes map[string]any
-
-// UnmarshalJSON implements json.Unmarshaler.
-func (a *Attributes) UnmarshalJSON(data []byte) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.UseNumber()
-	return decoder.Decode((*map[string]any)(a))
-}
-
-// ACL lists the principals ("user:ID", "group:ID" or "everyone") that may and may not read a
-// document. Its version is independent of the content's.
-type ACL struct {
-	Version int64    `json:"version"`
-	Allow   []string `json:"allow,omitempty"`
-	Deny    []string `json:"deny,omitempty"`
-}
-
-// Document is the content of a document and, optionally, its ACL.
-type Document struct {
-	Version    int64      `json:"version"`
-	Title      string     `json:"title,omitempty"`
-	Body       string     `json:"body,omitempty"`
-	Attributes Attributes `json:"attributes,omitempty"`
-	ACL        *ACL       `json:"acl,omitempty"`
-}
-
-// The values of WriteResult.Result and WriteResult.ACLResult.
-const (
-	ResultApplied    = "applied"
-	ResultDuplicate  = "duplicate"
-	ResultSuperseded = "superseded"
-)
-
-// WriteResult describes a durable write.
-type WriteResult struct {
-	Result string `json:"result,omitempty"`
-	// Version is the register's version now.
-	Version  int64  `json:"version,omitempty"`
-	Position string `json:"position,omitempty"`
-	// ACLResult is set for a put with an ACL.
-	ACLResult string `json:"acl_result,omitempty"`
-}
 
 func formatOrgPath(org string) string { return "/v1/orgs/" + escapeSegment(org) }
 

@@ -9,22 +9,6 @@ import (
 
 const drainPollInterval = 250 * time.Millisecond
 
-// The values of Drain.State.
-const (
-	NodeActive   = "active"
-	NodeDraining = "draining"
-	NodeRetired  = "retired"
-)
-
-// Drain is the progress of emptying a node.
-type Drain struct {
-	ID      string `json:"id"`
-	Address string `json:"address"`
-	State   string `json:"state"`
-	// ReplicaCount is the number of replicas that have yet to move.
-	ReplicaCount int `json:"replica_count"`
-}
-
 func formatDrainPath(node string) string { return "/v1/nodes/" + url.PathEscape(node) + "/drain" }
 
 // StartDrain starts to move all replicas off the node with an address or ID, which is then retired.

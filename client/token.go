@@ -3,55 +3,9 @@ package client
 import (
 	"context"
 	"net/http"
-	"time"
+
+	"github.com/genswitch/genswitch/api"
 )
-
-// The roles of a token. RoleAdmin includes the other two.
-const (
-	RoleAdmin  = "admin"
-	RoleWrite  = "write"
-	RoleSearch = "search"
-)
-
-// The values of AccessToken.State.
-const (
-	TokenActive  = "active"
-	TokenExpired = "expired"
-	TokenRevoked = "revoked"
-)
-
-// CreateTokenRequest is the scope of a new token.
-type CreateTokenRequest struct {
-	Name string `json:"name,omitempty"`
-	Role string `json:"role"`
-	// Orgs is nil for all organizations. An empty list is refused.
-	Orgs []string `json:"orgs,omitzero"`
-	// User, unless it is empty, binds a search token of one organization to that user.
-	User string `json:"user,omitempty"`
-	// TTLSeconds is 0 for no expiry. A token never outlives the expiry of the one that creates it.
-	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
-}
-
-// CreateUserTokenRequest describes a user token.
-type CreateUserTokenRequest struct {
-	User string `json:"user"`
-	// TTLSeconds defaults to an hour, and is at most a day.
-	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
-}
-
-// AccessToken describes a bearer token.
-type AccessToken struct {
-	ID        string    `json:"id"`
-	Name      string    `json:"name,omitempty"`
-	Role      string    `json:"role"`
-	Orgs      []string  `json:"orgs,omitempty"`
-	User      string    `json:"user,omitempty"`
-	State     string    `json:"state"`
-	CreatedAt time.Time `json:"created_at"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
-	// Token is the secret. Only the call that creates it returns it.
-	Token string `json:"token,omitempty"`
-}
 
 // CreateToken registers a token. A retried attempt can leave another in the list, whose secret
 // nobody received.
@@ -67,7 +21,7 @@ func (c *Client) CreateUserToken(ctx context.Context, org string, scope CreateUs
 
 // ListTokens returns the registered tokens, oldest first.
 func (c *Client) ListTokens(ctx context.Context) ([]AccessToken, error) {
-	list, err := callJSON[struct{ Tokens []AccessToken }](ctx, c, http.MethodGet, "/v1/tokens", nil)
+	list, err := callJSON[api.TokenList](ctx, c, http.MethodGet, "/v1/tokens", nil)
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,9 @@ const modulePrefix = "github.com/genswitch/genswitch/"
 // allowedImports maps a layer's directory to the layers directly below it. A package belongs to the layer with the longest
 // matching directory, and may import that layer and every layer that is reachable from it. Test files are exempt.
 var allowedImports = map[string][]string{
-	"client":                           {},
-	"internal/base":                    {},
+	"api":                              {},
+	"client":                           {"api"},
+	"internal/base":                    {"api"},
 	"internal/engine":                  {"internal/base"},
 	"internal/load":                    {"internal/base"},
 	"internal/cluster":                 {"internal/base"},
@@ -28,7 +29,7 @@ var allowedImports = map[string][]string{
 	"internal/node/replica/generation": {"internal/node/replica/catalog", "internal/engine"},
 	"internal/node/replica":            {"internal/node/replica/generation", "internal/node/changelog"},
 	"internal/node":                    {"internal/node/replica", "internal/node/control"},
-	"internal/router":                  {"client", "internal/cluster", "internal/engine", "internal/load"},
+	"internal/router":                  {"internal/cluster", "internal/engine", "internal/load"},
 	"internal/cli/transfer":            {"client", "internal/base"},
 	"internal/cli/localcluster":        {"internal/cluster"},
 	"internal/testing":                 {"client", "internal/cli/localcluster", "internal/engine"},

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -151,7 +152,7 @@ func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, curren
 	}
 }
 
-func collectCluster(sink gaugeSink, status *clustermap.Status) {
+func collectCluster(sink gaugeSink, status *api.Cluster) {
 	nodeCounts, partitionCounts := map[string]int{"up": 0, "down": 0}, map[string]int{"healthy": 0, "degraded": 0, "leaderless": 0}
 	for _, node := range status.Nodes {
 		if node.Healthy {

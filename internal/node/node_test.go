@@ -174,7 +174,7 @@ func TestRecoverEndsWaitForLostVoter(t *testing.T) {
 	c.nodes[1].restartWith(func(string) error { return os.RemoveAll(c.nodes[1].MarkDirectory) })
 	c.waitUntil(func() error {
 		replica := c.watcher.GetMap().CollectStatus(t.Context(), c.pool).Control.Replicas[1]
-		if replica.State != clustermap.ReplicaUnproven || len(replica.AwaitedNodes) != 1 || replica.AwaitedNodes[0] != c.addresses[0] {
+		if replica.State != string(clustermap.ReplicaUnproven) || len(replica.AwaitedNodes) != 1 || replica.AwaitedNodes[0] != c.addresses[0] {
 			return errors.New("the status does not name the awaited node")
 		}
 		return nil

@@ -59,7 +59,8 @@ func (s *server) authenticateRequest(x *exchange) error {
 	case x.claims == nil:
 		return apierror.New(apierror.Unauthenticated, "the header Authorization must be \"Bearer\" and a valid token")
 	case access.IsExpired(x.claims, x.startTime):
-		return apierror.New(apierror.Unauthenticated, "token %s expired at %s", x.claims.Id, formatUnixTime(x.claims.ExpiryTime))
+		return apierror.New(apierror.Unauthenticated, "token %s expired at %s", x.claims.Id,
+			convertUnixTime(x.claims.ExpiryTime).Format(time.RFC3339))
 	case !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout):
 		return errUnconfirmedRegistry
 	case access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):

@@ -105,7 +105,7 @@ func TestExpiryIsEnforcedAndInherited(t *testing.T) {
 	}
 	expiryTime := time.Now().Unix() + 600
 	f.useClaims(&pb.TokenClaims{Role: pb.Role_ROLE_SEARCH, ExpiryTime: expiryTime})
-	if _, text := f.sendRequest("POST /v1/orgs/a/user-tokens", strings.NewReader(`{"user":"u1"}`)); !strings.Contains(text, `"expires_at":"`+formatUnixTime(expiryTime)) {
+	if _, text := f.sendRequest("POST /v1/orgs/a/user-tokens", strings.NewReader(`{"user":"u1"}`)); !strings.Contains(text, `"expires_at":"`+convertUnixTime(expiryTime).Format(time.RFC3339)) {
 		t.Errorf("the user token is %s, expected the expiry of its issuer", text)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -21,11 +22,7 @@ var byteOrderMark = []byte("\uFEFF")
 
 // bulkItem is one non-blank line and its outcome.
 type bulkItem struct {
-	Line   int `json:"line"`
-	Status int `json:"status"`
-	writeResultJSON
-	Code   string `json:"code,omitzero"`
-	Detail string `json:"detail,omitzero"`
+	api.BulkItem
 
 	text []byte
 	// operation is nil if the line is invalid.
@@ -34,8 +31,8 @@ type bulkItem struct {
 	isMisrouted, mayBeApplied bool
 }
 
-func (i *bulkItem) setOutcome(result writeResultJSON, err error) {
-	i.Status, i.writeResultJSON, i.Code, i.Detail = http.StatusOK, result, "", ""
+func (i *bulkItem) setOutcome(result api.WriteResult, err error) {
+	i.Status, i.WriteResult, i.Code, i.Detail = http.StatusOK, result, "", ""
 	if i.isMisrouted = apierror.HasCode(err, apierror.WrongRange); i.mayBeApplied {
 		err = convertRefusalToUnavailable(err)
 	}
@@ -46,8 +43,8 @@ func (i *bulkItem) setOutcome(result writeResultJSON, err error) {
 }
 
 type bulkResponseJSON struct {
-	Errors bool       `json:"errors"`
-	Items  []bulkItem `json:"items"`
+	api.BulkResponse
+	Items []bulkItem `json:"items"`
 }
 
 func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) {
@@ -64,7 +61,9 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		return response{}, err
 	}
 	items := make([]bulkItem, 0, lineCount)
-	forEachLine(x.body, func(number int, text []byte) { items = append(items, bulkItem{Line: number, text: text}) })
+	forEachLine(x.body, func(number int, text []byte) {
+		items = append(items, bulkItem{BulkItem: api.BulkItem{Line: number}, text: text})
+	})
 	bodyBytes := len(x.body)
 	x.body = nil
 	if err := s.parseItems(ctx, x, items, bodyBytes); err != nil {
@@ -121,7 +120,7 @@ func (s *server) parseItems(ctx context.Context, x *exchange, items []bulkItem, 
 					err = x.authorizeLine(operation)
 				}
 				if err != nil {
-					item.setOutcome(writeResultJSON{}, err)
+					item.setOutcome(api.WriteResult{}, err)
 				} else {
 					item.operation = operation
 				}

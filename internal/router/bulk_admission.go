@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/api"
 )
 
 const (
@@ -82,7 +84,7 @@ func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, b
 	hasReset := slices.ContainsFunc(items, func(item bulkItem) bool { return isResetItem(&item) })
 	for i := range items {
 		if isPut(items[i]) || hasReset && items[i].operation != nil {
-			items[i].setOutcome(writeResultJSON{}, err)
+			items[i].setOutcome(api.WriteResult{}, err)
 			items[i].operation = nil
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -155,6 +156,6 @@ func (s *server) writeRecordWithBackoff(ctx context.Context, partition keyspace.
 
 func failItems(items []*bulkItem, err error) {
 	for _, item := range items {
-		item.setOutcome(writeResultJSON{}, err)
+		item.setOutcome(api.WriteResult{}, err)
 	}
 }

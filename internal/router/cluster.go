@@ -2,18 +2,15 @@ package router
 
 import (
 	"context"
-	_ "embed"
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
-//go:embed openapi.json
-var openAPIDocument []byte
-
 func (s *server) handleGetOpenAPI(context.Context, *exchange) (response, error) {
-	return response{body: jsontext.Value(openAPIDocument)}, nil
+	return response{body: jsontext.Value(api.OpenAPIDescription)}, nil
 }
 
 func (s *server) handleGetCluster(ctx context.Context, _ *exchange) (response, error) {

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/router/compare"
@@ -26,17 +26,13 @@ const (
 	erasureCheckTimeout = 4 * time.Second
 )
 
-type recentQueriesJSON struct {
-	Queries []client.ComparedQuery `json:"queries"`
-}
-
 func (s *server) handleListRecentQueries(ctx context.Context, _ *exchange) (response, error) {
-	return response{body: &recentQueriesJSON{s.listRecentQueries(ctx)}}, nil
+	return response{body: &api.RecentQueries{Queries: s.listRecentQueries(ctx)}}, nil
 }
 
 // listRecentQueries returns the sampled queries of the organizations that are confirmed not to be
 // erased. Any router may have received an erasure, so their home partitions are asked.
-func (s *server) listRecentQueries(ctx context.Context) []client.ComparedQuery {
+func (s *server) listRecentQueries(ctx context.Context) []api.ComparedQuery {
 	ctx, cancel := context.WithTimeout(ctx, erasureCheckTimeout)
 	defer cancel()
 	queries := s.sample.ListQueries(time.Now())
@@ -56,7 +52,7 @@ func (s *server) listRecentQueries(ctx context.Context) []client.ComparedQuery {
 		})
 	}
 	calls.Wait()
-	return slices.DeleteFunc(queries, func(query client.ComparedQuery) bool { return !*isListed[query.Org] })
+	return slices.DeleteFunc(queries, func(query api.ComparedQuery) bool { return !*isListed[query.Org] })
 }
 
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
@@ -65,7 +61,7 @@ func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil {
 		return
 	}
-	sampled, now := client.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter}, time.Now()
+	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter}, time.Now()
 	if query.MatchAny {
 		sampled.Operator = "or"
 	}
@@ -73,14 +69,8 @@ func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 	s.mirror.offerQuery(query, answeringID, now)
 }
 
-type compareRequestJSON struct {
-	Baseline  string                 `json:"baseline"`
-	Candidate string                 `json:"candidate"`
-	Queries   []client.ComparedQuery `json:"queries"`
-}
-
 func (s *server) handleCompare(ctx context.Context, x *exchange) (response, error) {
-	var body compareRequestJSON
+	var body api.CompareRequest
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
@@ -122,7 +112,7 @@ func (s *server) handleCompare(ctx context.Context, x *exchange) (response, erro
 	return response{body: compare.BuildReport(body.Baseline, body.Candidate, results)}, nil
 }
 
-func (s *server) parseComparedQueries(queries []client.ComparedQuery) ([]*pb.SearchRequest, error) {
+func (s *server) parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, error) {
 	switch {
 	case len(queries) == 0:
 		return nil, newInvalidError("queries is required: there is no recent query to compare")
@@ -132,7 +122,8 @@ func (s *server) parseComparedQueries(queries []client.ComparedQuery) ([]*pb.Sea
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {
 		request, err := s.buildSearch(query.Org, &searchRequestJSON{
-			Query: &query.Query, User: query.User, Operator: new(cmp.Or(query.Operator, "and")), Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
+			SearchRequest: api.SearchRequest{User: query.User}, Query: &query.Query,
+			Operator: new(cmp.Or(query.Operator, "and")), Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
 		})
 		if err := cmp.Or(validateIdentifier("org", query.Org), err); err != nil {
 			converted := apierror.Convert(err)

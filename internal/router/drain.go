@@ -4,16 +4,10 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
-
-type drainJSON struct {
-	ID           string `json:"id"`
-	Address      string `json:"address"`
-	State        string `json:"state"`
-	ReplicaCount uint32 `json:"replica_count"`
-}
 
 // handleDrain starts a drain or, with DELETE, cancels one. It returns 202 while the node is draining.
 func (s *server) handleDrain(ctx context.Context, x *exchange) (response, error) {
@@ -21,7 +15,7 @@ func (s *server) handleDrain(ctx context.Context, x *exchange) (response, error)
 	if err != nil {
 		return response{}, err
 	}
-	body := &drainJSON{ID: clustermap.NodeID(reply.Node.GetId()).String(), Address: reply.Node.GetAddress(), State: "active", ReplicaCount: reply.ReplicaCount}
+	body := &api.Drain{ID: clustermap.NodeID(reply.Node.GetId()).String(), Address: reply.Node.GetAddress(), State: "active", ReplicaCount: int(reply.ReplicaCount)}
 	if reply.IsRetired {
 		body.State = "retired"
 	} else if reply.Node.GetIsDraining() {

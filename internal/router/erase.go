@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -22,9 +23,9 @@ func (s *server) handleEraseOrg(ctx context.Context, x *exchange) (response, err
 
 // eraseOrg erases the home partition last. It holds the memberships, and without them a user would
 // pass the deny lists of the documents that remain elsewhere.
-func (s *server) eraseOrg(ctx context.Context, org string) (writeResultJSON, error) {
+func (s *server) eraseOrg(ctx context.Context, org string) (api.WriteResult, error) {
 	keys := keyspace.GetOrgRange(org)
-	result, err := followSplits(ctx, s, keys, func(current *clustermap.Map) (writeResultJSON, error) {
+	result, err := followSplits(ctx, s, keys, func(current *clustermap.Map) (api.WriteResult, error) {
 		partitions := current.FindPartitions(keys)
 		var calls errgroup.Group
 		calls.SetLimit(maxConcurrentErasures)
@@ -35,7 +36,7 @@ func (s *server) eraseOrg(ctx context.Context, org string) (writeResultJSON, err
 			})
 		}
 		if err := calls.Wait(); err != nil {
-			return writeResultJSON{}, err
+			return api.WriteResult{}, err
 		}
 		return s.erasePartition(ctx, partitions[0], org)
 	})
@@ -49,13 +50,13 @@ func (s *server) eraseOrg(ctx context.Context, org string) (writeResultJSON, err
 }
 
 // erasePartition fails with WrongRange unless the partition holds all keys of org that the map assigns to it.
-func (s *server) erasePartition(ctx context.Context, partition *clustermap.Partition, org string) (writeResultJSON, error) {
+func (s *server) erasePartition(ctx context.Context, partition *clustermap.Partition, org string) (api.WriteResult, error) {
 	keys := keyspace.GetOrgRange(org)
 	keys.First.DocumentHash, keys.Last.DocumentHash = partition.Range.GetDocumentHashes(keys.First.OrgHash)
 	operation := &pb.Operation{Kind: kindEraseOrg, Org: org, Version: 1, Range: keys.Encode()}
 	outcome, err := s.writeRecord(ctx, partition.ID, pb.WriteClass_WRITE_CLASS_PERMISSION, []*pb.Operation{operation})
 	if err != nil {
-		return writeResultJSON{}, err
+		return api.WriteResult{}, err
 	}
 	return formatWriteResult(partition.ID, operation, outcome.results[0])
 }

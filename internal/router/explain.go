@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -16,49 +17,18 @@ import (
 const indexExpansion = 24
 
 type explainRequestJSON struct {
+	api.ExplainRequest
 	Query      *string `json:"query"`
-	User       string  `json:"user"`
 	Operator   *string `json:"operator"`
 	Generation *string `json:"generation"`
 }
 
-type explanationJSON struct {
-	Generation string               `json:"generation"`
-	Stale      bool                 `json:"stale"`
-	ID         string               `json:"id"`
-	Version    int64                `json:"version"`
-	Scorer     string               `json:"scorer"`
-	Matches    bool                 `json:"matches"`
-	Score      float64              `json:"score"`
-	Title      fieldExplanationJSON `json:"title"`
-	Chunk      fieldExplanationJSON `json:"chunk"`
-	ChunkIndex int                  `json:"chunk_index"`
-	ChunkCount int                  `json:"chunk_count"`
-	ChunkStart uint32               `json:"chunk_start"`
-	ChunkEnd   uint32               `json:"chunk_end"`
-}
-
-type fieldExplanationJSON struct {
-	Score         float64               `json:"score"`
-	Boost         float64               `json:"boost"`
-	Length        int                   `json:"length"`
-	AverageLength float64               `json:"average_length"`
-	UnitCount     uint64                `json:"n"`
-	Terms         []termExplanationJSON `json:"terms"`
-}
-
-type termExplanationJSON struct {
-	Term              string  `json:"term"`
-	Frequency         uint32  `json:"tf"`
-	DocumentFrequency uint64  `json:"df"`
-	IDF               float64 `json:"idf"`
-	Score             float64 `json:"score"`
-}
-
-func formatFieldExplanation(field search.FieldExplanation) fieldExplanationJSON {
-	formatted := fieldExplanationJSON{field.Score, field.Boost, field.Length, field.AverageLength, field.UnitCount, nil}
+func formatFieldExplanation(field search.FieldExplanation) api.FieldExplanation {
+	formatted := api.FieldExplanation{
+		Score: field.Score, Boost: field.Boost, Length: field.Length, AverageLength: field.AverageLength, UnitCount: field.UnitCount,
+	}
 	for _, term := range field.Terms {
-		formatted.Terms = append(formatted.Terms, termExplanationJSON(term))
+		formatted.Terms = append(formatted.Terms, api.TermExplanation(term))
 	}
 	return formatted
 }
@@ -69,7 +39,9 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
-	query, err := s.buildSearch(x.org, &searchRequestJSON{Query: body.Query, User: body.User, Operator: body.Operator, Generation: body.Generation})
+	query, err := s.buildSearch(x.org, &searchRequestJSON{
+		SearchRequest: api.SearchRequest{User: body.User}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
+	})
 	if err != nil {
 		return response{}, err
 	}
@@ -93,11 +65,12 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err != nil {
 		return response{}, err
 	}
-	return response{body: &explanationJSON{
+	return response{body: &api.Explanation{
 		Generation: reply.GenerationName, Stale: reply.Stale, ID: x.id, Version: int64(put.Version), Scorer: scheme.Scorer.Type,
 		Matches: explanation.Matches, Score: explanation.Score,
 		Title: formatFieldExplanation(explanation.Title), Chunk: formatFieldExplanation(explanation.Chunk),
-		ChunkIndex: explanation.ChunkIndex, ChunkCount: explanation.ChunkCount, ChunkStart: explanation.ChunkStart, ChunkEnd: explanation.ChunkEnd,
+		ChunkIndex: explanation.ChunkIndex, ChunkCount: explanation.ChunkCount,
+		ChunkStart: int(explanation.ChunkStart), ChunkEnd: int(explanation.ChunkEnd),
 	}}, nil
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -18,29 +19,24 @@ import (
 const tokenExpansion = 40
 
 type progressJSON struct {
-	DocumentsDone  uint64   `json:"documents_done"`
-	DocumentsTotal uint64   `json:"documents_total"`
-	BytesDone      uint64   `json:"bytes_done"`
-	BytesTotal     uint64   `json:"bytes_total"`
-	ETASeconds     *float64 `json:"eta_seconds"`
+	api.Progress
+	ETASeconds *float64 `json:"eta_seconds"`
 }
 
 type generationJSON struct {
-	Name             string         `json:"name"`
-	Scheme           jsontext.Value `json:"scheme"`
-	State            string         `json:"state"`
-	Paused           bool           `json:"paused"`
-	SnapshotPosition string         `json:"snapshot_position"`
-	LagSeconds       float64        `json:"lag_seconds"`
-	Progress         progressJSON   `json:"progress"`
-	DiskBytes        uint64         `json:"disk_bytes"`
+	api.Generation
+	Progress progressJSON `json:"progress"`
 }
 
 func formatGeneration(info *pb.GenerationInfo) *generationJSON {
-	formatted := &generationJSON{Name: info.GetName(), Scheme: info.GetScheme(), State: info.GetState(), Paused: info.GetPaused(),
-		SnapshotPosition: info.GetSnapshotPosition(), LagSeconds: info.GetLagSeconds(), DiskBytes: info.GetDiskBytes()}
+	formatted := &generationJSON{Generation: api.Generation{
+		Name: info.GetName(), Scheme: info.GetScheme(), State: info.GetState(), Paused: info.GetPaused(),
+		SnapshotPosition: info.GetSnapshotPosition(), LagSeconds: info.GetLagSeconds(), DiskBytes: info.GetDiskBytes(),
+	}}
 	if p := info.GetProgress(); p != nil {
-		formatted.Progress = progressJSON{p.DocumentsDone, p.DocumentsTotal, p.BytesDone, p.BytesTotal, p.EtaSeconds}
+		formatted.Progress = progressJSON{ETASeconds: p.EtaSeconds, Progress: api.Progress{
+			DocumentsDone: p.DocumentsDone, DocumentsTotal: p.DocumentsTotal, BytesDone: p.BytesDone, BytesTotal: p.BytesTotal,
+		}}
 	}
 	return formatted
 }
@@ -58,9 +54,9 @@ func callControl[Request, Reply any](ctx context.Context, s *server,
 	})
 }
 
-func parseScheme(data jsontext.Value) (*analysis.Scheme, error) {
+func parseScheme(data []byte) (*analysis.Scheme, error) {
 	switch {
-	case len(data) == 0 || data.Kind() == 'n':
+	case len(data) == 0 || jsontext.Value(data).Kind() == 'n':
 		return nil, newInvalidError("scheme is required")
 	case len(data) > maxSmallBodyBytes:
 		return nil, apierror.New(apierror.TooLarge, "scheme has %d bytes, the limit is %d", len(data), maxSmallBodyBytes)
@@ -72,14 +68,8 @@ func parseScheme(data jsontext.Value) (*analysis.Scheme, error) {
 	return scheme, nil
 }
 
-type createGenerationJSON struct {
-	Name   string         `json:"name"`
-	Scheme jsontext.Value `json:"scheme"`
-	Paused bool           `json:"paused"`
-}
-
 func (s *server) handleCreateGeneration(ctx context.Context, x *exchange) (response, error) {
-	var body createGenerationJSON
+	var body api.CreateGenerationRequest
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
@@ -136,8 +126,8 @@ func (s *server) handleDropGeneration(ctx context.Context, x *exchange) (respons
 }
 
 type analyzeRequestJSON struct {
-	Scheme jsontext.Value `json:"scheme"`
-	Text   *string        `json:"text"`
+	api.AnalyzeRequest
+	Text *string `json:"text"`
 }
 
 type analyzeResponseJSON struct {

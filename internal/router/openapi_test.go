@@ -10,9 +10,8 @@ import (
 
 	"github.com/go-json-experiment/json"
 
-	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
 type openAPIDescription struct {
@@ -25,8 +24,7 @@ type openAPIDescription struct {
 	} `json:"paths"`
 	Components struct {
 		Schemas map[string]struct {
-			Properties map[string]any  `json:"properties"`
-			Enum       []apierror.Code `json:"enum"`
+			Enum []apierror.Code `json:"enum"`
 		} `json:"schemas"`
 	} `json:"components"`
 }
@@ -70,29 +68,27 @@ func listFieldNames(structType reflect.Type) (names []string) {
 	return names
 }
 
-func TestOpenAPISchemasMatchTypes(t *testing.T) {
-	schemas := fetchDescription(t).Components.Schemas
-	for name, value := range map[string]any{
-		"ACL": aclJSON{}, "Put": putJSON{}, "Document": documentJSON{}, "WriteResult": writeResultJSON{}, "Line": lineJSON{},
-		"BulkItem": bulkItem{}, "BulkResponse": bulkResponseJSON{}, "Changes": changesResponseJSON{}, "SearchRequest": searchRequestJSON{},
-		"Hit": hitJSON{}, "SearchResponse": searchResponseJSON{}, "CreateGeneration": createGenerationJSON{}, "Progress": progressJSON{},
-		"Generation": generationJSON{}, "Check": checkJSON{}, "Verification": verificationJSON{}, "Cutover": cutoverJSON{},
-		"Rollback": rollbackJSON{}, "Route": routeJSON{}, "Rollout": rolloutJSON{}, "AnalyzeRequest": analyzeRequestJSON{}, "Analysis": analyzeResponseJSON{},
-		"ComparedQuery": client.ComparedQuery{}, "RecentQueries": recentQueriesJSON{}, "CompareRequest": compareRequestJSON{}, "Comparison": client.Comparison{},
-		"GenerationSummary": client.GenerationSummary{}, "QueryChange": client.QueryChange{}, "OrgChange": client.OrgChange{},
-		"ExplainRequest": explainRequestJSON{}, "Explanation": explanationJSON{}, "FieldExplanation": fieldExplanationJSON{}, "TermExplanation": termExplanationJSON{},
-		"CreateToken": createTokenJSON{}, "CreateUserToken": createUserTokenJSON{}, "Token": tokenJSON{}, "TokenList": tokenListJSON{},
-		"Repair": repairJSON{}, "Drain": drainJSON{}, "Problem": problem{}, "Cluster": clustermap.Status{}, "NodeStatus": clustermap.NodeStatus{},
-		"GroupStatus": clustermap.GroupStatus{}, "ReplicaStatus": clustermap.ReplicaStatus{},
+func TestStrictTypesHaveTheFieldsOfPublicTypes(t *testing.T) {
+	for _, pair := range [][2]any{
+		{aclJSON{}, api.ACL{}}, {putJSON{}, api.Document{}}, {lineJSON{}, api.Operation{}}, {repairJSON{}, api.RepairRequest{}},
+		{changesResponseJSON{}, api.ChangesResponse{}}, {searchRequestJSON{}, api.SearchRequest{}}, {hitJSON{}, api.Hit{}},
+		{searchResponseJSON{}, api.SearchResponse{}}, {progressJSON{}, api.Progress{}}, {generationJSON{}, api.Generation{}},
+		{cutoverJSON{}, api.CutoverRequest{}}, {routeJSON{}, api.Route{}}, {analyzeRequestJSON{}, api.AnalyzeRequest{}},
+		{analyzeResponseJSON{}, api.Analysis{}}, {explainRequestJSON{}, api.ExplainRequest{}},
+		{createTokenJSON{}, api.CreateTokenRequest{}}, {createUserTokenJSON{}, api.CreateUserTokenRequest{}},
 	} {
-		if actual, expected := slices.Sorted(maps.Keys(schemas[name].Properties)), listFieldNames(reflect.TypeOf(value)); !slices.Equal(actual, expected) {
-			t.Errorf("schema %s has the properties %v, expected %v", name, actual, expected)
+		if actual, expected := listFieldNames(reflect.TypeOf(pair[0])), listFieldNames(reflect.TypeOf(pair[1])); !slices.Equal(actual, expected) {
+			t.Errorf("%T has the fields %v, expected %v", pair[0], actual, expected)
 		}
 	}
+}
+
+func TestOpenAPIDefinesEveryCodeAndReference(t *testing.T) {
+	schemas := fetchDescription(t).Components.Schemas
 	if actual, expected := slices.Sorted(slices.Values(schemas["Code"].Enum)), slices.Sorted(maps.Keys(statusByCode)); !slices.Equal(actual, expected) {
 		t.Errorf("codes = %v, expected %v", actual, expected)
 	}
-	for _, reference := range regexp.MustCompile(`#/components/schemas/(\w+)`).FindAllStringSubmatch(string(openAPIDocument), -1) {
+	for _, reference := range regexp.MustCompile(`#/components/schemas/(\w+)`).FindAllStringSubmatch(api.OpenAPIDescription, -1) {
 		if _, found := schemas[reference[1]]; !found {
 			t.Errorf("%s is not defined", reference[0])
 		}

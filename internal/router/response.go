@@ -11,6 +11,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
@@ -32,12 +33,9 @@ type response struct {
 
 // problem is an RFC 9457 problem details object.
 type problem struct {
-	Type   string        `json:"type"`
-	Title  string        `json:"title"`
-	Status int           `json:"status"`
-	Code   apierror.Code `json:"code"`
-	Detail string        `json:"detail"`
-	Checks []checkJSON   `json:"checks,omitempty"`
+	Type  string `json:"type"`
+	Title string `json:"title"`
+	api.Error
 }
 
 var statusByCode = map[apierror.Code]int{
@@ -72,8 +70,9 @@ func classifyError(err error) (int, *apierror.Error) {
 
 func buildProblem(err error) response { return buildProblemWithStatus(classifyError(err)) }
 
-func buildProblemWithStatus(status int, err *apierror.Error, checks ...checkJSON) response {
-	return response{status: status, body: &problem{"about:blank", http.StatusText(status), status, err.Code, err.Detail, checks}}
+func buildProblemWithStatus(status int, err *apierror.Error, checks ...api.Check) response {
+	public := api.Error{Status: status, Code: string(err.Code), Detail: err.Detail, Checks: checks}
+	return response{status: status, body: &problem{"about:blank", http.StatusText(status), public}}
 }
 
 func newInvalidError(format string, arguments ...any) error {

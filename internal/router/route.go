@@ -9,54 +9,33 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/rollout"
 )
 
-type checkJSON struct {
-	Name      string   `json:"name"`
-	Passed    bool     `json:"passed"`
-	Detail    string   `json:"detail"`
-	Measured  *float64 `json:"measured"`
-	Threshold float64  `json:"threshold"`
-	Unit      string   `json:"unit"`
-}
-
-type verificationJSON struct {
-	Passed bool        `json:"passed"`
-	Checks []checkJSON `json:"checks"`
-}
-
-func formatChecks(gate *pb.GateResult) (checks []checkJSON) {
+func formatChecks(gate *pb.GateResult) (checks []api.Check) {
 	for _, check := range gate.GetChecks() {
-		checks = append(checks, checkJSON{check.Name, check.Passed, check.Detail, check.Measured, check.Threshold, check.Unit})
+		checks = append(checks, api.Check{
+			Name: check.Name, Passed: check.Passed, Detail: check.Detail, Measured: check.Measured, Threshold: check.Threshold, Unit: check.Unit,
+		})
 	}
 	return checks
 }
 
 type routeJSON struct {
-	Active            string       `json:"active"`
-	Previous          *string      `json:"previous"`
-	Epoch             uint64       `json:"epoch"`
-	PendingPartitions []uint32     `json:"pending_partitions"`
-	Rollout           *rolloutJSON `json:"rollout,omitzero"`
-	RollbackTarget    string       `json:"rollback_target,omitzero"`
-}
-
-type rolloutJSON struct {
-	Generation string   `json:"generation"`
-	Percent    float64  `json:"percent"`
-	Orgs       []string `json:"orgs"`
+	api.Route
+	Previous *string `json:"previous"`
 }
 
 func formatRoute(route *pb.RouteInfo) *routeJSON {
-	formatted := &routeJSON{Active: route.GetActive(), Epoch: route.GetEpoch(), PendingPartitions: route.GetPendingPartitions()}
+	formatted := &routeJSON{Route: api.Route{Active: route.GetActive(), Epoch: route.GetEpoch(), PendingPartitions: route.GetPendingPartitions()}}
 	if route.GetPrevious() != "" {
 		formatted.Previous, formatted.RollbackTarget = &route.Previous, route.RollbackTarget
 	}
 	if current := route.GetRollout(); current != nil {
-		formatted.Rollout = &rolloutJSON{current.GenerationName, current.Percent, current.Orgs}
+		formatted.Rollout = &api.Rollout{Generation: current.GenerationName, Percent: current.Percent, Orgs: current.Orgs}
 	}
 	return formatted
 }
@@ -71,11 +50,11 @@ func formatSwitch(route *pb.RouteInfo) response {
 
 func (s *server) handleVerifyGeneration(ctx context.Context, x *exchange) (response, error) {
 	gate, err := callControl(ctx, s, pb.ControlClient.VerifyGeneration, &pb.VerifyGenerationRequest{Name: x.name})
-	return response{body: &verificationJSON{gate.GetPassed(), formatChecks(gate)}}, err
+	return response{body: &api.Verification{Passed: gate.GetPassed(), Checks: formatChecks(gate)}}, err
 }
 
 type cutoverJSON struct {
-	IfEpoch *uint64        `json:"if_epoch"`
+	api.CutoverRequest
 	Percent jsontext.Value `json:"percent"`
 	Orgs    jsontext.Value `json:"orgs"`
 }
@@ -128,13 +107,8 @@ func (s *server) handleCutover(ctx context.Context, x *exchange) (response, erro
 	return buildProblemWithStatus(http.StatusConflict, refusal, checks...), nil
 }
 
-type rollbackJSON struct {
-	From    string  `json:"from"`
-	IfEpoch *uint64 `json:"if_epoch"`
-}
-
 func (s *server) handleRollback(ctx context.Context, x *exchange) (response, error) {
-	var body rollbackJSON
+	var body api.RollbackRequest
 	if err := decodeOptionalJSON(x.body, &body); err != nil {
 		return response{}, err
 	}

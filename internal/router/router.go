@@ -1,5 +1,8 @@
 // Package router serves the HTTP API. A router holds no state that an answer depends on: it
 // validates requests, sends them to the replicas of the right partitions and merges their replies.
+//
+// Package api declares the bodies. A type whose name ends in JSON embeds one of them, and shadows the fields that must
+// distinguish absent, null and empty, or that are converted while they are decoded.
 package router
 
 import (

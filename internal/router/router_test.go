@@ -168,8 +168,8 @@ func TestCutoverStatus(t *testing.T) {
 	}
 	f := startFixture(t, &fakeNode{onCutover: func(request *pb.CutoverRequest) (*pb.CutoverResponse, error) { return replies[request.Name], nil }})
 	for name, expected := range map[string]string{
-		"done":    `200 {"active":"done","previous":"g1","epoch":2,"pending_partitions":[]}`,
-		"pending": `202 {"active":"pending","previous":null,"epoch":2,"pending_partitions":[3]}`,
+		"done":    `200 {"active":"done","epoch":2,"pending_partitions":[],"previous":"g1"}`,
+		"pending": `202 {"active":"pending","epoch":2,"pending_partitions":[3],"previous":null}`,
 		"behind": `409 {"type":"about:blank","title":"Conflict","status":409,"code":"gate_failed","detail":"generation \"behind\" failed these checks: lag",` +
 			`"checks":[{"name":"built","passed":true,"detail":"","measured":0,"threshold":0,"unit":"failures"},{"name":"lag","passed":false,"detail":"9 s","measured":9,"threshold":5,"unit":"seconds"}]}`,
 	} {

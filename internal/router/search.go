@@ -6,6 +6,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/fault"
@@ -21,33 +22,24 @@ const (
 )
 
 type searchRequestJSON struct {
+	api.SearchRequest
 	Query      *string        `json:"query"`
-	User       string         `json:"user"`
 	Operator   *string        `json:"operator"`
 	Limit      *int64         `json:"limit"`
 	Snippets   *bool          `json:"snippets"`
 	Filter     jsontext.Value `json:"filter"`
-	Cursor     string         `json:"cursor"`
 	Generation *string        `json:"generation"`
 	Sort       *sortJSON      `json:"sort"`
-	Total      bool           `json:"total"`
 }
 
 type hitJSON struct {
-	ID         string      `json:"id"`
-	Version    int64       `json:"version"`
-	Score      float64     `json:"score"`
-	Title      string      `json:"title"`
-	Snippet    *string     `json:"snippet,omitzero"`
-	Highlights [][2]uint32 `json:"highlights,omitzero"`
+	api.Hit
+	Snippet *string `json:"snippet,omitzero"`
 }
 
 type searchResponseJSON struct {
-	Generation string    `json:"generation"`
-	Stale      bool      `json:"stale"`
-	NextCursor string    `json:"next_cursor,omitzero"`
-	Total      *uint64   `json:"total,omitzero"`
-	Hits       []hitJSON `json:"hits"`
+	api.SearchResponse
+	Hits []hitJSON `json:"hits"`
 }
 
 func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error) {
@@ -70,9 +62,10 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 		return response{}, err
 	}
 	s.metrics.recordSearch(reply.Stale)
-	result := &searchResponseJSON{Generation: reply.GenerationName, Stale: reply.Stale, Hits: formatHits(reply.Hits, query.Snippets)}
+	result := &searchResponseJSON{Hits: formatHits(reply.Hits, query.Snippets)}
+	result.Generation, result.Stale = reply.GenerationName, reply.Stale
 	if query.CountTotal {
-		result.Total = &reply.Total
+		result.Total = new(int64(reply.Total))
 	}
 	if reply.HasMore && len(reply.Hits) > 0 {
 		last := reply.Hits[len(reply.Hits)-1]
@@ -137,11 +130,11 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 func formatHits(hits []*pb.Hit, withSnippets bool) []hitJSON {
 	formatted := make([]hitJSON, len(hits))
 	for i, hit := range hits {
-		formatted[i] = hitJSON{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: hit.Title}
+		formatted[i].Hit = api.Hit{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: hit.Title}
 		if withSnippets {
-			highlights := make([][2]uint32, len(hit.Highlights)/2)
+			highlights := make([][2]int, len(hit.Highlights)/2)
 			for j := range highlights {
-				highlights[j] = [2]uint32(hit.Highlights[2*j:])
+				highlights[j] = [2]int{int(hit.Highlights[2*j]), int(hit.Highlights[2*j+1])}
 			}
 			formatted[i].Snippet, formatted[i].Highlights = &hit.Snippet, highlights
 		}

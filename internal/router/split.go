@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -15,11 +16,6 @@ import (
 
 // maxOrgPartitionCount limits one request, since partitions never merge.
 const maxOrgPartitionCount = 1024
-
-type orgPartitionsJSON struct {
-	Partitions   int      `json:"partitions"`
-	PartitionIDs []uint32 `json:"partition_ids"`
-}
 
 func (s *server) handleSplit(ctx context.Context, x *exchange) (response, error) {
 	var body struct {
@@ -32,7 +28,7 @@ func (s *server) handleSplit(ctx context.Context, x *exchange) (response, error)
 		return response{}, newInvalidError("partitions is %d, expected 1 to %d", body.Partitions, maxOrgPartitionCount)
 	}
 	reply, err := callControl(ctx, s, pb.ControlClient.SplitOrg, &pb.SplitOrgRequest{Org: x.org, PartitionCount: uint32(body.Partitions)})
-	return response{body: &orgPartitionsJSON{len(reply.GetPartitionIds()), reply.GetPartitionIds()}}, err
+	return response{body: &api.OrgPartitions{Partitions: len(reply.GetPartitionIds()), PartitionIDs: reply.GetPartitionIds()}}, err
 }
 
 // learnedSplits holds the splits that a router has learned from their parents and that its cluster

@@ -10,6 +10,7 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -27,44 +28,25 @@ const (
 )
 
 type createTokenJSON struct {
-	Name *string `json:"name"`
-	Role string  `json:"role"`
-	// Orgs is nil for all organizations.
-	Orgs       []string `json:"orgs"`
-	User       *string  `json:"user"`
-	TTLSeconds *int64   `json:"ttl_seconds"`
+	api.CreateTokenRequest
+	Name       *string `json:"name"`
+	User       *string `json:"user"`
+	TTLSeconds *int64  `json:"ttl_seconds"`
 }
 
 type createUserTokenJSON struct {
-	User       string `json:"user"`
+	api.CreateUserTokenRequest
 	TTLSeconds *int64 `json:"ttl_seconds"`
 }
 
-type tokenJSON struct {
-	ID        string   `json:"id"`
-	Name      string   `json:"name,omitzero"`
-	Role      string   `json:"role"`
-	Orgs      []string `json:"orgs,omitempty"`
-	User      string   `json:"user,omitzero"`
-	State     string   `json:"state"`
-	CreatedAt string   `json:"created_at"`
-	ExpiresAt string   `json:"expires_at,omitzero"`
-	// Token is set only in the response that creates it.
-	Token string `json:"token,omitzero"`
-}
+func convertUnixTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC() }
 
-type tokenListJSON struct {
-	Tokens []*tokenJSON `json:"tokens"`
-}
-
-func formatUnixTime(seconds int64) string { return time.Unix(seconds, 0).UTC().Format(time.RFC3339) }
-
-func formatToken(record *pb.TokenRecord) *tokenJSON {
+func formatToken(record *pb.TokenRecord) *api.AccessToken {
 	claims := record.Claims
-	formatted := &tokenJSON{ID: claims.Id, Name: record.Name, Role: roleNames[claims.Role], Orgs: claims.Orgs, User: claims.User,
-		State: "active", CreatedAt: formatUnixTime(record.CreationTime)}
+	formatted := &api.AccessToken{ID: claims.Id, Name: record.Name, Role: roleNames[claims.Role], Orgs: claims.Orgs, User: claims.User,
+		State: "active", CreatedAt: convertUnixTime(record.CreationTime)}
 	if claims.ExpiryTime != 0 {
-		formatted.ExpiresAt = formatUnixTime(claims.ExpiryTime)
+		formatted.ExpiresAt = convertUnixTime(claims.ExpiryTime)
 	}
 	if record.RevocationRevision != 0 {
 		formatted.State = "revoked"
@@ -182,9 +164,9 @@ func (s *server) handleListTokens(ctx context.Context, _ *exchange) (response, e
 		return response{}, err
 	}
 	slices.SortFunc(reply.Tokens, func(a, b *pb.TokenRecord) int { return cmp.Compare(a.Claims.MapVersion, b.Claims.MapVersion) })
-	body := &tokenListJSON{}
+	body := &api.TokenList{}
 	for _, record := range reply.Tokens {
-		body.Tokens = append(body.Tokens, formatToken(record))
+		body.Tokens = append(body.Tokens, *formatToken(record))
 	}
 	return response{body: body}, nil
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -22,33 +23,28 @@ const (
 	maxRevokingPutBytes = 256 << 10
 )
 
-type writeResultJSON struct {
-	Result    string `json:"result,omitzero"`
-	Version   int64  `json:"version,omitzero"`
-	Position  string `json:"position,omitzero"`
-	ACLResult string `json:"acl_result,omitzero"`
-}
-
 var outcomeNames = map[pb.Outcome]string{
 	pb.Outcome_OUTCOME_APPLIED:    "applied",
 	pb.Outcome_OUTCOME_DUPLICATE:  "duplicate",
 	pb.Outcome_OUTCOME_SUPERSEDED: "superseded",
 }
 
-func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, result *pb.WriteResult) (writeResultJSON, error) {
+func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, result *pb.WriteResult) (api.WriteResult, error) {
 	const conflict = pb.Outcome_OUTCOME_VERSION_CONFLICT
 	switch {
 	case result.Outcome == pb.Outcome_OUTCOME_ORG_ERASED:
-		return writeResultJSON{}, apierror.New(apierror.OrgErased, "organization %q has been erased", operation.Org)
+		return api.WriteResult{}, apierror.New(apierror.OrgErased, "organization %q has been erased", operation.Org)
 	case result.Outcome == conflict && operation.StuckVersion != 0:
-		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the register has version %d, expected stuck_version %d", result.Version, operation.StuckVersion)
+		return api.WriteResult{}, apierror.New(apierror.VersionConflict, "the register has version %d, expected stuck_version %d", result.Version, operation.StuckVersion)
 	case result.AclOutcome == conflict || result.Outcome == conflict && operation.Kind == kindSetACL:
-		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the document has a different acl with version %d", operation.Acl.GetVersion())
+		return api.WriteResult{}, apierror.New(apierror.VersionConflict, "the document has a different acl with version %d", operation.Acl.GetVersion())
 	case result.Outcome == conflict:
-		return writeResultJSON{}, apierror.New(apierror.VersionConflict, "the document has different content with version %d", operation.Version)
+		return api.WriteResult{}, apierror.New(apierror.VersionConflict, "the document has different content with version %d", operation.Version)
 	}
 	position := keyspace.Position{Timestamp: keyspace.Timestamp(result.Timestamp), Partition: cmp.Or(keyspace.PartitionID(result.AncestorId), partition)}
-	return writeResultJSON{outcomeNames[result.Outcome], result.Version, position.String(), outcomeNames[result.AclOutcome]}, nil
+	return api.WriteResult{
+		Result: outcomeNames[result.Outcome], Version: result.Version, Position: position.String(), ACLResult: outcomeNames[result.AclOutcome],
+	}, nil
 }
 
 func (s *server) parsePut(ctx context.Context, x *exchange) (*pb.Operation, error) {
@@ -147,11 +143,11 @@ func (s *server) writeWithQueryVersion(ctx context.Context, x *exchange, operati
 
 func (s *server) writeOperation(ctx context.Context, class pb.WriteClass, operation *pb.Operation) (response, error) {
 	key, mayBeApplied := keyspace.GetOperationKey(operation), false
-	result, err := followSplits(ctx, s, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (writeResultJSON, error) {
+	result, err := followSplits(ctx, s, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (api.WriteResult, error) {
 		partition := current.FindPartition(key).ID
 		outcome, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation})
 		if mayBeApplied = mayBeApplied || outcome.hasUnknownAttempt; err != nil {
-			return writeResultJSON{}, err
+			return api.WriteResult{}, err
 		}
 		return formatWriteResult(partition, operation, outcome.results[0])
 	})

@@ -150,8 +150,8 @@ func TestStatusNamesWhomUnprovenReplicasAwait(t *testing.T) {
 	status := m.CollectStatus(t.Context(), pool)
 	replicas := status.Control.Replicas
 	if status.Healthy || status.ControlLeader != addresses[0] || status.Nodes[2].Healthy ||
-		replicas[1].State != ReplicaUnproven || !slices.Equal(replicas[1].AwaitedNodes, addresses[2:]) ||
-		replicas[2].State != ReplicaUnreachable || status.Partitions[0].Replicas[0].State != ReplicaMissing {
+		replicas[1].State != string(ReplicaUnproven) || !slices.Equal(replicas[1].AwaitedNodes, addresses[2:]) ||
+		replicas[2].State != string(ReplicaUnreachable) || status.Partitions[0].Replicas[0].State != string(ReplicaMissing) {
 		t.Fatalf("status is %+v", status)
 	}
 }

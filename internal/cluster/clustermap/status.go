@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -33,58 +34,6 @@ const (
 
 // IsHealthy reports whether the replica is a proven voter of a settled group with a leader, and is not indexing.
 func (s ReplicaState) IsHealthy() bool { return s == ReplicaLeader || s == ReplicaFollower }
-
-// Status is the body of GET /v1/cluster.
-type Status struct {
-	// ControlLeader is an address, or empty.
-	ControlLeader string `json:"control_leader"`
-	MapVersion    uint64 `json:"map_version"`
-	// Healthy means that every node and every replica is.
-	Healthy bool `json:"healthy"`
-	// MoveCount is the number of groups that are creating a replica.
-	MoveCount  int           `json:"move_count"`
-	Nodes      []NodeStatus  `json:"nodes"`
-	Control    GroupStatus   `json:"control"`
-	Partitions []GroupStatus `json:"partitions"`
-}
-
-// NodeStatus describes one member.
-type NodeStatus struct {
-	ID           string `json:"id"`
-	Address      string `json:"address"`
-	Healthy      bool   `json:"healthy"`
-	ReplicaCount int    `json:"replica_count"`
-	LeaderCount  int    `json:"leader_count"`
-	Zone         string `json:"zone,omitempty"`
-	Draining     bool   `json:"draining,omitempty"`
-}
-
-// GroupStatus describes a partition or the control group.
-type GroupStatus struct {
-	ID    keyspace.PartitionID `json:"id"`
-	Range string               `json:"range,omitempty"`
-	// Leader is an address, or empty.
-	Leader string `json:"leader"`
-	// Healthy means that there is a leader and that every replica is healthy.
-	Healthy  bool            `json:"healthy"`
-	Replicas []ReplicaStatus `json:"replicas"`
-	// Readers are the addresses of the read-only replicas of a hot partition.
-	Readers []string `json:"readers,omitempty"`
-	// MoveTarget is the address of a replica that is being created.
-	MoveTarget string `json:"move_target,omitempty"`
-}
-
-// ReplicaStatus describes one replica.
-type ReplicaStatus struct {
-	NodeID       string       `json:"node_id"`
-	Address      string       `json:"address"`
-	State        ReplicaState `json:"state"`
-	Healthy      bool         `json:"healthy"`
-	AppliedIndex uint64       `json:"applied_index"`
-	// AwaitedNodes are the voters that an unproven replica waits for: addresses, or the IDs of
-	// retired nodes.
-	AwaitedNodes []string `json:"awaited_nodes,omitempty"`
-}
 
 // DescribeNode asks the node at address for its identity and the requested groups.
 func DescribeNode(ctx context.Context, pool *transport.Pool, address string, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
@@ -120,9 +69,9 @@ func (m *Map) InspectNodes(ctx context.Context, pool *transport.Pool) (descripti
 
 // CollectStatus asks the nodes directly, so it works when it is needed most: without a control
 // majority. It takes about a second at most.
-func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *Status {
+func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *api.Cluster {
 	descriptions, survey := m.InspectNodes(ctx, pool)
-	status := &Status{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions, survey)}
+	status := &api.Cluster{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions, survey)}
 	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy
 	replicaCounts, leaderCounts := map[NodeID]int{}, map[string]int{}
 	for _, partition := range m.Partitions {
@@ -143,7 +92,7 @@ func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *Status {
 	for i, node := range m.Nodes {
 		healthy := descriptions[node.ID] != nil
 		status.Healthy = status.Healthy && healthy
-		status.Nodes = append(status.Nodes, NodeStatus{
+		status.Nodes = append(status.Nodes, api.Node{
 			ID: node.ID.String(), Address: node.Address, Healthy: healthy, ReplicaCount: replicaCounts[node.ID], LeaderCount: leaderCounts[node.Address],
 			Zone: m.Encoded.Nodes[i].Zone, Draining: m.Encoded.Nodes[i].IsDraining,
 		})
@@ -151,23 +100,25 @@ func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *Status {
 	return status
 }
 
-func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey *Survey) GroupStatus {
-	status := GroupStatus{ID: group.ID, Healthy: true}
+func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey *Survey) api.Partition {
+	status := api.Partition{ID: uint32(group.ID), Healthy: true}
 	var leaderTerm uint64
 	for _, node := range group.Replicas {
 		info := descriptions[node.ID][group.ID]
-		replica := ReplicaStatus{NodeID: node.ID.String(), Address: node.Address, State: ReplicaUnreachable, AppliedIndex: info.GetAppliedIndex()}
+		state := ReplicaUnreachable
 		if descriptions[node.ID] != nil {
-			replica.State = group.ClassifyReplica(node.ID, info)
+			state = group.ClassifyReplica(node.ID, info)
 		}
-		if replica.State.IsHealthy() && group != m.Control {
+		if state.IsHealthy() && group != m.Control {
 			if survey.Nodes[node.ID] == nil {
-				replica.State = ReplicaUnreachable
+				state = ReplicaUnreachable
 			} else if lacksReadyGeneration(survey.GetReplica(node.ID, group.ID), m.Configuration) {
-				replica.State = ReplicaIndexing
+				state = ReplicaIndexing
 			}
 		}
-		replica.Healthy = replica.State.IsHealthy()
+		replica := api.Replica{
+			NodeID: node.ID.String(), Address: node.Address, State: string(state), Healthy: state.IsHealthy(), AppliedIndex: info.GetAppliedIndex(),
+		}
 		for _, id := range info.GetAwaitedNodeIds() {
 			replica.AwaitedNodes = append(replica.AwaitedNodes, m.GetNodeName(NodeID(id)))
 		}

@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/api"
 )
 
 func TestReportSummarizesChanges(t *testing.T) {
 	newResult := func(org, query, before, after string, milliseconds time.Duration) Result {
-		return Result{Query: client.ComparedQuery{Org: org, Query: query},
+		return Result{Query: api.ComparedQuery{Org: org, Query: query},
 			Baseline: Answer{strings.Fields(before), time.Millisecond}, Candidate: Answer{strings.Fields(after), milliseconds * time.Millisecond}}
 	}
 	report := BuildReport("g1", "g2", []Result{
@@ -32,11 +32,11 @@ func TestReportSummarizesChanges(t *testing.T) {
 		t.Errorf("changed queries are %s", actual)
 	}
 	report.ChangedQueries = nil
-	expected := &client.Comparison{
-		Baseline:   client.GenerationSummary{Generation: "g1", EmptyCount: 2, P50Milliseconds: 1, P99Milliseconds: 1},
-		Candidate:  client.GenerationSummary{Generation: "g2", EmptyCount: 2, P50Milliseconds: 3, P99Milliseconds: 6},
+	expected := &api.Comparison{
+		Baseline:   api.GenerationSummary{Generation: "g1", EmptyCount: 2, P50Milliseconds: 1, P99Milliseconds: 1},
+		Candidate:  api.GenerationSummary{Generation: "g2", EmptyCount: 2, P50Milliseconds: 3, P99Milliseconds: 6},
 		QueryCount: 6, SkippedCount: 1, OverlapAt10: new(0.4), TopHitChangedCount: 1, NewlyEmptyCount: 1, NoLongerEmptyCount: 1,
-		ChangedOrgs: []client.OrgChange{{Org: "b", QueryCount: 3, Overlap: 1.0 / 3}, {Org: "c", QueryCount: 1, NewlyEmptyCount: 1}},
+		ChangedOrgs: []api.OrgChange{{Org: "b", QueryCount: 3, Overlap: 1.0 / 3}, {Org: "c", QueryCount: 1, NewlyEmptyCount: 1}},
 	}
 	if !reflect.DeepEqual(report, expected) {
 		t.Errorf("report is %+v, expected %+v", report, expected)
@@ -48,14 +48,14 @@ func TestReportSummarizesChanges(t *testing.T) {
 
 func TestSampleIsBoundedAndExpires(t *testing.T) {
 	sample, now := NewSample(), time.Unix(1e9, 0)
-	sample.OfferQuery(client.ComparedQuery{Query: strings.Repeat("x", maxSampledBytes+1)}, now)
+	sample.OfferQuery(api.ComparedQuery{Query: strings.Repeat("x", maxSampledBytes+1)}, now)
 	if queries := sample.ListQueries(now); len(queries) != 0 {
 		t.Fatalf("the sample holds %d queries, expected none", len(queries))
 	}
 	for i := range 3 * sampleCapacity {
-		sample.OfferQuery(client.ComparedQuery{Query: fmt.Sprint(i)}, now)
+		sample.OfferQuery(api.ComparedQuery{Query: fmt.Sprint(i)}, now)
 	}
-	sample.OfferQuery(client.ComparedQuery{Query: "later"}, now.Add(time.Minute))
+	sample.OfferQuery(api.ComparedQuery{Query: "later"}, now.Add(time.Minute))
 	if queries := sample.ListQueries(now.Add(time.Minute)); len(queries) != sampleCapacity || queries[0].Query != "later" || queries[1].Query != fmt.Sprint(sampleCapacity-1) {
 		t.Errorf("the sample holds %d queries, starting with %v", len(queries), queries[:2])
 	}
@@ -67,6 +67,6 @@ func TestSampleIsBoundedAndExpires(t *testing.T) {
 func BenchmarkOfferQuery(b *testing.B) {
 	sample := NewSample()
 	for b.Loop() {
-		sample.OfferQuery(client.ComparedQuery{Query: "vpn"}, time.Now())
+		sample.OfferQuery(api.ComparedQuery{Query: "vpn"}, time.Now())
 	}
 }

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/api"
 )
 
 const (
@@ -24,7 +24,7 @@ type Answer struct {
 
 // Result holds both answers to a query. IsSkipped means that one is stale or missing.
 type Result struct {
-	Query               client.ComparedQuery
+	Query               api.ComparedQuery
 	Baseline, Candidate Answer
 	IsSkipped           bool
 }
@@ -42,14 +42,14 @@ func computeOverlap(left, right []string) float64 {
 
 // BuildReport summarizes results. Queries that neither generation finds anything for have no overlap.
 // A repeated query counts each time, and is listed once.
-func BuildReport(baselineName, candidateName string, results []Result) *client.Comparison {
+func BuildReport(baselineName, candidateName string, results []Result) *api.Comparison {
 	compared := slices.DeleteFunc(slices.Clone(results), func(result Result) bool { return result.IsSkipped })
-	report := &client.Comparison{
+	report := &api.Comparison{
 		Baseline:   summarizeGeneration(baselineName, compared, func(result *Result) *Answer { return &result.Baseline }),
 		Candidate:  summarizeGeneration(candidateName, compared, func(result *Result) *Answer { return &result.Candidate }),
 		QueryCount: len(compared), SkippedCount: len(results) - len(compared),
 	}
-	var changes []client.QueryChange
+	var changes []api.QueryChange
 	for _, result := range compared {
 		before, after := result.Baseline.IDs, result.Candidate.IDs
 		switch {
@@ -62,7 +62,7 @@ func BuildReport(baselineName, candidateName string, results []Result) *client.C
 		case before[0] != after[0]:
 			report.TopHitChangedCount++
 		}
-		changes = append(changes, client.QueryChange{ComparedQuery: result.Query, Overlap: computeOverlap(before, after), BaselineIDs: before, CandidateIDs: after})
+		changes = append(changes, api.QueryChange{ComparedQuery: result.Query, Overlap: computeOverlap(before, after), BaselineIDs: before, CandidateIDs: after})
 	}
 	if len(changes) > 0 {
 		sum := 0.0
@@ -75,8 +75,8 @@ func BuildReport(baselineName, candidateName string, results []Result) *client.C
 	return report
 }
 
-func summarizeGeneration(name string, results []Result, getAnswer func(*Result) *Answer) client.GenerationSummary {
-	summary := client.GenerationSummary{Generation: name}
+func summarizeGeneration(name string, results []Result, getAnswer func(*Result) *Answer) api.GenerationSummary {
+	summary := api.GenerationSummary{Generation: name}
 	var latencies []float64
 	for i := range results {
 		answer := getAnswer(&results[i])
@@ -93,16 +93,16 @@ func summarizeGeneration(name string, results []Result, getAnswer func(*Result) 
 }
 
 // listChangedQueries orders by overlap, and then by the number of hits lost.
-func listChangedQueries(changes []client.QueryChange) (listed []client.QueryChange) {
+func listChangedQueries(changes []api.QueryChange) (listed []api.QueryChange) {
 	changes = slices.Clone(changes)
-	slices.SortStableFunc(changes, func(a, b client.QueryChange) int {
+	slices.SortStableFunc(changes, func(a, b api.QueryChange) int {
 		return cmp.Or(cmp.Compare(a.Overlap, b.Overlap), cmp.Compare(len(a.CandidateIDs)-len(a.BaselineIDs), len(b.CandidateIDs)-len(b.BaselineIDs)))
 	})
 	for _, change := range changes {
 		if change.Overlap == 1 || len(listed) == listedCount {
 			break
 		}
-		if !slices.ContainsFunc(listed, func(other client.QueryChange) bool {
+		if !slices.ContainsFunc(listed, func(other api.QueryChange) bool {
 			return other.Org == change.Org && other.Query == change.Query
 		}) {
 			listed = append(listed, change)
@@ -113,8 +113,8 @@ func listChangedQueries(changes []client.QueryChange) (listed []client.QueryChan
 
 // listChangedOrgs orders by the sum of the overlap lost, so that one odd query does not put an
 // organization before one whose many queries all changed.
-func listChangedOrgs(changes []client.QueryChange) (listed []client.OrgChange) {
-	sums := map[string]client.OrgChange{}
+func listChangedOrgs(changes []api.QueryChange) (listed []api.OrgChange) {
+	sums := map[string]api.OrgChange{}
 	for _, change := range changes {
 		sum := sums[change.Org]
 		sum.Org, sum.QueryCount, sum.Overlap = change.Org, sum.QueryCount+1, sum.Overlap+change.Overlap
@@ -128,8 +128,8 @@ func listChangedOrgs(changes []client.QueryChange) (listed []client.OrgChange) {
 			listed = append(listed, org)
 		}
 	}
-	getLoss := func(org client.OrgChange) float64 { return float64(org.QueryCount) * (1 - org.Overlap) }
-	slices.SortFunc(listed, func(a, b client.OrgChange) int {
+	getLoss := func(org api.OrgChange) float64 { return float64(org.QueryCount) * (1 - org.Overlap) }
+	slices.SortFunc(listed, func(a, b api.OrgChange) int {
 		return cmp.Or(cmp.Compare(getLoss(b), getLoss(a)), cmp.Compare(a.Org, b.Org))
 	})
 	return listed[:min(len(listed), listedCount)]

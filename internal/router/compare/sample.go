@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/api"
 )
 
 const (
@@ -31,7 +31,7 @@ type Sample struct {
 }
 
 type sampleEntry struct {
-	query client.ComparedQuery
+	query api.ComparedQuery
 	time  time.Time
 }
 
@@ -39,7 +39,7 @@ type sampleEntry struct {
 func NewSample() *Sample { return &Sample{limiter: rate.NewLimiter(samplesPerSecond, sampleCapacity)} }
 
 // OfferQuery may add query, which it copies, in place of the oldest one.
-func (s *Sample) OfferQuery(query client.ComparedQuery, now time.Time) {
+func (s *Sample) OfferQuery(query api.ComparedQuery, now time.Time) {
 	if len(query.Query)+len(query.Filter) > maxSampledBytes || !s.limiter.AllowN(now, 1) {
 		return
 	}
@@ -61,7 +61,7 @@ func (s *Sample) RemoveOrg(org string) {
 }
 
 // ListQueries returns the queries of the last hour, newest first.
-func (s *Sample) ListQueries(now time.Time) (queries []client.ComparedQuery) {
+func (s *Sample) ListQueries(now time.Time) (queries []api.ComparedQuery) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := range sampleCapacity {

@@ -1,0 +1,66 @@
+package api
+
+import "encoding/json"
+
+// ComparedQuery is one query of a comparison. Its fields are those of SearchRequest.
+type ComparedQuery struct {
+	Org      string          `json:"org"`
+	User     string          `json:"user"`
+	Query    string          `json:"query"`
+	Operator string          `json:"operator,omitempty"`
+	Filter   json.RawMessage `json:"filter,omitempty"`
+}
+
+// CompareRequest names two ready or active generations.
+type CompareRequest struct {
+	Baseline  string `json:"baseline"`
+	Candidate string `json:"candidate"`
+	// Queries defaults to the sample of the router that gets the request. At most 10,000.
+	Queries []ComparedQuery `json:"queries,omitzero"`
+}
+
+// Comparison says how the first 10 hits differ between two generations.
+type Comparison struct {
+	Baseline  GenerationSummary `json:"baseline"`
+	Candidate GenerationSummary `json:"candidate"`
+	// QueryCount does not include SkippedCount, the queries with a stale or refused answer and
+	// those that did not start within 40 s.
+	QueryCount   int `json:"query_count"`
+	SkippedCount int `json:"skipped_count"`
+	// OverlapAt10 is the mean share of common hits, or nil if no query had any hit.
+	OverlapAt10        *float64      `json:"overlap_at_10"`
+	TopHitChangedCount int           `json:"top_hit_changed_count"`
+	NewlyEmptyCount    int           `json:"newly_empty_count"`
+	NoLongerEmptyCount int           `json:"no_longer_empty_count"`
+	ChangedQueries     []QueryChange `json:"changed_queries"`
+	ChangedOrgs        []OrgChange   `json:"changed_orgs"`
+}
+
+// GenerationSummary describes the answers of one generation in a comparison.
+type GenerationSummary struct {
+	Generation      string  `json:"generation"`
+	EmptyCount      int     `json:"empty_count"`
+	P50Milliseconds float64 `json:"p50_ms"`
+	P99Milliseconds float64 `json:"p99_ms"`
+}
+
+// QueryChange is a query whose hits differ.
+type QueryChange struct {
+	ComparedQuery
+	Overlap      float64  `json:"overlap"`
+	BaselineIDs  []string `json:"baseline_ids"`
+	CandidateIDs []string `json:"candidate_ids"`
+}
+
+// OrgChange summarizes the queries of an organization that had a hit in either generation.
+type OrgChange struct {
+	Org             string  `json:"org"`
+	QueryCount      int     `json:"query_count"`
+	Overlap         float64 `json:"overlap"`
+	NewlyEmptyCount int     `json:"newly_empty_count"`
+}
+
+// RecentQueries is one router's sample of queries, newest first.
+type RecentQueries struct {
+	Queries []ComparedQuery `json:"queries"`
+}

@@ -1,0 +1,40 @@
+package api
+
+import (
+	"fmt"
+	"time"
+)
+
+// The stable values of Error.Code and BulkItem.Code.
+const (
+	CodeInvalidRequest     = "invalid_request"
+	CodeTooLarge           = "too_large"
+	CodeUnauthenticated    = "unauthenticated"
+	CodeForbidden          = "forbidden"
+	CodeNotFound           = "not_found"
+	CodeGenerationGone     = "generation_gone"
+	CodeOrgErased          = "org_erased"
+	CodeVersionConflict    = "version_conflict"
+	CodeGenerationExists   = "generation_exists"
+	CodeGenerationNotReady = "generation_not_ready"
+	CodeGenerationInUse    = "generation_in_use"
+	CodeGateFailed         = "gate_failed"
+	CodeNoRollbackTarget   = "no_rollback_target"
+	CodeEpochConflict      = "epoch_conflict"
+	CodeInsufficientDisk   = "insufficient_disk"
+	CodeOverloaded         = "overloaded"
+	CodeUnavailable        = "unavailable"
+)
+
+// Error is an error response. Failures without a response, such as a timeout, have other types.
+type Error struct {
+	Status int    `json:"status"`
+	Code   string `json:"code"`
+	Detail string `json:"detail"`
+	// Checks is set for CodeGateFailed.
+	Checks []Check `json:"checks,omitempty"`
+	// RetryAfter is the value of the Retry-After header, or 0.
+	RetryAfter time.Duration `json:"-"`
+}
+
+func (e *Error) Error() string { return fmt.Sprintf("%s (%d): %s", e.Code, e.Status, e.Detail) }

@@ -1,0 +1,131 @@
+package api
+
+import "encoding/json"
+
+// The values of Generation.State.
+const (
+	StateBuilding   = "building"
+	StateCatchingUp = "catching_up"
+	StateReady      = "ready"
+	StateActive     = "active"
+)
+
+// Progress describes the build of a generation.
+type Progress struct {
+	DocumentsDone  uint64 `json:"documents_done"`
+	DocumentsTotal uint64 `json:"documents_total"`
+	BytesDone      uint64 `json:"bytes_done"`
+	BytesTotal     uint64 `json:"bytes_total"`
+	// ETASeconds is 0 while there is no rate to estimate from.
+	ETASeconds float64 `json:"eta_seconds"`
+}
+
+// Generation is one index of all documents under one scheme.
+type Generation struct {
+	Name             string          `json:"name"`
+	Scheme           json.RawMessage `json:"scheme"`
+	State            string          `json:"state"`
+	Paused           bool            `json:"paused"`
+	SnapshotPosition string          `json:"snapshot_position"`
+	LagSeconds       float64         `json:"lag_seconds"`
+	Progress         Progress        `json:"progress"`
+	// DiskBytes is summed over the reachable replicas.
+	DiskBytes uint64 `json:"disk_bytes"`
+}
+
+// CreateGenerationRequest names a new generation and its scheme.
+type CreateGenerationRequest struct {
+	Name   string          `json:"name"`
+	Scheme json.RawMessage `json:"scheme"`
+	Paused bool            `json:"paused,omitempty"`
+}
+
+// Check is one check of the gate: "built", "lag", "documents" or "permissions".
+type Check struct {
+	Name   string `json:"name"`
+	Passed bool   `json:"passed"`
+	Detail string `json:"detail"`
+	// Measured is nil if the check could not measure it.
+	Measured  *float64 `json:"measured"`
+	Threshold float64  `json:"threshold"`
+	// Unit is "seconds" or "failures".
+	Unit string `json:"unit"`
+}
+
+// IsBehind reports whether the check failed only because a replica is still building or lagging.
+func (c Check) IsBehind() bool { return !c.Passed && (c.Name == "built" || c.Name == "lag") }
+
+// Verification is the verdict of the gate.
+type Verification struct {
+	Passed bool    `json:"passed"`
+	Checks []Check `json:"checks"`
+}
+
+// Route names the generation that answers queries.
+type Route struct {
+	Active string `json:"active"`
+	// Previous is the generation that the last full cutover or rollback left, or empty.
+	Previous string `json:"previous"`
+	Epoch    uint64 `json:"epoch"`
+	// PendingPartitions have not committed the route yet. A cutover or a rollback is complete only
+	// if it returns none.
+	PendingPartitions []uint32 `json:"pending_partitions"`
+	// RollbackTarget is where a rollback from Active leads. It is Previous, except after a rollout was undone.
+	RollbackTarget string `json:"rollback_target,omitempty"`
+	// Rollout is nil if Active answers all organizations.
+	Rollout *Rollout `json:"rollout,omitempty"`
+}
+
+// Rollout names the organizations that another generation than the active one answers.
+type Rollout struct {
+	Generation string   `json:"generation"`
+	Percent    float64  `json:"percent"`
+	Orgs       []string `json:"orgs"`
+}
+
+// CutoverRequest holds the options of a cutover.
+type CutoverRequest struct {
+	// IfEpoch, if set, must equal the route's epoch.
+	IfEpoch *uint64 `json:"if_epoch,omitempty"`
+	// Percent and Orgs add organizations to a rollout. If both are nil, the cutover moves all.
+	Percent *float64 `json:"percent,omitzero"`
+	Orgs    []string `json:"orgs,omitzero"`
+}
+
+// RollbackRequest names the generation to switch away from.
+type RollbackRequest struct {
+	From string `json:"from"`
+	// IfEpoch, if set, must equal the route's epoch.
+	IfEpoch *uint64 `json:"if_epoch,omitempty"`
+}
+
+// Token is one analyzed token. Start and End are byte offsets in the text.
+type Token struct {
+	Term     string `json:"term"`
+	Start    int    `json:"start"`
+	End      int    `json:"end"`
+	Position int    `json:"position"`
+}
+
+// Chunk is a range of tokens, with an exclusive end.
+type Chunk struct {
+	StartToken int `json:"start_token"`
+	EndToken   int `json:"end_token"`
+}
+
+// Analysis is the result of a scheme on a text.
+type Analysis struct {
+	Tokens []Token `json:"tokens"`
+	Chunks []Chunk `json:"chunks"`
+}
+
+// GenerationList holds all generations.
+type GenerationList struct {
+	Generations []Generation `json:"generations"`
+}
+
+// AnalyzeRequest is a text of at most 8 MiB and the scheme to apply to it.
+type AnalyzeRequest struct {
+	Scheme json.RawMessage `json:"scheme"`
+	Text   string          `json:"text"`
+}

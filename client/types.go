@@ -1,0 +1,110 @@
+package client
+
+import "github.com/genswitch/genswitch/api"
+
+// The bodies of requests and responses. Package api documents them.
+type (
+	ACL                     = api.ACL
+	AccessToken             = api.AccessToken
+	Analysis                = api.Analysis
+	Attributes              = api.Attributes
+	BulkItem                = api.BulkItem
+	BulkResponse            = api.BulkResponse
+	ChangesResponse         = api.ChangesResponse
+	Check                   = api.Check
+	Chunk                   = api.Chunk
+	Cluster                 = api.Cluster
+	CompareRequest          = api.CompareRequest
+	ComparedQuery           = api.ComparedQuery
+	Comparison              = api.Comparison
+	CreateGenerationRequest = api.CreateGenerationRequest
+	CreateTokenRequest      = api.CreateTokenRequest
+	CreateUserTokenRequest  = api.CreateUserTokenRequest
+	CutoverRequest          = api.CutoverRequest
+	Document                = api.Document
+	Drain                   = api.Drain
+	Error                   = api.Error
+	ExplainRequest          = api.ExplainRequest
+	Explanation             = api.Explanation
+	FieldExplanation        = api.FieldExplanation
+	Generation              = api.Generation
+	GenerationSummary       = api.GenerationSummary
+	Hit                     = api.Hit
+	Node                    = api.Node
+	Operation               = api.Operation
+	OrgChange               = api.OrgChange
+	OrgPartitions           = api.OrgPartitions
+	Partition               = api.Partition
+	Progress                = api.Progress
+	QueryChange             = api.QueryChange
+	Range                   = api.Range
+	Replica                 = api.Replica
+	RollbackRequest         = api.RollbackRequest
+	Rollout                 = api.Rollout
+	Route                   = api.Route
+	SearchRequest           = api.SearchRequest
+	SearchResponse          = api.SearchResponse
+	Sort                    = api.Sort
+	TermExplanation         = api.TermExplanation
+	Token                   = api.Token
+	Verification            = api.Verification
+	WriteResult             = api.WriteResult
+)
+
+// The values of enumerated fields. Package api documents them.
+const (
+	OpPut          = api.OpPut
+	OpDelete       = api.OpDelete
+	OpSetACL       = api.OpSetACL
+	OpAddMember    = api.OpAddMember
+	OpRemoveMember = api.OpRemoveMember
+	OpEraseOrg     = api.OpEraseOrg
+	OpResetContent = api.OpResetContent
+	OpResetACL     = api.OpResetACL
+	OpResetMember  = api.OpResetMember
+
+	ResultApplied    = api.ResultApplied
+	ResultDuplicate  = api.ResultDuplicate
+	ResultSuperseded = api.ResultSuperseded
+
+	NodeActive   = api.NodeActive
+	NodeDraining = api.NodeDraining
+	NodeRetired  = api.NodeRetired
+
+	CodeInvalidRequest     = api.CodeInvalidRequest
+	CodeTooLarge           = api.CodeTooLarge
+	CodeUnauthenticated    = api.CodeUnauthenticated
+	CodeForbidden          = api.CodeForbidden
+	CodeNotFound           = api.CodeNotFound
+	CodeGenerationGone     = api.CodeGenerationGone
+	CodeOrgErased          = api.CodeOrgErased
+	CodeVersionConflict    = api.CodeVersionConflict
+	CodeGenerationExists   = api.CodeGenerationExists
+	CodeGenerationNotReady = api.CodeGenerationNotReady
+	CodeGenerationInUse    = api.CodeGenerationInUse
+	CodeGateFailed         = api.CodeGateFailed
+	CodeNoRollbackTarget   = api.CodeNoRollbackTarget
+	CodeEpochConflict      = api.CodeEpochConflict
+	CodeInsufficientDisk   = api.CodeInsufficientDisk
+	CodeOverloaded         = api.CodeOverloaded
+	CodeUnavailable        = api.CodeUnavailable
+
+	StateBuilding   = api.StateBuilding
+	StateCatchingUp = api.StateCatchingUp
+	StateReady      = api.StateReady
+	StateActive     = api.StateActive
+
+	OperatorAnd = api.OperatorAnd
+	OperatorOr  = api.OperatorOr
+
+	OrderAscending  = api.OrderAscending
+	OrderDescending = api.OrderDescending
+
+	RoleAdmin  = api.RoleAdmin
+	RoleWrite  = api.RoleWrite
+	RoleSearch = api.RoleSearch
+
+	TokenActive  = api.TokenActive
+	TokenExpired = api.TokenExpired
+	TokenRevoked = api.TokenRevoked
+)
