@@ -1,0 +1,131 @@
+// Package pressure is a node's load controller. It samples what serving waits for, and decides how much of the disk and
+// the cores all other work may use. It has no settings. journal/load-controller.md has the measurements.
+package pressure
+
+import (
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/load/diskspace"
+)
+
+const sampleInterval = 100 * time.Millisecond
+
+// Class is a kind of background work. A lower value has priority. The log, and so every request, has priority over all.
+type Class int
+
+const (
+	// Store writes the texts and registers of acknowledged writes.
+	Store Class = iota
+	// Merge writes and merges the segments of generations that serve.
+	Merge
+	// Build builds and deletes generations, and moves replicas.
+	Build
+	classCount
+)
+
+func (c Class) String() string { return [classCount]string{"store", "merge", "build"}[c] }
+
+// State is what a Controller has measured and decided.
+type State struct {
+	// SyncDelay is the longest sync of the log in the last interval, finished or not.
+	SyncDelay time.Duration
+	// DiskBytesPerSecond is the budget of background work.
+	DiskBytesPerSecond float64
+	// SpentBytes is each class's total.
+	SpentBytes [classCount]int64
+	// WindowBytes bounds the cost of the large records in flight.
+	WindowBytes float64
+	// WorkerLimit is the number of single-threaded worker processes that may run.
+	WorkerLimit int
+	// IsPaging means that searches have recently read their indexes from the disk.
+	IsPaging bool
+	// Space is zero on a filesystem that does not report it.
+	Space diskspace.Usage
+}
+
+// Controller is safe for concurrent use.
+type Controller struct {
+	filesystem vfs.FS
+	directory  string
+	coreCount  int
+	// readSystem is a variable for tests.
+	readSystem func() systemCounters
+
+	disk  diskBudget
+	waits waitCounters
+	state atomic.Pointer[State]
+
+	// The goroutine of Run owns the remaining fields.
+	system      systemCounters
+	workerLimit float64
+	pagingUntil time.Time
+}
+
+// GetCoreCount returns GOMAXPROCS as it was before paging changed it.
+var GetCoreCount = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
+
+// New returns the controller of the node whose data is in directory. Its state is constant until Run is called.
+func New(filesystem vfs.FS, directory string) *Controller {
+	return newController(filesystem, directory, GetCoreCount(), newSystemReader())
+}
+
+func newController(filesystem vfs.FS, directory string, coreCount int, readSystem func() systemCounters) *Controller {
+	c := &Controller{
+		filesystem: filesystem, directory: directory, coreCount: coreCount, readSystem: readSystem,
+		system: readSystem(), workerLimit: float64(coreCount),
+		disk: diskBudget{bytesPerSecond: initialBytesPerSecond, syncStarts: map[*time.Time]struct{}{}},
+	}
+	c.state.Store(&State{WindowBytes: c.getInitialWindow()})
+	c.updateState()
+	return c
+}
+
+// Run updates the state and passes it to onUpdate, until stop is closed. Background work is not limited after that.
+func (c *Controller) Run(stop <-chan struct{}, onUpdate func(State)) {
+	defer c.disk.removeLimit()
+	ticker := time.NewTicker(sampleInterval)
+	defer ticker.Stop()
+	for {
+		onUpdate(c.GetState())
+		select {
+		case <-stop:
+			return
+		case <-ticker.C:
+			c.updateState()
+		}
+	}
+}
+
+func (c *Controller) updateState() {
+	previous, system := c.GetState(), c.readSystem()
+	var next State
+	isLogStalled := c.disk.adjustRate(&next)
+	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled)
+	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
+	if next.IsPaging = c.detectPaging(system.majorFaultCount - c.system.majorFaultCount); next.IsPaging != previous.IsPaging {
+		setThreadCount(next.IsPaging)
+	}
+	next.Space, _ = diskspace.Measure(c.filesystem, c.directory)
+	c.system = system
+	c.state.Store(&next)
+}
+
+// GetState returns the state of the last interval.
+func (c *Controller) GetState() State { return *c.state.Load() }
+
+// GetWorkerLimit returns State.WorkerLimit.
+func (c *Controller) GetWorkerLimit() int { return c.state.Load().WorkerLimit }
+
+// IsPaging returns State.IsPaging.
+func (c *Controller) IsPaging() bool { return c.state.Load().IsPaging }
+
+// HasSpace reports whether class may start a file. Only builds stop early: merges and the store's collection free space.
+func (c *Controller) HasSpace(class Class) bool {
+	space := c.state.Load().Space
+	return class != Build || space.TotalBytes == 0 || space.GetBuildBytes() > 0
+}

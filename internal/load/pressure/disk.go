@@ -1,0 +1,216 @@
+package pressure
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A sync of the log is late after toleratedSyncDelay plus twice the shortest one of the last one or two baselinePeriods.
+	toleratedSyncDelay = 30 * time.Millisecond
+	baselinePeriod     = 5 * time.Second
+
+	initialBytesPerSecond = 256 << 20
+	// The rate never falls below minBytesPerSecond plus twice the log's own rate, which the store must keep up with.
+	minBytesPerSecond = 8 << 20
+	// A late sync multiplies the rate by decreaseFactor. The nth interval after that multiplies it by 1 + n*growthStep,
+	// up to maxGrowthFactor, so the rate stays near a real limit and soon leaves an accidental one.
+	decreaseFactor  = 0.7
+	growthStep      = 0.002
+	maxGrowthFactor = 1.5
+	// rateDecay is the weight of the past in the measured rates.
+	rateDecay = 0.8
+
+	// Work proceeds in steps of stepDuration at the current rate, so a sync queues behind at most maxStepCount of them.
+	stepDuration = 4 * time.Millisecond
+	minStepBytes = 256 << 10
+	maxStepBytes = 2 << 20
+	maxStepCount = 4
+	// One step in floorDivisor is granted in reverse order of priority, and one to merges.
+	floorDivisor = 8
+)
+
+// diskBudget paces background I/O at the highest rate that keeps the log's syncs on time.
+type diskBudget struct {
+	mutex          sync.Mutex
+	bytesPerSecond float64
+	isUnlimited    bool
+	// growthCount is the number of intervals since the last decrease.
+	growthCount int
+
+	waiters      [classCount][]*stepRequest
+	runningCount int
+	grantCount   int
+	// nextGrantTime is when the bytes granted so far are within the rate. timer fires then.
+	nextGrantTime time.Time
+	timer         *time.Timer
+	spentBytes    [classCount]int64
+
+	syncStarts map[*time.Time]struct{}
+	// shortestSyncs belong to the current period, which began at periodStart, and to the previous one.
+	shortestSyncs [2]time.Duration
+	periodStart   time.Time
+
+	interval diskInterval
+	// peakRate is the decaying maximum of the background bytes a second, and logRate the mean of the log's.
+	peakRate, logRate float64
+}
+
+// diskInterval holds the measurements since the last adjustment.
+type diskInterval struct {
+	spentBytes, logBytes   int64
+	longestSync            time.Duration
+	hasLateSync, isLimited bool
+}
+
+type stepRequest struct {
+	// byteCount is reduced to the size of the step before granted is closed.
+	byteCount int64
+	granted   chan struct{}
+}
+
+// Spend waits until class may cause byteCount bytes of I/O that no filesystem from WrapBackground sees.
+func (c *Controller) Spend(ctx context.Context, class Class, byteCount int64) error {
+	return c.disk.runSteps(ctx, class, byteCount, func(int64) error { return nil })
+}
+
+// runSteps calls runStep with sizes that add up to byteCount.
+func (d *diskBudget) runSteps(ctx context.Context, class Class, byteCount int64, runStep func(byteCount int64) error) (err error) {
+	for byteCount > 0 && err == nil {
+		request := &stepRequest{byteCount, make(chan struct{})}
+		d.updateAndGrant(func() { d.waiters[class] = append(d.waiters[class], request) })
+		select {
+		case <-request.granted:
+			byteCount -= request.byteCount
+			err = runStep(request.byteCount)
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+		d.updateAndGrant(func() {
+			if index := slices.Index(d.waiters[class], request); index >= 0 {
+				d.waiters[class] = slices.Delete(d.waiters[class], index, index+1)
+			} else {
+				d.runningCount--
+			}
+		})
+	}
+	return err
+}
+
+// updateAndGrant calls update under the mutex, and then grants the steps that are due.
+func (d *diskBudget) updateAndGrant(update func()) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	update()
+	for d.runningCount < maxStepCount {
+		class, hasWaiter := d.selectClass()
+		if !hasWaiter {
+			return
+		}
+		now := time.Now()
+		if delay := d.nextGrantTime.Sub(now); delay > 0 && !d.isUnlimited {
+			if d.interval.isLimited = true; d.timer != nil {
+				d.timer.Stop()
+			}
+			d.timer = time.AfterFunc(delay, func() { d.updateAndGrant(func() {}) })
+			return
+		}
+		d.grantStep(class, now)
+	}
+}
+
+func (d *diskBudget) selectClass() (Class, bool) {
+	order := [...]Class{Store, Merge, Build}
+	switch d.grantCount % floorDivisor {
+	case 0:
+		order = [...]Class{Build, Merge, Store}
+	case 1:
+		order = [...]Class{Merge, Store, Build}
+	}
+	for _, class := range order {
+		if len(d.waiters[class]) > 0 {
+			return class, true
+		}
+	}
+	return 0, false
+}
+
+func (d *diskBudget) grantStep(class Class, now time.Time) {
+	rate := d.bytesPerSecond
+	// A disk with a write cache accepts steps during a stalled sync, and the next sync would wait for them.
+	if d.isLate(d.getOldestSyncAge()) {
+		rate = d.getMinRate()
+	}
+	request := d.waiters[class][0]
+	d.waiters[class] = slices.Delete(d.waiters[class], 0, 1)
+	stepBytes := max(int64(rate*stepDuration.Seconds())/minStepBytes, 1) * minStepBytes
+	request.byteCount = min(request.byteCount, stepBytes, maxStepBytes)
+	if earliest := now.Add(-maxStepCount * stepDuration); d.nextGrantTime.Before(earliest) {
+		d.nextGrantTime = earliest
+	}
+	d.nextGrantTime = d.nextGrantTime.Add(time.Duration(float64(request.byteCount) / rate * float64(time.Second)))
+	d.runningCount++
+	d.grantCount++
+	d.spentBytes[class] += request.byteCount
+	d.interval.spentBytes += request.byteCount
+	close(request.granted)
+}
+
+func (d *diskBudget) removeLimit() { d.updateAndGrant(func() { d.isUnlimited = true }) }
+
+func (d *diskBudget) getMinRate() float64 { return minBytesPerSecond + 2*d.logRate }
+
+func (d *diskBudget) isLate(syncDuration time.Duration) bool {
+	return syncDuration > toleratedSyncDelay+2*min(d.shortestSyncs[0], d.shortestSyncs[1])
+}
+
+func (d *diskBudget) getOldestSyncAge() (age time.Duration) {
+	for start := range d.syncStarts {
+		age = max(age, time.Since(*start))
+	}
+	return age
+}
+
+// observeSync times syncLog, which makes byteCount bytes of the log durable.
+func (d *diskBudget) observeSync(byteCount int64, syncLog func() error) error {
+	start := time.Now()
+	d.mutex.Lock()
+	d.syncStarts[&start] = struct{}{}
+	d.mutex.Unlock()
+	err := syncLog()
+	duration := time.Since(start)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	delete(d.syncStarts, &start)
+	if start.Sub(d.periodStart) > baselinePeriod {
+		d.periodStart, d.shortestSyncs = start, [2]time.Duration{duration, d.shortestSyncs[0]}
+	}
+	d.shortestSyncs[0] = min(d.shortestSyncs[0], duration)
+	d.interval.logBytes += byteCount
+	d.interval.longestSync = max(d.interval.longestSync, duration)
+	d.interval.hasLateSync = d.interval.hasLateSync || d.isLate(duration)
+	return err
+}
+
+// adjustRate ends an interval, fills the disk's fields of next, and reports whether a sync has been late for all of it.
+func (d *diskBudget) adjustRate(next *State) (isLogStalled bool) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.peakRate = max(rateDecay*d.peakRate, float64(d.interval.spentBytes)/sampleInterval.Seconds())
+	d.logRate = rateDecay*d.logRate + (1-rateDecay)*float64(d.interval.logBytes)/sampleInterval.Seconds()
+	d.growthCount++
+	switch {
+	// Work below the minimum rate is not the cause. An unused part of the rate is dropped, or a decrease would have no effect.
+	case d.interval.hasLateSync && d.peakRate > minBytesPerSecond:
+		d.bytesPerSecond, d.growthCount = min(decreaseFactor*d.bytesPerSecond, d.peakRate), 0
+	case d.interval.isLimited && !d.isLate(d.getOldestSyncAge()):
+		d.bytesPerSecond *= min(1+growthStep*float64(d.growthCount), maxGrowthFactor)
+	}
+	d.bytesPerSecond = max(d.bytesPerSecond, d.getMinRate())
+	next.SyncDelay = max(d.interval.longestSync, d.getOldestSyncAge())
+	next.DiskBytesPerSecond, next.SpentBytes = d.bytesPerSecond, d.spentBytes
+	d.interval = diskInterval{}
+	return d.isLate(d.getOldestSyncAge() - sampleInterval)
+}
