@@ -3,12 +3,12 @@ package cli
 import (
 	"context"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
@@ -32,7 +32,7 @@ func limitHeapGrowth(ctx context.Context) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := defaultGCPercent; ctxtime.TrySleep(ctx, gcPercentInterval); {
 		metrics.Read(liveHeap)
-		if percent := computeGCPercent(liveHeap[0].Value.Uint64(), runtime.GOMAXPROCS(0)); percent != current {
+		if percent := computeGCPercent(liveHeap[0].Value.Uint64(), pressure.GetCoreCount()); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}

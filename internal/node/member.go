@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/control"
 	"github.com/genswitch/genswitch/internal/node/replica"
@@ -25,7 +26,8 @@ const logSegmentCount = 16
 type member struct {
 	pb.UnimplementedNodeServer
 	*process
-	id clustermap.NodeID
+	id       clustermap.NodeID
+	pressure *pressure.Controller
 	// host is nil while the log is being opened, when state machines can already run.
 	host atomic.Pointer[changelog.Host]
 }
@@ -45,7 +47,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
-	m := &member{process: p, id: clustermap.NodeID(identity.NodeId)}
+	m := &member{process: p, id: clustermap.NodeID(identity.NodeId), pressure: pressure.New(p.directory.filesystem, p.directory.root)}
 
 	controlState, err := control.OpenStateMachine(p.directory.filesystem, p.directory.getStatePath(controlFileName), p.watcher.OfferMap)
 	if err != nil {
@@ -54,7 +56,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	replicas, err := replica.Open(replica.Config{
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
 		NodeID: changelog.NodeID(m.id), DialNode: p.dialNode, GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
-		ResultCacheBytes: p.ResultCacheBytes,
+		ResultCacheBytes: p.ResultCacheBytes, Pressure: m.pressure,
 	})
 	if err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
@@ -62,7 +64,8 @@ func (p *process) runMember(parent context.Context) (err error) {
 	defer func() { err = errors.Join(err, replicas.Close()) }()
 	host, err := changelog.Open(changelog.Config{
 		NodeID: changelog.NodeID(m.id), Address: p.Advertise,
-		FS: p.directory.filesystem, Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
+		FS: m.pressure.WrapLog(p.directory.filesystem), SnapshotFS: m.pressure.WrapBackground(p.directory.filesystem, pressure.Build),
+		Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
 		PreloadStateMachines: replicas.PreloadStateMachines,

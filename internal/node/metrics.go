@@ -13,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/control"
 	"github.com/genswitch/genswitch/internal/node/replica"
@@ -36,6 +37,11 @@ var (
 	unappliedGauge     = describeGauge("node_unapplied_entries", "Committed log entries that this node has not applied.")
 	diskGauge          = describeGauge("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
 	pagingGauge        = describeGauge("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
+	syncDelayGauge     = describeGauge("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
+	diskBudgetGauge    = describeGauge("node_background_budget_bytes_per_second", "Disk bandwidth that background work may use.")
+	spentGauge         = describeGauge("node_background_spent_bytes", "Part of that budget spent since the node started.", "class")
+	windowGauge        = describeGauge("node_write_window_bytes", "Cost of the large records that may be in flight.")
+	workerLimitGauge   = describeGauge("node_worker_limit", "Worker processes that a build may run.")
 	controlLeaderGauge = describeGauge("control_leader", "1 on the leader of the control group, which alone reports the cluster and its generations.")
 )
 
@@ -142,8 +148,16 @@ func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, curren
 	}
 	emitCounts(sink, replicasGauge, counts)
 	sink.emitGauge(unappliedGauge, float64(unappliedCount))
+	load := c.member.pressure.GetState()
+	sink.emitGauge(syncDelayGauge, load.SyncDelay.Seconds())
+	sink.emitGauge(diskBudgetGauge, load.DiskBytesPerSecond)
+	for class, byteCount := range load.SpentBytes {
+		sink.emitGauge(spentGauge, float64(byteCount), pressure.Class(class).String())
+	}
+	sink.emitGauge(windowGauge, load.WindowBytes)
+	sink.emitGauge(workerLimitGauge, float64(load.WorkerLimit))
 	var paging float64
-	if c.replicas.IsPaging() {
+	if load.IsPaging {
 		paging = 1
 	}
 	sink.emitGauge(pagingGauge, paging)

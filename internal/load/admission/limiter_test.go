@@ -161,38 +161,6 @@ func TestRefusalsFurtherDownLimitOnlyTheirOrgUntilItIsServed(t *testing.T) {
 	})
 }
 
-func TestWindowFollowsTheWaitsOfSmallRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		l := NewLimiter(Config{Capacity: Usage{RequestCount: 2}, QueueCapacity: Usage{RequestCount: 8}, MaxWait: time.Hour})
-		window := NewWindow(WindowConfig{MinBytes: 30, InitialBytes: 100, MaxBytes: 1000, OnResize: l.SetByteCapacity}, l)
-		expectCapacity := func(wait time.Duration, expected int64) {
-			t.Helper()
-			for range 100 {
-				window.RecordWait(wait)
-				time.Sleep(adjustmentInterval)
-				window.AdjustIfDue()
-			}
-			if actual := l.config.Capacity.ByteCount; actual < expected || float64(actual) > float64(expected)*windowIncreaseFactor {
-				t.Errorf("after waits of %s the capacity is %d bytes, expected %d", wait, actual, expected)
-			}
-		}
-		expectCapacity(2*slowWait, 30/(1+maxIdleFactor))
-		slow, start := acquireTickets(t, l, "a", 1, 1)[0], time.Now()
-		time.Sleep(slowWait)
-		window.ReleaseTicket(slow)
-		acquireTickets(t, l, "a", 1, 1)[0].Release()
-		if elapsed := time.Since(start); elapsed != (1+maxIdleFactor)*slowWait {
-			t.Errorf("a request of %s held its ticket for %s, expected %d times as long", slowWait, elapsed, 1+maxIdleFactor)
-		}
-		expectCapacity(0, 100)
-		running := acquireTickets(t, l, "a", 1, 1)[0]
-		startWaiter(t, l, "a", 1, make(chan *Ticket, 1))
-		expectCapacity(0, 1000)
-		running.Release()
-		expectCapacity(0, 100)
-	})
-}
-
 func TestSlowRequestsLowerTheLimitUnlessTheyFailed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{RequestCount: 16}, MinRequestCount: 4})

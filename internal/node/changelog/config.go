@@ -36,8 +36,10 @@ const (
 type Config struct {
 	NodeID NodeID
 	// FS defaults to the operating system's filesystem.
-	FS        vfs.FS
-	Directory string
+	FS vfs.FS
+	// SnapshotFS creates the files of received snapshots. It defaults to FS.
+	SnapshotFS vfs.FS
+	Directory  string
 	// MarkDirectory holds the high-water mark. It must not survive a reboot. The default is under
 	// /dev/shm; if that does not exist, every restart is treated as a reboot.
 	MarkDirectory string
@@ -76,6 +78,7 @@ func (c Config) fillDefaults() Config {
 	if c.FS == nil {
 		c.FS = vfs.Default
 	}
+	c.SnapshotFS = cmp.Or(c.SnapshotFS, c.FS)
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.TickInterval = cmp.Or(c.TickInterval, 50*time.Millisecond)
 	c.SegmentBytes = cmp.Or(c.SegmentBytes, 32<<20)

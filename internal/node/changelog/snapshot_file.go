@@ -63,7 +63,7 @@ func (h *Host) getSnapshotPath(snapshotID uint64) string {
 // writeSnapshotFile durably stores the chunks that readChunk returns before io.EOF, verifies them, and
 // passes the stream to check.
 func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), check func(io.Reader) error) error {
-	file, err := h.config.FS.Create(h.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
+	file, err := h.config.SnapshotFS.Create(h.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}

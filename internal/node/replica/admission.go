@@ -6,7 +6,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
-	"github.com/genswitch/genswitch/internal/load/paging"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
@@ -14,7 +14,6 @@ const (
 	operationCostBytes = 4 << 10
 	// A record whose cost exceeds largeRecordBytes delays the requests behind it noticeably.
 	largeRecordBytes = 128 << 10
-	minWindowBytes   = 1 << 20
 
 	maxQueryWait       = 250 * time.Millisecond
 	maxEditWait        = 500 * time.Millisecond
@@ -28,10 +27,12 @@ const (
 type requestLimiter struct {
 	queries, pagingQueries, edits      *admission.Limiter
 	bulk, largeEdits, largePermissions *admission.Limiter
-	window                             *admission.Window
+	pressure                           *pressure.Controller
+	coreCount                          int64
 }
 
-func newRequestLimiter(coreCount int64) *requestLimiter {
+func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
+	coreCount := int64(max(2, pressure.GetCoreCount()))
 	newWriteLimiter := func(name string, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
 		return admission.NewLimiter(admission.Config{
 			Refusal: "the node has no capacity for further " + name, MaxWait: maxWait, YieldsTo: yieldsTo,
@@ -48,24 +49,30 @@ func newRequestLimiter(coreCount int64) *requestLimiter {
 		})
 	}
 	l := &requestLimiter{
+		pressure:         controller,
+		coreCount:        coreCount,
 		queries:          newQueryLimiter(coreCount),
-		pagingQueries:    newQueryLimiter(coreCount * paging.ConcurrencyFactor),
+		pagingQueries:    newQueryLimiter(coreCount * pressure.PagingConcurrencyFactor),
 		edits:            newWriteLimiter("edits", maxEditWait),
 		largeEdits:       newWriteLimiter("large edits", maxLargeRecordWait),
 		largePermissions: newWriteLimiter("batches of permission changes", maxLargeRecordWait),
 	}
 	l.bulk = newWriteLimiter("bulk writes", maxLargeRecordWait, l.edits)
-	l.window = admission.NewWindow(admission.WindowConfig{
-		MinBytes: minWindowBytes, InitialBytes: coreCount * (2 << 20), MaxBytes: coreCount * (16 << 20),
-		OnResize: func(byteCount int64) {
-			for _, limiter := range []*admission.Limiter{l.bulk, l.largeEdits, l.largePermissions} {
-				limiter.SetByteCapacity(max(byteCount, minWindowBytes))
-			}
-			// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
-			l.edits.SetOrgRequestCount(min(max(byteCount/largeRecordBytes, 2*coreCount), 24*coreCount))
-		},
-	}, l.edits, l.bulk, l.largeEdits, l.largePermissions)
 	return l
+}
+
+// applyState sizes the write limiters by the controller's window.
+func (l *requestLimiter) applyState(state pressure.State) {
+	for _, limiter := range []*admission.Limiter{l.edits, l.bulk, l.largeEdits, l.largePermissions} {
+		if limiter.HasWaiters() {
+			l.pressure.ReportFullWindow()
+		}
+		if limiter != l.edits {
+			limiter.SetByteCapacity(max(int64(state.WindowBytes), pressure.MinWindowBytes))
+		}
+	}
+	// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
+	l.edits.SetOrgRequestCount(min(max(int64(state.WindowBytes)/largeRecordBytes, 2*l.coreCount), 24*l.coreCount))
 }
 
 // acquireSlot admits one search, or fails with Overloaded.
@@ -101,9 +108,9 @@ func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteReque
 		limiter = l.largeEdits
 	}
 	ticket, err := limiter.Acquire(ctx, request.Operations[0].Org, cost)
-	l.window.AdjustIfDue()
 	if limiter == l.edits {
 		return ticket.Release, err
 	}
-	return func() { l.window.ReleaseTicket(ticket) }, err
+	start := time.Now()
+	return func() { time.AfterFunc(l.pressure.GetPause(time.Since(start)), ticket.Release) }, err
 }

@@ -28,7 +28,6 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 }
 
 func (s *Service) searchPartition(ctx context.Context, read *pb.PartitionRead, request *pb.SearchRequest) (*pb.PartitionAnswer, error) {
-	start := time.Now()
 	s.searchLoad.startSearch()
 	defer s.searchLoad.finishSearch()
 	return serveReadFrom(ctx, s, read.PartitionId, read.MinAppliedIndex, func(r *replica, current *state) (*pb.PartitionAnswer, error) {
@@ -43,15 +42,7 @@ func (s *Service) searchPartition(ctx context.Context, read *pb.PartitionRead, r
 		} else if err != nil {
 			return nil, err
 		}
-		wait := time.Since(start)
 		response, err := s.searchView(ctx, current, g, view, request)
-		// The searches of a paging node mostly wait for the disk, which a build shares. Otherwise, a
-		// read without a barrier would lower the pacer's estimate of a usual wait.
-		if s.paging.IsPaging() {
-			s.indexer.Pacer.RecordWait(time.Since(start))
-		} else if read.MinAppliedIndex == 0 {
-			s.indexer.Pacer.RecordWait(wait)
-		}
 		if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
 			// A split may have moved the organization away.
 			if org := current.catalog.GetOrg(request.Org); org != nil {
@@ -80,7 +71,7 @@ func (s *Service) searchView(ctx context.Context, current *state, g *generation.
 			return cached, nil
 		}
 	}
-	isPaging := s.paging.IsPaging()
+	isPaging := s.config.Pressure.IsPaging()
 	release, err := s.limiter.acquireSlot(ctx, request.Org, isPaging)
 	if err != nil {
 		return nil, err

@@ -39,7 +39,7 @@ func (s *Service) fetchPartitionTexts(ctx context.Context, request *pb.FetchText
 		if err != nil {
 			return nil, err
 		}
-		release, err := s.limiter.acquireSlot(ctx, request.Org, s.paging.IsPaging())
+		release, err := s.limiter.acquireSlot(ctx, request.Org, s.config.Pressure.IsPaging())
 		if err != nil {
 			return nil, err
 		}

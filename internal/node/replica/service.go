@@ -7,7 +7,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -22,7 +21,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pacer"
-	"github.com/genswitch/genswitch/internal/load/paging"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -37,6 +36,8 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	NodeID    changelog.NodeID
+	// Pressure is run by the Service.
+	Pressure *pressure.Controller
 	// DialNode returns a connection to another node without blocking.
 	DialNode func(changelog.NodeID, transport.Traffic) (grpc.ClientConnInterface, error)
 	// GetGroup returns nil while the change log has no such group.
@@ -58,7 +59,6 @@ type Service struct {
 	cache      *resultCache // nil if disabled
 	limiter    *requestLimiter
 	searchLoad searchLoad
-	paging     paging.Monitor
 
 	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
 	rangeMutex sync.Mutex
@@ -77,29 +77,27 @@ func IsCorruption(err error) bool { return store.IsCorruption(err) }
 // Open opens the store and starts the indexer.
 func Open(config Config) (*Service, error) {
 	documents, err := store.Open(store.Config{
-		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "store"), Logger: config.Logger, OnCorruption: config.OnFatalError,
+		FS: config.Pressure.WrapBackground(config.FS, pressure.Store), Directory: config.FS.PathJoin(config.Directory, "store"),
+		Logger: config.Logger, OnCorruption: config.OnFatalError,
 	})
 	if err != nil {
 		return nil, err
 	}
 	indexer, err := generation.StartIndexer(generation.IndexerConfig{
-		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "segments"), Store: documents.Reader,
+		FS: config.Pressure.WrapBackground(config.FS, pressure.Build), Directory: config.FS.PathJoin(config.Directory, "segments"), Store: documents.Reader,
 		Pacer: pacer.New(), Logger: config.Logger, OnFatalError: config.OnFatalError,
 	})
 	if err != nil {
 		return nil, errors.Join(err, documents.Close())
 	}
 	s := &Service{
-		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newRequestLimiter(int64(max(2, runtime.GOMAXPROCS(0)))),
+		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newRequestLimiter(config.Pressure),
 		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.runSweeper)
-	s.storeUsers.Go(func() { s.paging.Run(s.stop) })
+	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })
 	return s, nil
 }
-
-// IsPaging reports whether searches have recently read their indexes from the disk.
-func (s *Service) IsPaging() bool { return s.paging.IsPaging() }
 
 func (s *Service) runSweeper() {
 	ticker := time.NewTicker(time.Second)
@@ -201,11 +199,12 @@ func serveRead[Response any](ctx context.Context, s *Service, partition uint32, 
 func serveReadFrom[Response any](ctx context.Context, s *Service, partition uint32, minAppliedIndex uint64, handle func(*replica, *state) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
 		if !r.hasApplied(minAppliedIndex) && !fault.IsPlanted(fault.SkipReadBarrier) {
-			start := time.Now()
-			if err := group.WaitForReadBarrier(ctx); err != nil {
+			wait := s.config.Pressure.StartWait()
+			err := group.WaitForReadBarrier(ctx)
+			wait.End()
+			if err != nil {
 				return nil, err
 			}
-			s.limiter.window.RecordWait(time.Since(start))
 		}
 		return readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
 	})

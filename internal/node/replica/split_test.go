@@ -15,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -34,7 +35,8 @@ type splitNode struct {
 
 func openSplitNode(t testing.TB, directory string) splitNode {
 	service, err := Open(Config{
-		FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
+		Pressure: pressure.New(vfs.Default, t.TempDir()),
+		FS:       vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
 		GetGroup: func(changelog.GroupID) *changelog.Group { return nil }, OnFatalError: func(err error) { t.Error(err) },
 	})
 	storetest.Check(t, err)

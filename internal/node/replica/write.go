@@ -46,7 +46,9 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 			}
 			defer release()
 		}
-		start := time.Now()
+		if cost <= largeRecordBytes {
+			defer s.config.Pressure.StartWait().End()
+		}
 		result, err := proposeRecord(ctx, group, &pb.Record{Operations: request.Operations}, class)
 		if err != nil {
 			return nil, err
@@ -54,12 +56,7 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 		if fault.IsPlanted(fault.ApplyRefusedWrites) {
 			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
 		}
-		if len(request.Operations) == 1 {
-			s.indexer.Pacer.RecordWait(time.Since(start))
-		}
-		if cost <= largeRecordBytes {
-			s.limiter.window.RecordWait(time.Since(start))
-		} else if class != changelog.ClassUrgent {
+		if cost > largeRecordBytes && class != changelog.ClassUrgent {
 			result.waitForIndexing(ctx)
 		}
 		return &pb.WriteResponse{Results: result.writes}, nil

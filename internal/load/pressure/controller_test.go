@@ -1,0 +1,168 @@
+package pressure
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func startController(t *testing.T, readSystem func() systemCounters) *Controller {
+	c := newController(vfs.NewMem(), "/", 8, readSystem)
+	go c.Run(t.Context().Done(), func(State) {})
+	time.Sleep(sampleInterval / 2)
+	return c
+}
+
+func readIdleSystem() systemCounters { return systemCounters{} }
+
+// simulatedDisk serves writes in order of arrival.
+type simulatedDisk struct {
+	bytesPerSecond atomic.Int64
+	mutex          sync.Mutex
+	idleTime       time.Time
+}
+
+func (d *simulatedDisk) writeBytes(byteCount int64) error {
+	d.mutex.Lock()
+	delay := max(time.Until(d.idleTime), 0) + time.Duration(byteCount*int64(time.Second)/d.bytesPerSecond.Load())
+	d.idleTime = time.Now().Add(delay)
+	d.mutex.Unlock()
+	time.Sleep(delay + 500*time.Microsecond)
+	return nil
+}
+
+// runWorkload runs a log of about 6 MiB/s and 8 writers of each class for duration, and returns the sorted sync times.
+func runWorkload(c *Controller, disk *simulatedDisk, duration time.Duration, classes ...Class) (syncTimes []time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), duration)
+	defer cancel()
+	var writers sync.WaitGroup
+	for _, class := range slices.Repeat(classes, 8) {
+		writers.Go(func() { _ = c.disk.runSteps(ctx, class, 1<<50, disk.writeBytes) })
+	}
+	for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+		start := time.Now()
+		_ = c.disk.observeSync(16<<10, func() error { return disk.writeBytes(16 << 10) })
+		syncTimes = append(syncTimes, time.Since(start))
+	}
+	writers.Wait()
+	slices.Sort(syncTimes)
+	return syncTimes
+}
+
+func TestBuildUsesMostOfAChangingDiskWithoutStallingTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := startController(t, readIdleSystem), &simulatedDisk{}
+		for _, mebibytes := range []int64{1000, 60, 125, 30, 500} {
+			const seconds = 20
+			disk.bytesPerSecond.Store(mebibytes << 20)
+			spentBytes := c.GetState().SpentBytes[Build]
+			syncTimes := runWorkload(c, disk, seconds*time.Second, Build)
+			share := float64(c.GetState().SpentBytes[Build]-spentBytes) / float64(seconds*mebibytes<<20)
+			p99, longest := syncTimes[len(syncTimes)*99/100], syncTimes[len(syncTimes)-1]
+			t.Logf("%d MiB/s: the build used %.2f; sync p99 %s, longest %s", mebibytes, share, p99, longest)
+			if share < 0.7 || p99 > 50*time.Millisecond || longest > 300*time.Millisecond {
+				t.Error("expected a share of at least 0.7, a p99 of at most 50 ms, and no sync over 300 ms")
+			}
+		}
+	})
+}
+
+func TestClassesShareTheBudgetByPriorityWithAFloor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, disk := startController(t, readIdleSystem), &simulatedDisk{}
+		disk.bytesPerSecond.Store(60 << 20)
+		runWorkload(c, disk, 10*time.Second, Store, Merge, Build)
+		if spent := c.GetState().SpentBytes; spent[Store] < 4*max(spent[Merge], spent[Build]) || spent[Store] > 8*min(spent[Merge], spent[Build]) {
+			t.Errorf("the classes spent %v, expected about 6:1:1", spent)
+		}
+	})
+}
+
+func TestWindowShrinksWhileNothingCompletes(t *testing.T) {
+	for name, stall := range map[string]func(*Controller){
+		"sync": func(c *Controller) { _ = c.disk.observeSync(0, func() error { time.Sleep(time.Second); return nil }) },
+		"proposal": func(c *Controller) {
+			defer c.StartWait().End()
+			time.Sleep(time.Second)
+		},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startController(t, readIdleSystem)
+			fillWindow := func(intervalCount int) float64 {
+				for range intervalCount {
+					c.ReportFullWindow()
+					time.Sleep(sampleInterval)
+				}
+				return c.GetState().WindowBytes
+			}
+			go stall(c)
+			if window := fillWindow(9); window >= MinWindowBytes || c.GetPause(time.Millisecond) == 0 {
+				t.Errorf("the window is %.0f during a stalled %s, expected less than %d and a pause", window, name, MinWindowBytes)
+			}
+			if window := fillWindow(30); window != 8*maxWindowBytesPerCore || c.GetPause(time.Second) != 0 {
+				t.Errorf("the window is %.0f after the stalled %s, expected the maximum and no pause", window, name)
+			}
+		})
+	}
+}
+
+func TestWorkerLimitFollowsThrottling(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var throttleCount, increment atomic.Int64
+		c := startController(t, func() systemCounters { return systemCounters{throttleCount: throttleCount.Add(increment.Load())} })
+		for _, step := range []struct{ increment, expectedLimit int }{{0, 8}, {1, 1}, {0, 8}} {
+			increment.Store(int64(step.increment))
+			if time.Sleep(time.Minute); c.GetWorkerLimit() != step.expectedLimit {
+				t.Errorf("step %+v: the worker limit is %d", step, c.GetWorkerLimit())
+			}
+		}
+	})
+}
+
+func TestPagingStartsWithManyFaultsAndEndsWithoutAny(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var faultCount, faultsPerSample atomic.Int64
+		// Faults from before the start do not count.
+		faultCount.Store(1 << 20)
+		c := startController(t, func() systemCounters { return systemCounters{majorFaultCount: faultCount.Add(faultsPerSample.Load())} })
+		for i, step := range []struct {
+			faultsPerSample int64
+			duration        time.Duration
+			expectsPaging   bool
+		}{
+			{startFaultCount - 1, time.Minute, false},
+			{startFaultCount, sampleInterval, true},
+			{holdFaultCount, 2 * pagingHoldDuration, true},
+			{holdFaultCount - 1, pagingHoldDuration - sampleInterval, true},
+			{holdFaultCount - 1, sampleInterval, false},
+		} {
+			faultsPerSample.Store(step.faultsPerSample)
+			if time.Sleep(step.duration); c.IsPaging() != step.expectsPaging {
+				t.Errorf("step %d: IsPaging()=%t, expected %t", i, !step.expectsPaging, step.expectsPaging)
+			}
+		}
+	})
+}
+
+func TestSyncSpendsEachByteOnce(t *testing.T) {
+	directory := t.TempDir()
+	c := New(vfs.Default, directory)
+	file, err := c.WrapBackground(vfs.Default, Merge).Create(directory+"/file", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		_, writeErr := file.Write(make([]byte, 3<<20+1))
+		err = errors.Join(err, writeErr, file.Sync(), file.SyncData())
+	}
+	if c.updateState(); errors.Join(err, file.Close()) != nil || c.GetState().SpentBytes[Merge] != 6<<20+2 {
+		t.Errorf("spent %v with error %v, expected %d for merges", c.GetState().SpentBytes, err, 6<<20+2)
+	}
+}
