@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.uber.org/goleak"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -57,7 +58,7 @@ func newFixture(t *testing.T) *fixture {
 
 func TestMain(m *testing.M) {
 	builder.RunIfWorker()
-	m.Run()
+	goleak.VerifyTestMain(m)
 }
 
 func newSettings(isPaused bool) Settings {
