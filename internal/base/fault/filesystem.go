@@ -5,6 +5,7 @@ package fault
 import (
 	"io"
 	"io/fs"
+	"strings"
 	"syscall"
 	"time"
 
@@ -80,6 +81,7 @@ func addBufferedSize(info vfs.FileInfo, err error) (vfs.FileInfo, error) {
 // descriptor's own offset.
 type faultyFile struct {
 	vfs.File
+	name   string
 	id     fileID
 	offset int64 // of the next Read or Write
 }
@@ -93,7 +95,7 @@ func wrapFile(file vfs.File, err error) (vfs.File, error) {
 		_ = file.Close()
 		return nil, err
 	}
-	return &faultyFile{File: file, id: getFileID(info)}, nil
+	return &faultyFile{File: file, name: info.Name(), id: getFileID(info)}, nil
 }
 
 func (f *faultyFile) Stat() (vfs.FileInfo, error) { return addBufferedSize(f.File.Stat()) }
@@ -154,6 +156,12 @@ func (f *faultyFile) SyncTo(int64) (fullSync bool, err error) { return false, ni
 // flushAndSync waits before it flushes, so a process killed during a slow sync loses the data.
 func (f *faultyFile) flushAndSync(sync func() error) error {
 	time.Sleep(getPlan().SyncDelay)
+	if failure := getPlan().SyncFailure; failure != nil && strings.HasSuffix(f.name, failure.NameSuffix) {
+		sync = func() error { return &fs.PathError{Op: "sync", Path: f.name, Err: failure.Errno} }
+		if failure.DiscardsWrites {
+			discardBufferedWrites(f.id)
+		}
+	}
 	if err := flushWriteBuffer(f.id); err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"syscall"
 	"time"
 )
 
@@ -37,6 +38,9 @@ type Plan struct {
 	// SyncDelay is added to each sync of a file or directory.
 	SyncDelay time.Duration `json:"sync_delay,omitempty"`
 
+	// SyncFailure, unless it is nil, makes syncs fail.
+	SyncFailure *SyncFailure `json:"sync_failure,omitempty"`
+
 	// DiskCapacityBytes, if positive, limits the total size of the files under DiskDirectory.
 	// GetDiskUsage reports it, and a write that would exceed it fails with ENOSPC.
 	DiskCapacityBytes int64  `json:"disk_capacity_bytes,omitempty"`
@@ -45,6 +49,15 @@ type Plan struct {
 	// BufferUnsyncedWrites keeps file writes in process memory until the file is synced, so that
 	// SIGKILL loses them as a power loss would. Directory operations are not deferred.
 	BufferUnsyncedWrites bool `json:"buffer_unsynced_writes,omitempty"`
+}
+
+// SyncFailure describes a writeback error. As on Linux, a later sync of the file succeeds without writing the data again.
+type SyncFailure struct {
+	// NameSuffix selects the files and directories by the name under which they were opened.
+	NameSuffix string        `json:"name_suffix,omitempty"`
+	Errno      syscall.Errno `json:"errno"`
+	// DiscardsWrites loses the file's unsynced writes. It needs Plan.BufferUnsyncedWrites.
+	DiscardsWrites bool `json:"discards_writes,omitempty"`
 }
 
 // Link holds the faults of a dialed connection, as seen from the process that dialed it.

@@ -111,6 +111,13 @@ func flushWriteBuffer(id fileID) error {
 	return buffer.flushFile(id)
 }
 
+func discardBufferedWrites(id fileID) {
+	if buffer := lockWriteBuffer(id); buffer != nil {
+		buffer.writes = nil
+		buffer.mutex.Unlock()
+	}
+}
+
 // flushFile requires b.mutex. A process killed during it leaves a prefix of the writes: a torn tail.
 func (b *writeBuffer) flushFile(id fileID) error {
 	for _, write := range b.writes {

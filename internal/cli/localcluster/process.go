@@ -44,6 +44,7 @@ type Process struct {
 	// closed is set when the cluster stops, and prevents further runs.
 	closed               bool
 	allowsSuccessfulExit bool
+	allowsFailedExit     bool
 }
 
 // processRun is one execution of a Process.
@@ -95,6 +96,13 @@ func (p *Process) AllowSuccessfulExit(isAllowed bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.allowsSuccessfulExit = isAllowed
+}
+
+// AllowFailedExit keeps an exit with an error, as after a disk failure, from being reported to OnExit.
+func (p *Process) AllowFailedExit(isAllowed bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.allowsFailedExit = isAllowed
 }
 
 // Pause sends SIGSTOP.
@@ -154,7 +162,7 @@ func (p *Process) startRun() error {
 func (p *Process) recordExit(run *processRun, err error) {
 	p.mutex.Lock()
 	p.run = nil
-	unexpected := !run.exitRequested && (err != nil || !p.allowsSuccessfulExit)
+	unexpected := !run.exitRequested && (err == nil && !p.allowsSuccessfulExit || err != nil && !p.allowsFailedExit)
 	p.mutex.Unlock()
 	if unexpected && p.onExit != nil {
 		if err == nil {
