@@ -3,9 +3,11 @@ package segment
 import (
 	"bufio"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"os"
 	"runtime"
 	"unsafe"
@@ -25,6 +27,9 @@ const (
 	// maxPrefetchBytes is the usual readahead, to which Linux cuts a larger request.
 	maxPrefetchBytes = 128 << 10
 )
+
+// ErrNewerVersion means that a file is not damaged, but has a format that this program does not know.
+var ErrNewerVersion = errors.New("the segment file was written by a newer version of genswitch")
 
 // Entry is a segment of a file and its organization.
 type Entry struct {
@@ -94,6 +99,9 @@ func OpenFile(path string) (*File, []Entry, error) {
 	})
 	if err != nil {
 		unmapFile(data)
+		if errors.Is(err, ErrNewerVersion) {
+			return nil, nil, fmt.Errorf("%s: %w", path, err)
+		}
 		return nil, nil, &CorruptionError{Path: path, Detail: err.Error()}
 	}
 	runtime.AddCleanup(file, unmapFile, data)
@@ -132,6 +140,9 @@ func mapFile(path string) ([]byte, error) {
 		return nil, &CorruptionError{Path: path, Detail: "file is empty"}
 	}
 	data, err := unix.Mmap(int(descriptor.Fd()), 0, int(info.Size()), unix.PROT_READ, unix.MAP_SHARED)
+	if errors.Is(err, unix.ENOMEM) {
+		err = fmt.Errorf("%w: the process is at its limit of mappings or address space; raise the sysctl vm.max_map_count", err)
+	}
 	if err != nil {
 		return nil, &os.PathError{Op: "mmap", Path: path, Err: err}
 	}
@@ -163,7 +174,9 @@ func parseFile(data []byte, file *File) ([]Entry, error) {
 	if len(data) < fileHeaderSize+fileFooterSize || string(data[:len(fileMagic)]) != fileMagic {
 		return nil, fmt.Errorf("no file header: size=%d", len(data))
 	}
-	if version := getUint32(data, 1); version != fileVersion {
+	if version := getUint32(data, 1); version > fileVersion && version <= math.MaxUint8 {
+		return nil, fmt.Errorf("%w: file version=%d, expected %d", ErrNewerVersion, version, fileVersion)
+	} else if version != fileVersion {
 		return nil, fmt.Errorf("file version=%d, expected %d", version, fileVersion)
 	}
 	footerOffset := len(data) - fileFooterSize

@@ -81,7 +81,7 @@ func TestOpenFileRejectsDamage(t *testing.T) {
 		{"empty", func([]byte) []byte { return nil }, "file is empty"},
 		{"zeroed", func(content []byte) []byte { return make([]byte, len(content)) }, "no file header"},
 		{"truncated", func(content []byte) []byte { return content[:len(content)/2] }, "directoryOffset"},
-		{"file version", flipByte(4), "file version=17"},
+		{"file version", flipByte(5), "file version=4097"},
 		{"directory", flipByte(-fileFooterSize - 3), "directory checksum"},
 		{"long organization", replaceDirectory(100, 'a'), "orgLength=100"},
 		{"long segment", replaceDirectory(0, 0xff, 0xff, 0x7f), "exceeds"},

@@ -80,6 +80,10 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 	}
 	readField := func(offset int) int { return int(binary.LittleEndian.Uint32(data[offset:])) }
 	if version := readField(headerVersion); version != segmentVersion {
+		// Every version ends with a checksum that covers the version field.
+		if end := len(data) - wordSize; version > segmentVersion && checkChecksum("segment", data[:end], data[end:]) == nil {
+			return nil, fmt.Errorf("%w: segment version=%d, expected %d", ErrNewerVersion, version, segmentVersion)
+		}
 		return nil, fmt.Errorf("segment version=%d, expected %d", version, segmentVersion)
 	}
 	documentCount, end := readField(headerDocumentCount), len(data)-wordSize

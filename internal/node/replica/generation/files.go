@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
@@ -72,30 +73,43 @@ type openedFile struct {
 	entries []segment.Entry
 }
 
-// openFiles returns the files on disk, newest first. A file that cannot be read is deleted, and the
-// scan indexes its documents again.
-func (g *Generation) openFiles() (files []openedFile) {
+// openFiles returns the files on disk, newest first. It deletes incomplete and damaged files, whose
+// documents the scan indexes again. After any other failure it deletes nothing.
+func (g *Generation) openFiles() (files []openedFile, err error) {
 	filesystem := g.indexer.FS
 	names, err := filesystem.List(g.directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		g.indexer.Logger.Error("cannot list segment files", "directory", g.directory, "error", err)
+		return nil, err
 	}
 	slices.Sort(names)
+	unusable := map[string]error{}
 	for _, name := range slices.Backward(names) {
 		path := filesystem.PathJoin(g.directory, name)
-		var opened openedFile
-		number, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 16, 64)
-		if err == nil {
-			g.nextFileNumber = max(g.nextFileNumber, number+1)
-			opened.file, opened.entries, err = segment.OpenFile(path)
-		}
+		digits, extension, _ := strings.Cut(name, fileSuffix)
+		number, err := strconv.ParseUint(digits, 16, 64)
 		if err != nil {
-			g.indexer.Logger.Warn("deleting an incomplete or damaged segment file", "path", path, "error", errors.Join(err, filesystem.Remove(path)))
 			continue
 		}
-		files = append(files, opened)
+		g.nextFileNumber = max(g.nextFileNumber, number+1)
+		if extension != "" {
+			unusable[path] = errors.New("the file has a temporary name")
+			continue
+		}
+		file, entries, err := segment.OpenFile(path)
+		switch _, isCorrupt := errors.AsType[*segment.CorruptionError](err); {
+		case isCorrupt || errors.Is(err, syscall.EIO):
+			unusable[path] = err
+		case err != nil:
+			return nil, err
+		default:
+			files = append(files, openedFile{file, entries})
+		}
 	}
-	return files
+	for path, cause := range unusable {
+		cause = errors.Join(cause, filesystem.Remove(path))
+		g.indexer.Logger.Warn("deleted an incomplete or damaged segment file", "path", path, "error", cause)
+	}
+	return files, nil
 }
 
 func (g *Generation) attachFiles(files []openedFile) {
@@ -112,16 +126,17 @@ func (g *Generation) attachFile(file *segment.File, entries []segment.Entry, yie
 			attached.Add(g.getTracker(org).attachSegment(entry.Segment, yielder))
 		}
 	}
-	g.registerFile(file)
+	g.registerFile(file, entries)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.scan.done.Add(attached)
 }
 
-func (g *Generation) registerFile(file *segment.File) {
+func (g *Generation) registerFile(file *segment.File, entries []segment.Entry) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.files[file] = struct{}{}
+	g.files[file] = entries
+	g.needsSweep.Store(true)
 }
 
 // attachSegment adds those documents of a segment that are current and not yet indexed. It does

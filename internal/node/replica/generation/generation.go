@@ -49,6 +49,8 @@ type Generation struct {
 	clock atomic.Uint64
 	// deferred holds the scan back while it is not nil.
 	deferred atomic.Pointer[deferredFiles]
+	// needsSweep means that a file may have become obsolete since the last pass over the files.
+	needsSweep atomic.Bool
 
 	// mutex guards the fields below. A tracker's mutex may be held while taking it.
 	mutex    sync.RWMutex
@@ -62,7 +64,7 @@ type Generation struct {
 	scan     scanProgress
 	persistState
 	// files holds the files whose segments have been attached.
-	files          map[*segment.File]struct{}
+	files          map[*segment.File][]segment.Entry
 	nextFileNumber uint64
 }
 
@@ -77,11 +79,15 @@ type scanProgress struct {
 // clock. The catalog must not change during the call.
 func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
 	g, err := x.newGeneration(partition, peers, documents, clock, settings)
-	if err == nil {
-		g.reopenFiles(clock)
-		g.startIndexing()
+	if err != nil {
+		return nil, err
 	}
-	return g, err
+	if err := g.reopenFiles(clock); err != nil {
+		g.Close()
+		return nil, fmt.Errorf("generation %q: %w", settings.Name, err)
+	}
+	g.startIndexing()
+	return g, nil
 }
 
 func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
@@ -92,7 +98,7 @@ func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, doc
 	g := &Generation{
 		Scheme: scheme, indexer: x, partition: partition, peers: peers, catalog: documents, schemeKey: string(settings.Scheme),
 		directory: x.getGenerationDirectory(partition, ID(settings.Id)), openTime: time.Now(),
-		trackers: map[*catalog.Org]*tracker{}, busy: map[*tracker]struct{}{}, files: map[*segment.File]struct{}{},
+		trackers: map[*catalog.Org]*tracker{}, busy: map[*tracker]struct{}{}, files: map[*segment.File][]segment.Entry{},
 	}
 	g.context, g.cancel = context.WithCancel(context.Background())
 	g.bulk = newBulkScan(g)
@@ -127,6 +133,9 @@ func (g *Generation) SetSettings(settings Settings) {
 func (g *Generation) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
 	for _, org := range orgs {
 		g.getTracker(org).scheduleRound()
+	}
+	if len(orgs) > 0 {
+		g.needsSweep.Store(true)
 	}
 	g.clock.Store(uint64(clock))
 	if deferred := g.deferred.Load(); deferred != nil && clock >= deferred.timestamp {
@@ -195,6 +204,7 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 	defer g.mutex.RUnlock()
 	total, done := g.scan.total, g.scan.done
 	if g.scan.pendingCount == 0 {
+		total = g.catalog.GetSize()
 		done = total
 	}
 	return &pb.GenerationStatus{

@@ -75,6 +75,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	x.stop, x.scheduler = stop, newScanScheduler(x, runtime.GOMAXPROCS(0))
 	x.stopped.Go(func() { x.runMaintenance(ctx) })
+	x.stopped.Go(func() { x.runScrubber(ctx) })
 	for slotIndex := range runtime.GOMAXPROCS(0) {
 		x.stopped.Go(func() { x.scheduler.runSlot(ctx, slotIndex) })
 	}

@@ -51,9 +51,10 @@ func (t *tracker) startMergesForQueries() {
 func (t *tracker) runMerge(merge *search.Merge) (succeeded bool) {
 	g := t.generation
 	var file *segment.File
+	var entries []segment.Entry
 	var err error
 	if merge.GetInputBytes() > maxNodeMergeBytes {
-		if file, err = t.mergeInWorker(merge); err != nil && g.context.Err() == nil {
+		if file, entries, err = t.mergeInWorker(merge); err != nil && g.context.Err() == nil {
 			g.indexer.Logger.Warn("a build worker failed, and its merge runs in the node", "directory", g.directory, "error", err)
 		}
 	}
@@ -69,9 +70,7 @@ func (t *tracker) runMerge(merge *search.Merge) (succeeded bool) {
 		t.handleIndexError(err)
 		return false
 	case file != nil:
-		g.registerFile(file)
-		// The next pass deletes the files of the inputs.
-		g.addUnpersistedBytes(1)
+		g.registerFile(file, entries)
 	default:
 		g.addUnpersistedBytes(merge.GetInputBytes())
 	}
@@ -79,11 +78,11 @@ func (t *tracker) runMerge(merge *search.Merge) (succeeded bool) {
 }
 
 // mergeInWorker runs merge, and returns the durable file that holds its output.
-func (t *tracker) mergeInWorker(merge *search.Merge) (file *segment.File, err error) {
+func (t *tracker) mergeInWorker(merge *search.Merge) (file *segment.File, entries []segment.Entry, err error) {
 	g := t.generation
 	pending, err := g.newPendingFile()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	err = merge.RunWith(func(inputs []segment.MergeInput) (_ *segment.Segment, numbers [][]uint32, err error) {
 		err = g.runWorker(workerMergeTimeout, merge.GetInputBytes() <= maxReusedWorkerMergeBytes, func(ctx context.Context, worker *builder.Worker) (err error) {
@@ -93,7 +92,6 @@ func (t *tracker) mergeInWorker(merge *search.Merge) (file *segment.File, err er
 		if err == nil {
 			err = pending.syncData()
 		}
-		var entries []segment.Entry
 		if err == nil {
 			file, entries, err = pending.commitAndOpen()
 		}
@@ -104,7 +102,7 @@ func (t *tracker) mergeInWorker(merge *search.Merge) (file *segment.File, err er
 	})
 	if err != nil {
 		pending.discard()
-		return nil, err
+		return nil, nil, err
 	}
-	return file, nil
+	return file, entries, nil
 }

@@ -35,11 +35,13 @@ type persistState struct {
 	nextPersistAt time.Time
 	retryAt       time.Time
 	isPersisting  bool
+	// damagedFiles have a corrupt segment. The next pass moves their other segments and deletes them.
+	damagedFiles []*segment.File
 }
 
 func (g *Generation) addUnpersistedBytes(count int) {
 	g.mutex.Lock()
-	if g.unpersistedBytes == 0 {
+	if g.unpersistedBytes == 0 && !g.needsSweep.Load() {
 		g.nextPersistAt = time.Now().Add(persistInterval)
 	}
 	g.unpersistedBytes += count
@@ -47,16 +49,27 @@ func (g *Generation) addUnpersistedBytes(count int) {
 	g.startPersistIfDue()
 }
 
+func (g *Generation) markDamaged(file *segment.File) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.files[file] != nil && !slices.Contains(g.damagedFiles, file) {
+		g.damagedFiles = append(g.damagedFiles, file)
+		g.needsSweep.Store(true)
+	}
+}
+
 func (g *Generation) startPersistIfDue() {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	now := time.Now()
 	completesScan := g.scan.isStarted && g.scan.pendingCount == 0 && !g.scan.isDurable
-	isDue := completesScan || g.unpersistedBytes >= persistThresholdBytes || g.unpersistedBytes > 0 && now.After(g.nextPersistAt)
+	hasChanged := g.unpersistedBytes > 0 || g.needsSweep.Load()
+	isDue := completesScan || g.unpersistedBytes >= persistThresholdBytes || hasChanged && now.After(g.nextPersistAt)
 	if !isDue || g.isPersisting || g.isClosed || now.Before(g.retryAt) {
 		return
 	}
 	g.isPersisting = true
+	g.needsSweep.Store(false)
 	persistedBytes := g.unpersistedBytes
 	g.running.Go(func() {
 		g.finishPersist(persistedBytes, completesScan, g.persistSegments())
@@ -71,6 +84,7 @@ func (g *Generation) finishPersist(persistedBytes int, completesScan bool, err e
 	g.isPersisting = false
 	if err != nil {
 		g.indexer.Logger.Error("cannot write segments", "directory", g.directory, "error", err)
+		g.needsSweep.Store(true)
 		g.retryAt = time.Now().Add(persistRetryInterval)
 		return
 	}
@@ -91,15 +105,28 @@ type ownedSegment struct {
 func (g *Generation) persistSegments() error {
 	// A file is registered after its segments are attached, so files must be listed first.
 	g.mutex.RLock()
-	files := slices.Collect(maps.Keys(g.files))
+	files, obsolete, busy := maps.Clone(g.files), slices.Clone(g.damagedFiles), slices.Collect(maps.Keys(g.busy))
 	g.mutex.RUnlock()
+	for _, t := range busy {
+		t.clearIfEmpty()
+	}
 	byFile := map[*segment.File][]ownedSegment{}
 	for _, t := range g.getTrackers() {
 		for live := range t.published.Load().index.GetSegments() {
 			byFile[live.GetFile()] = append(byFile[live.GetFile()], ownedSegment{t, live})
 		}
 	}
-	obsolete := g.selectObsoleteFiles(files, byFile)
+	var others []*segment.File
+	for file, entries := range files {
+		switch {
+		case slices.Contains(obsolete, file):
+		case len(byFile[file]) < len(entries) && slices.ContainsFunc(entries, g.isOrgGone):
+			obsolete = append(obsolete, file)
+		default:
+			others = append(others, file)
+		}
+	}
+	obsolete = append(obsolete, g.selectObsoleteFiles(others, byFile)...)
 	written := byFile[nil]
 	for _, file := range obsolete {
 		written = append(written, byFile[file]...)
@@ -113,9 +140,16 @@ func (g *Generation) persistSegments() error {
 		}
 		g.mutex.Lock()
 		delete(g.files, file)
+		g.damagedFiles = slices.DeleteFunc(g.damagedFiles, func(other *segment.File) bool { return other == file })
 		g.mutex.Unlock()
 	}
 	return nil
+}
+
+// isOrgGone reports whether the partition has no document of the entry's organization. That covers an
+// organization that a split has moved, since this partition would not learn of its erasure.
+func (g *Generation) isOrgGone(entry segment.Entry) bool {
+	return g.catalog.GetView(entry.Org).Size.DocumentCount == 0
 }
 
 func (g *Generation) selectObsoleteFiles(files []*segment.File, byFile map[*segment.File][]ownedSegment) []*segment.File {
@@ -196,6 +230,6 @@ func (g *Generation) moveToNewFile(moved []ownedSegment) error {
 		owned.tracker.publishLocked()
 		owned.tracker.mutex.Unlock()
 	}
-	g.registerFile(file)
+	g.registerFile(file, copies)
 	return nil
 }

@@ -21,12 +21,15 @@ type deferredFiles struct {
 }
 
 // reopenFiles attaches the segments on disk, now or when the log's replay has reached them.
-func (g *Generation) reopenFiles(clock keyspace.Timestamp) {
-	files := g.openFiles()
+func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
+	files, err := g.openFiles()
+	if err != nil {
+		return err
+	}
 	latest := findLatestTimestamp(files)
 	if latest <= clock {
 		g.attachFiles(files)
-		return
+		return nil
 	}
 	deferred := &deferredFiles{timestamp: latest, attach: sync.OnceFunc(func() {
 		g.attachFiles(files)
@@ -39,6 +42,7 @@ func (g *Generation) reopenFiles(clock keyspace.Timestamp) {
 			deferred.attach()
 		}
 	})
+	return nil
 }
 
 func findLatestTimestamp(files []openedFile) (latest keyspace.Timestamp) {

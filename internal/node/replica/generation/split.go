@@ -43,7 +43,12 @@ func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool
 		g.scan.done.Add(owned.tracker.attachSegment(owned.segment, nil))
 		heapBytes += owned.segment.GetSize()
 	}
-	g.attachFiles(g.openFiles())
+	files, err := g.openFiles()
+	if err != nil {
+		g.indexer.OnFatalError(err)
+		return
+	}
+	g.attachFiles(files)
 	g.addUnpersistedBytes(heapBytes)
 	if isServing {
 		// Only the parent's backlog is missing, and queries are waiting: the first rounds do not queue.
@@ -99,7 +104,11 @@ func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) 
 			delete(g.trackers, org)
 		}
 	}
+	// Which documents of an unfinished scan were done is not recorded, so the done share is kept.
+	remaining := g.catalog.GetSize()
+	share := min(1, float64(g.scan.done.TextBytes)/float64(max(1, g.scan.total.TextBytes)))
+	g.scan.total = remaining
+	g.scan.done.DocumentCount = int64(share * float64(remaining.DocumentCount))
+	g.scan.done.TextBytes = int64(share * float64(remaining.TextBytes))
 	g.mutex.Unlock()
-	// The next pass releases the files that only those organizations used.
-	g.addUnpersistedBytes(1)
 }

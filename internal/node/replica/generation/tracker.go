@@ -110,7 +110,21 @@ func (t *tracker) handleIndexError(err error) {
 	t.generation.indexer.Logger.Error("index failure", "directory", t.generation.directory, "org", t.org.Name, "error", err)
 	if corruption, found := errors.AsType[*segment.CorruptionError](err); found {
 		t.repairIndex(func() []search.Ordinal { return t.index.RemoveSegment(corruption.Segment) })
+		t.generation.markDamaged(corruption.Segment.GetFile())
 	}
+}
+
+// clearIfEmpty removes all segments if the organization has no document, as after its erasure. Its next
+// round would too, but a pause or a scan can delay that round without a limit.
+func (t *tracker) clearIfEmpty() {
+	t.repairIndex(func() (removed []search.Ordinal) {
+		if t.org.GetView().Size.DocumentCount == 0 {
+			for obsolete := range t.index.GetView().GetSegments() {
+				removed = append(removed, t.index.RemoveSegment(obsolete)...)
+			}
+		}
+		return removed
+	})
 }
 
 // repairIndex indexes again the documents that removeDocuments takes out of the index. Until then
