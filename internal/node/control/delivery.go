@@ -113,7 +113,8 @@ func (c *controller) runDeliveryRecorder(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for latest := c.State.getMap(); c.isAcknowledgedEverywhere(latest); {
+		// runDelivery follows the watcher, which can learn a map from a follower before this node applies it.
+		for latest := c.Watcher.GetMap().Encoded; c.isAcknowledgedEverywhere(latest); {
 			_, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
 				if next.DeliveredConfiguration.GetRevision() < latest.Configuration.Revision {
 					next.DeliveredConfiguration = latest.Configuration

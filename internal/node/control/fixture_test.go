@@ -26,11 +26,16 @@ type fakeLog struct {
 	mutex sync.Mutex
 	state *StateMachine
 	term  atomic.Uint64
+	// beforeApply, if set, runs between the commit of a command and its apply.
+	beforeApply func(data []byte)
 }
 
 func (l *fakeLog) Propose(_ context.Context, data []byte, _ changelog.Class) (any, error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.beforeApply != nil {
+		l.beforeApply(data)
+	}
 	results, err := l.state.Apply([]changelog.Entry{{Index: l.state.GetAppliedIndex() + 1, Data: data}})
 	if err != nil {
 		return nil, err

@@ -1,0 +1,26 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+func TestGenerationBecomesReadyWhenAFollowerAppliesEachMapFirst(t *testing.T) {
+	f := startFixture(t)
+	f.log.mutex.Lock()
+	f.log.beforeApply = func(data []byte) {
+		var command pb.ControlCommand
+		requireSuccess(t, command.UnmarshalVT(data))
+		next, err := clustermap.ApplyDelta(f.log.state.getMap(), command.Delta)
+		requireSuccess(t, err)
+		requireSuccess(t, f.log.state.publish(next))
+		// The partitions acknowledge the configuration meanwhile.
+		ctxtime.TrySleep(t.Context(), 300*time.Millisecond)
+	}
+	f.log.mutex.Unlock()
+	f.createReadyGeneration("g2")
+}
