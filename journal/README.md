@@ -71,3 +71,4 @@ commit and machine that an entry names.
 | [50 million documents on 96 machines](large-runs.md) | What breaks at scale? |
 | [Fixes for large clusters](large-fixes.md) | Why were catch-up, the gate and the cutover slow there? |
 | [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |
+| [Compared values](compared-values.md) | Which values may one process compare with those of another? |

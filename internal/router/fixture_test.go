@@ -44,7 +44,7 @@ type fakeNode struct {
 	onAppend      func(*pb.AppendRequest) (*pb.AppendResponse, error)
 	onGetDocument func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error)
 	onSearch      func(*pb.SearchRequest) (*pb.SearchResponse, error)
-	onRead        func(*pb.PartitionRead) (appliedIndex uint64)
+	onRead        func(*pb.PartitionRead) (timestamp uint64)
 	onResolveUser func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error)
 	onReadChanges func(*pb.ReadChangesRequest) (*pb.ReadChangesResponse, error)
 	onGetRevision func(*pb.GetRevisionRequest) (*pb.GetRevisionResponse, error)
@@ -82,9 +82,9 @@ func (n *fakeNode) SearchPartitions(_ context.Context, r *pb.SearchPartitionsReq
 	defer n.mutex.Unlock()
 	reply := &pb.SearchPartitionsResponse{}
 	for _, read := range r.Partitions {
-		answer, request := &pb.PartitionAnswer{AppliedIndex: 1}, r.Search.CloneVT()
+		answer, request := &pb.PartitionAnswer{Timestamp: 1}, r.Search.CloneVT()
 		if n.onRead != nil {
-			answer.AppliedIndex = n.onRead(read)
+			answer.Timestamp = n.onRead(read)
 		}
 		request.PartitionId = read.PartitionId
 		var err error

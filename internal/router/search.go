@@ -85,6 +85,10 @@ func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
 	if body.User, err = x.authorizeUser(body.User); err != nil {
 		return nil, err
 	}
+	if body.Generation != nil && x.claims.User != "" {
+		// Another generation's scheme can expose text, such as HTML comments, that the active one strips.
+		return nil, apierror.New(apierror.Forbidden, "generation is set, but token %s is bound to a user", x.claims.Id)
+	}
 	return s.buildSearch(x.org, &body)
 }
 

@@ -33,9 +33,9 @@ type searchPart struct {
 	// reply is the last one, and nodeID its sender, whose caches hold the query's terms.
 	reply  *pb.SearchResponse
 	nodeID clustermap.NodeID
-	// minAppliedIndex, if not 0, is from a read barrier that began when the user already held the
+	// minTimestamp, if not 0, is from a read barrier that began when the user already held the
 	// current principals. Otherwise new memberships could meet an old ACL.
-	minAppliedIndex uint64
+	minTimestamp uint64
 }
 
 func (s *server) newDistributedSearch(query *pb.SearchRequest, current *clustermap.Map, partitions []*clustermap.Partition) *distributedSearch {
@@ -49,7 +49,7 @@ func (s *server) newDistributedSearch(query *pb.SearchRequest, current *clusterm
 // requireBarriers makes the next read of each partition pass a new read barrier.
 func (d *distributedSearch) requireBarriers() {
 	for _, part := range d.parts {
-		part.reply, part.minAppliedIndex = nil, 0
+		part.reply, part.minTimestamp = nil, 0
 	}
 }
 
@@ -122,7 +122,7 @@ func (d *distributedSearch) gatherStatistics(ctx context.Context) (*pb.SearchRes
 		return nil, err
 	}
 	home := d.parts[0].reply
-	d.server.homeTimestamps.Store(homeID, home.Revision)
+	d.server.homeTimestamps.Store(homeID, d.parts[0].minTimestamp)
 	if home.GenerationId == guessedID {
 		err = speculation.Wait()
 		copy(d.parts[1:], guessedParts)
@@ -172,7 +172,7 @@ func (d *distributedSearch) resolveUser(ctx context.Context) (*pb.Principals, er
 func (d *distributedSearch) searchParts(ctx context.Context, parts []*searchPart, request *pb.SearchRequest) error {
 	targets, reads := listTargets(parts), make([]pb.PartitionRead, len(parts))
 	for i, part := range parts {
-		reads[i].PartitionId, reads[i].MinAppliedIndex, reads[i].MinRevision = uint32(part.partition.ID), part.minAppliedIndex, part.reply.GetRevision()
+		reads[i].PartitionId, reads[i].MinTimestamp = uint32(part.partition.ID), part.minTimestamp
 	}
 	isFresh := func(answer *pb.PartitionAnswer) bool { return !answer.GetResponse().GetStale() }
 	answers, err := dispatch.CallReplicas(ctx, d.server.dispatcher, targets, isFresh,
@@ -188,7 +188,7 @@ func (d *distributedSearch) searchParts(ctx context.Context, parts []*searchPart
 		return err
 	}
 	for i, part := range parts {
-		part.reply, part.nodeID, part.minAppliedIndex = answers[i].Response, targets[i].NodeID, answers[i].AppliedIndex
+		part.reply, part.nodeID, part.minTimestamp = answers[i].Response, targets[i].NodeID, answers[i].Timestamp
 		if err := checkRange(part.partition, part.reply.GetRange()); err != nil {
 			return err
 		}

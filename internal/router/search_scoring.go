@@ -32,28 +32,29 @@ type hitState struct {
 // roundHistory is what the earlier scoring rounds of a query saw.
 type roundHistory struct {
 	hits map[hitState]bool
-	// replies are those of the last round.
-	replies []*pb.SearchResponse
+	// timestamps are the log positions of the last round's replies.
+	timestamps []uint64
 }
 
 // addRound compares a round with the earlier ones. Its principals were resolved after those and
 // before it. isSafe means that the user could read every hit at that instant. isComplete means that
 // no ACL has changed since, so no document is missing because old memberships met its new ACL.
-func (h *roundHistory) addRound(replies []*pb.SearchResponse, hits []*pb.Hit) (isSafe, isComplete bool) {
+func (h *roundHistory) addRound(parts []*searchPart, hits []*pb.Hit) (isSafe, isComplete bool) {
 	if h.hits == nil {
 		h.hits = map[hitState]bool{}
 	}
-	isSafe, isComplete = true, h.replies != nil
+	isSafe, isComplete = true, h.timestamps != nil
 	for _, hit := range hits {
 		isSafe = isSafe && h.hits[hitState{hit.Id, hit.WriteTimestamp}]
 	}
-	for i, reply := range replies {
-		isComplete = isComplete && reply.AclRevision <= h.replies[i].Revision
-		for _, hit := range reply.Hits {
+	timestamps := make([]uint64, len(parts))
+	for i, part := range parts {
+		isComplete, timestamps[i] = isComplete && part.reply.AclTimestamp <= h.timestamps[i], part.minTimestamp
+		for _, hit := range part.reply.Hits {
 			h.hits[hitState{hit.Id, hit.WriteTimestamp}] = true
 		}
 	}
-	h.replies = replies
+	h.timestamps = timestamps
 	return isSafe, isComplete
 }
 
@@ -86,7 +87,7 @@ func (d *distributedSearch) scoreWithStableMemberships(ctx context.Context, firs
 		if principals.MembershipTimestamp == request.Principals.GetMembershipTimestamp() {
 			return merged, nil
 		}
-		isSafe, isComplete := history.addRound(replies, merged.Hits)
+		isSafe, isComplete := history.addRound(d.parts, merged.Hits)
 		// The history covers only the hits, and a total also counts other documents.
 		if isSafe && !request.CountTotal && (isComplete || round >= minExactRounds && time.Since(start) > exactScoringTimeout) {
 			merged.Stale = merged.Stale || !isComplete

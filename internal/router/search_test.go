@@ -33,6 +33,7 @@ type searchModel struct {
 func newSearchModel() *searchModel {
 	m := &searchModel{isMember: true, aclVersion: 1, documentCount: 2, afterScoring: func(uint32, *pb.SearchResponse) error { return nil }}
 	m.onSearch = m.answerSearch
+	m.onRead = func(*pb.PartitionRead) uint64 { return uint64(m.aclVersion) + m.otherACLWriteCount }
 	m.onResolveUser = func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
 		return &pb.ResolveUserResponse{Principals: m.getPrincipals()}, nil
 	}
@@ -54,7 +55,7 @@ func (m *searchModel) answerSearch(request *pb.SearchRequest) (*pb.SearchRespons
 		return nil, apierror.New(apierror.GenerationGone, "generation %d is dropped", request.GenerationId)
 	}
 	reply := &pb.SearchResponse{Range: getPartitionRange(request.PartitionId), GenerationId: 2, GenerationName: "g2",
-		Revision: uint64(m.aclVersion) + m.otherACLWriteCount, AclRevision: uint64(m.aclVersion) + m.otherACLWriteCount}
+		AclTimestamp: uint64(m.aclVersion) + m.otherACLWriteCount}
 	if request.StatisticsOnly {
 		reply.Statistics, reply.Principals = &pb.Statistics{DocumentCount: m.documentCount}, m.getPrincipals()
 		return reply, nil
@@ -181,12 +182,10 @@ func TestNewMembershipsNeverMeetOldACLs(t *testing.T) {
 		}
 	}
 	m.onRead = func(read *pb.PartitionRead) uint64 {
-		if countCall(); read.MinAppliedIndex == 0 {
-			if barrierCount++; read.MinRevision != 0 {
-				t.Errorf("a read behind a barrier accepts the old revision %d", read.MinRevision)
-			}
+		if countCall(); read.MinTimestamp == 0 {
+			barrierCount++
 		}
-		readIndex = cmp.Or(read.MinAppliedIndex, committedIndex)
+		readIndex = cmp.Or(read.MinTimestamp, committedIndex)
 		return readIndex
 	}
 	otherAnswers := make(chan struct{}, partitionCount)
@@ -197,7 +196,7 @@ func TestNewMembershipsNeverMeetOldACLs(t *testing.T) {
 	}
 	m.onSearch = func(request *pb.SearchRequest) (*pb.SearchResponse, error) {
 		reply, err := m.answerSearch(request)
-		if reply.Revision = readIndex; readIndex%2 == 0 {
+		if readIndex%2 == 0 {
 			reply.Hits = nil
 		}
 		if request.StatisticsOnly && request.GenerationId != 0 {

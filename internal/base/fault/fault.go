@@ -20,6 +20,7 @@ const (
 	SkipGate              Bug = "skip-gate"
 	AcknowledgeRouteEarly Bug = "acknowledge-route-early"
 	DelayRollback         Bug = "delay-rollback"
+	ScoreIndexedView      Bug = "score-indexed-view"
 )
 
 // Defects that the gate must detect. The first three affect generations that are not active.

@@ -1340,10 +1340,8 @@ type SearchResponse struct {
 	Statistics *Statistics `protobuf:"bytes,7,opt,name=statistics,proto3" json:"statistics,omitempty"`
 	// Set if statistics_only and user are.
 	Principals *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
-	// The timestamp of the organization's last change in the partition.
-	Revision uint64 `protobuf:"fixed64,9,opt,name=revision,proto3" json:"revision,omitempty"`
-	// At or after the last ACL write of each of its live documents.
-	AclRevision uint64 `protobuf:"fixed64,10,opt,name=acl_revision,json=aclRevision,proto3" json:"acl_revision,omitempty"`
+	// At or after the position of the last ACL write of each live document of the organization.
+	AclTimestamp uint64 `protobuf:"fixed64,10,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
 	// With statistics_only: the statistics show that no document of the partition matches.
 	HasNoMatch bool `protobuf:"varint,11,opt,name=has_no_match,json=hasNoMatch,proto3" json:"has_no_match,omitempty"`
 	// With count_total, the number of readable matches that pass the filter, on all pages.
@@ -1440,16 +1438,9 @@ func (x *SearchResponse) GetPrincipals() *Principals {
 	return nil
 }
 
-func (x *SearchResponse) GetRevision() uint64 {
+func (x *SearchResponse) GetAclTimestamp() uint64 {
 	if x != nil {
-		return x.Revision
-	}
-	return 0
-}
-
-func (x *SearchResponse) GetAclRevision() uint64 {
-	if x != nil {
-		return x.AclRevision
+		return x.AclTimestamp
 	}
 	return 0
 }
@@ -1478,10 +1469,8 @@ func (x *SearchResponse) GetIsPaging() bool {
 type PartitionRead struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	// If not 0, a replica that has applied this log index answers without a read barrier.
-	MinAppliedIndex uint64 `protobuf:"varint,2,opt,name=min_applied_index,json=minAppliedIndex,proto3" json:"min_applied_index,omitempty"`
-	// If not 0, the revision of the answer that gave min_applied_index. Any view from there on will do.
-	MinRevision   uint64 `protobuf:"fixed64,3,opt,name=min_revision,json=minRevision,proto3" json:"min_revision,omitempty"`
+	// If not 0, a replica whose log is applied up to this position answers without a read barrier.
+	MinTimestamp  uint64 `protobuf:"fixed64,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1523,16 +1512,9 @@ func (x *PartitionRead) GetPartitionId() uint32 {
 	return 0
 }
 
-func (x *PartitionRead) GetMinAppliedIndex() uint64 {
+func (x *PartitionRead) GetMinTimestamp() uint64 {
 	if x != nil {
-		return x.MinAppliedIndex
-	}
-	return 0
-}
-
-func (x *PartitionRead) GetMinRevision() uint64 {
-	if x != nil {
-		return x.MinRevision
+		return x.MinTimestamp
 	}
 	return 0
 }
@@ -1593,8 +1575,8 @@ func (x *SearchPartitionsRequest) GetPartitions() []*PartitionRead {
 type PartitionAnswer struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Response *SearchResponse        `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
-	// The response reflects the log at least up to this index, which includes all that the barrier waited for.
-	AppliedIndex  uint64 `protobuf:"varint,2,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The response reflects the log at least up to this position, which includes all that the barrier waited for.
+	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1636,9 +1618,9 @@ func (x *PartitionAnswer) GetResponse() *SearchResponse {
 	return nil
 }
 
-func (x *PartitionAnswer) GetAppliedIndex() uint64 {
+func (x *PartitionAnswer) GetTimestamp() uint64 {
 	if x != nil {
-		return x.AppliedIndex
+		return x.Timestamp
 	}
 	return 0
 }
@@ -2944,7 +2926,7 @@ const file_data_proto_rawDesc = "" +
 	"highlights\x12/\n" +
 	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\x12'\n" +
 	"\x0fwrite_timestamp\x18\t \x01(\x06R\x0ewriteTimestamp\x12\x19\n" +
-	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xec\x03\n" +
+	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xd2\x03\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -2957,26 +2939,24 @@ const file_data_proto_rawDesc = "" +
 	"statistics\x128\n" +
 	"\n" +
 	"principals\x18\b \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\x12\x1a\n" +
-	"\brevision\x18\t \x01(\x06R\brevision\x12!\n" +
-	"\facl_revision\x18\n" +
-	" \x01(\x06R\vaclRevision\x12 \n" +
+	"principals\x12#\n" +
+	"\racl_timestamp\x18\n" +
+	" \x01(\x06R\faclTimestamp\x12 \n" +
 	"\fhas_no_match\x18\v \x01(\bR\n" +
 	"hasNoMatch\x12\x14\n" +
 	"\x05total\x182 \x01(\x04R\x05total\x12\x1b\n" +
-	"\tis_paging\x18< \x01(\bR\bisPaging\"\x81\x01\n" +
+	"\tis_paging\x18< \x01(\bR\bisPaging\"W\n" +
 	"\rPartitionRead\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12*\n" +
-	"\x11min_applied_index\x18\x02 \x01(\x04R\x0fminAppliedIndex\x12!\n" +
-	"\fmin_revision\x18\x03 \x01(\x06R\vminRevision\"\x8b\x01\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\"\x8b\x01\n" +
 	"\x17SearchPartitionsRequest\x123\n" +
 	"\x06search\x18\x01 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x12;\n" +
 	"\n" +
 	"partitions\x18\x02 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
-	"partitions\"p\n" +
+	"partitions\"i\n" +
 	"\x0fPartitionAnswer\x128\n" +
-	"\bresponse\x18\x01 \x01(\v2\x1c.genswitch.v1.SearchResponseR\bresponse\x12#\n" +
-	"\rapplied_index\x18\x02 \x01(\x04R\fappliedIndex\"p\n" +
+	"\bresponse\x18\x01 \x01(\v2\x1c.genswitch.v1.SearchResponseR\bresponse\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"p\n" +
 	"\x18SearchPartitionsResponse\x127\n" +
 	"\aanswers\x18\x01 \x03(\v2\x1d.genswitch.v1.PartitionAnswerR\aanswers\x12\x1b\n" +
 	"\tnode_load\x18\x02 \x01(\x02R\bnodeLoad\"f\n" +

@@ -402,8 +402,7 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.HasMore = m.HasMore
 	r.Statistics = m.Statistics.CloneVT()
 	r.Principals = m.Principals.CloneVT()
-	r.Revision = m.Revision
-	r.AclRevision = m.AclRevision
+	r.AclTimestamp = m.AclTimestamp
 	r.HasNoMatch = m.HasNoMatch
 	r.Total = m.Total
 	r.IsPaging = m.IsPaging
@@ -431,8 +430,7 @@ func (m *PartitionRead) CloneVT() *PartitionRead {
 	}
 	r := new(PartitionRead)
 	r.PartitionId = m.PartitionId
-	r.MinAppliedIndex = m.MinAppliedIndex
-	r.MinRevision = m.MinRevision
+	r.MinTimestamp = m.MinTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -474,7 +472,7 @@ func (m *PartitionAnswer) CloneVT() *PartitionAnswer {
 	}
 	r := new(PartitionAnswer)
 	r.Response = m.Response.CloneVT()
-	r.AppliedIndex = m.AppliedIndex
+	r.Timestamp = m.Timestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1457,10 +1455,7 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 	if !this.Principals.EqualVT(that.Principals) {
 		return false
 	}
-	if this.Revision != that.Revision {
-		return false
-	}
-	if this.AclRevision != that.AclRevision {
+	if this.AclTimestamp != that.AclTimestamp {
 		return false
 	}
 	if this.HasNoMatch != that.HasNoMatch {
@@ -1491,10 +1486,7 @@ func (this *PartitionRead) EqualVT(that *PartitionRead) bool {
 	if this.PartitionId != that.PartitionId {
 		return false
 	}
-	if this.MinAppliedIndex != that.MinAppliedIndex {
-		return false
-	}
-	if this.MinRevision != that.MinRevision {
+	if this.MinTimestamp != that.MinTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1552,7 +1544,7 @@ func (this *PartitionAnswer) EqualVT(that *PartitionAnswer) bool {
 	if !this.Response.EqualVT(that.Response) {
 		return false
 	}
-	if this.AppliedIndex != that.AppliedIndex {
+	if this.Timestamp != that.Timestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3318,17 +3310,11 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x58
 	}
-	if m.AclRevision != 0 {
+	if m.AclTimestamp != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AclRevision))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AclTimestamp))
 		i--
 		dAtA[i] = 0x51
-	}
-	if m.Revision != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Revision))
-		i--
-		dAtA[i] = 0x49
 	}
 	if m.Principals != nil {
 		size, err := m.Principals.MarshalToSizedBufferVT(dAtA[:i])
@@ -3437,16 +3423,11 @@ func (m *PartitionRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.MinRevision != 0 {
+	if m.MinTimestamp != 0 {
 		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinRevision))
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MinTimestamp))
 		i--
-		dAtA[i] = 0x19
-	}
-	if m.MinAppliedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAppliedIndex))
-		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x11
 	}
 	if m.PartitionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionId))
@@ -3541,10 +3522,11 @@ func (m *PartitionAnswer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.AppliedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+	if m.Timestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Timestamp))
 		i--
-		dAtA[i] = 0x10
+		dAtA[i] = 0x11
 	}
 	if m.Response != nil {
 		size, err := m.Response.MarshalToSizedBufferVT(dAtA[:i])
@@ -5073,10 +5055,7 @@ func (m *SearchResponse) SizeVT() (n int) {
 		l = m.Principals.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.Revision != 0 {
-		n += 9
-	}
-	if m.AclRevision != 0 {
+	if m.AclTimestamp != 0 {
 		n += 9
 	}
 	if m.HasNoMatch {
@@ -5101,10 +5080,7 @@ func (m *PartitionRead) SizeVT() (n int) {
 	if m.PartitionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
 	}
-	if m.MinAppliedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAppliedIndex))
-	}
-	if m.MinRevision != 0 {
+	if m.MinTimestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -5141,8 +5117,8 @@ func (m *PartitionAnswer) SizeVT() (n int) {
 		l = m.Response.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.AppliedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	if m.Timestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8553,25 +8529,15 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 9:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Revision", wireType)
-			}
-			m.Revision = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Revision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 10:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AclRevision", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AclTimestamp", wireType)
 			}
-			m.AclRevision = 0
+			m.AclTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.AclRevision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.AclTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		case 11:
 			if wireType != 0 {
@@ -8703,33 +8669,14 @@ func (m *PartitionRead) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinAppliedIndex", wireType)
-			}
-			m.MinAppliedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.MinAppliedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
 			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MinRevision", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field MinTimestamp", wireType)
 			}
-			m.MinRevision = 0
+			m.MinTimestamp = 0
 			if (iNdEx + 8) > l {
 				return io.ErrUnexpectedEOF
 			}
-			m.MinRevision = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			m.MinTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -8940,24 +8887,15 @@ func (m *PartitionAnswer) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Timestamp", wireType)
 			}
-			m.AppliedIndex = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.AppliedIndex |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
+			m.Timestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
 			}
+			m.Timestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,10 +60,10 @@ func (r *replica) getState() (*state, error) {
 	return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is not loaded on this node", r.id)
 }
 
-// hasApplied is false for the index 0, which stands for none.
-func (r *replica) hasApplied(index uint64) bool {
+// hasApplied reports whether the log is applied up to a position. It is false for 0, which stands for none.
+func (r *replica) hasApplied(timestamp keyspace.Timestamp) bool {
 	current := r.state.Load()
-	return index != 0 && current != nil && current.appliedIndex >= index
+	return timestamp != 0 && current != nil && current.clock >= timestamp
 }
 
 // checkKey returns WrongRange unless the partition holds key.

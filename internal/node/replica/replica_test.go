@@ -3,31 +3,32 @@ package replica
 import (
 	"testing"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
-// A read may skip its barrier by an index of the partition's own log only, and a child's log starts anew.
-func TestAppliedIndexFollowsEachPartitionsOwnLog(t *testing.T) {
+// A read may skip its barrier only by a position that the replica has applied. A child inherits its parent's clock.
+func TestAppliedPositionFollowsEachPartitionsOwnLog(t *testing.T) {
 	directory := t.TempDir()
 	n := openSplitNode(t, directory)
-	expectIndex := func(r *replica, index uint64) {
+	expectPosition := func(r *replica, position keyspace.Timestamp) {
 		t.Helper()
-		if !r.hasApplied(index) || r.hasApplied(index+1) || r.hasApplied(0) {
-			t.Errorf("partition %d has appliedIndex=%d, expected %d", r.id, r.state.Load().appliedIndex, index)
+		if !r.hasApplied(position) || r.hasApplied(position+1) || r.hasApplied(0) {
+			t.Errorf("partition %d has clock=%d, expected %d", r.id, r.state.Load().clock, position)
 		}
 	}
 	parent := n.loadParent(10)
-	expectIndex(parent, 2)
+	expectPosition(parent, 1010)
 	n.splitParent(parent)
-	expectIndex(parent, 3)
+	expectPosition(parent, 1011)
 	child := n.openReplica(splitChildID)
-	expectIndex(child, 1)
-	n.applyRecord(child, &pb.Record{})
-	expectIndex(child, 2)
+	expectPosition(child, 1011)
+	n.applyRecord(child, &pb.Record{Timestamp: 2000})
+	expectPosition(child, 2000)
 	storetest.Check(t, n.store.Sync())
 	storetest.Check(t, n.Close())
 	n = openSplitNode(t, directory)
-	expectIndex(n.openReplica(splitParentID), 3)
-	expectIndex(n.openReplica(splitChildID), 2)
+	expectPosition(n.openReplica(splitParentID), 1011)
+	expectPosition(n.openReplica(splitChildID), 2000)
 }

@@ -30,32 +30,37 @@ func (s *Service) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Se
 func (s *Service) searchPartition(ctx context.Context, read *pb.PartitionRead, request *pb.SearchRequest) (*pb.PartitionAnswer, error) {
 	s.searchLoad.startSearch()
 	defer s.searchLoad.finishSearch()
-	return serveReadFrom(ctx, s, read.PartitionId, read.MinAppliedIndex, func(r *replica, current *state) (*pb.PartitionAnswer, error) {
-		g, err := current.selectGeneration(request)
-		if err != nil {
-			return nil, err
-		}
-		r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(request.Org) })
-		view, err := g.PinViewFrom(ctx, request.Org, keyspace.Timestamp(read.MinRevision), max(maxFreshnessWait, splitFreshnessWait-time.Since(current.splitTime)))
-		if errors.Is(err, generation.ErrCatchingUp) {
-			return nil, apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", g.GetSettings().Name, r.id)
-		} else if err != nil {
-			return nil, err
-		}
-		response, err := s.searchView(ctx, current, g, view, request)
-		if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
-			// A split may have moved the organization away.
-			if org := current.catalog.GetOrg(request.Org); org != nil {
-				g.ReportIndexError(org, err)
-			}
-			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is rebuilding a corrupt segment", r.id)
-		}
-		// The view can be later than current. Memberships from there must not meet the ACLs of a replica at current.
-		if response.GetPrincipals().GetMembershipTimestamp() > uint64(current.clock) {
-			return &pb.PartitionAnswer{Response: response}, err
-		}
-		return &pb.PartitionAnswer{Response: response, AppliedIndex: current.appliedIndex}, err
+	return serveReadFrom(ctx, s, read.PartitionId, keyspace.Timestamp(read.MinTimestamp), func(r *replica, current *state) (*pb.PartitionAnswer, error) {
+		return s.searchState(ctx, r, current, read, request)
 	})
+}
+
+func (s *Service) searchState(ctx context.Context, r *replica, current *state, read *pb.PartitionRead, request *pb.SearchRequest) (*pb.PartitionAnswer, error) {
+	g, err := current.selectGeneration(request)
+	if err != nil {
+		return nil, err
+	}
+	r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(request.Org) })
+	view, err := g.PinView(ctx, request.Org, max(maxFreshnessWait, splitFreshnessWait-time.Since(current.splitTime)))
+	if fault.IsPlanted(fault.ScoreIndexedView) && read.MinTimestamp != 0 {
+		view = g.RewindView(request.Org, view)
+	}
+	if errors.Is(err, generation.ErrCatchingUp) {
+		return nil, apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", g.GetSettings().Name, r.id)
+	} else if err != nil {
+		return nil, err
+	}
+	response, err := s.searchView(ctx, current, g, view, request)
+	if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); isCorrupt {
+		// A split may have moved the organization away.
+		if org := current.catalog.GetOrg(request.Org); org != nil {
+			g.ReportIndexError(org, err)
+		}
+		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is rebuilding a corrupt segment", r.id)
+	}
+	// The view can be later than current. Memberships from there must not meet the ACLs of a replica at current.
+	timestamp := max(uint64(current.clock), response.GetPrincipals().GetMembershipTimestamp())
+	return &pb.PartitionAnswer{Response: response, Timestamp: timestamp}, err
 }
 
 // searchView answers from the result cache, or else within an admission slot.
@@ -83,7 +88,7 @@ func (s *Service) searchView(ctx context.Context, current *state, g *generation.
 		query: query, lookup: view.Index.NewLookup(query),
 		response: &pb.SearchResponse{
 			Range: current.keys.Encode(), GenerationId: settings.Id, GenerationName: settings.Name, Stale: view.IsStale,
-			Revision: uint64(view.Catalog.Revision), AclRevision: uint64(view.Catalog.ACLRevision),
+			AclTimestamp: uint64(view.Catalog.ACLRevision),
 		},
 	}
 	execution.response.IsPaging, execution.lookup.Prefetches = isPaging, isPaging
@@ -175,9 +180,8 @@ func (e *searchExecution) fillResponse(ctx context.Context) error {
 	if len(hits) > int(e.request.Limit) {
 		hits, e.response.HasMore = hits[:e.request.Limit], true
 	}
-	e.response.Hits = e.convertHits(hits)
-	if e.request.DeferTexts {
-		return nil
+	if e.response.Hits, err = e.convertHits(hits); err != nil || e.request.DeferTexts {
+		return err
 	}
 	var snippetQuery *search.Query
 	if e.request.Snippets {
@@ -242,13 +246,26 @@ func (e *searchExecution) setFilters(options *search.Options) error {
 }
 
 // convertHits returns hits that refer to exactly the texts that the view names.
-func (e *searchExecution) convertHits(hits []search.Hit) []*pb.Hit {
+func (e *searchExecution) convertHits(hits []search.Hit) ([]*pb.Hit, error) {
 	converted, values, texts := make([]*pb.Hit, len(hits)), make([]pb.Hit, len(hits)), make([]pb.TextReference, len(hits))
 	for i, hit := range hits {
 		entry := e.view.Catalog.GetDocument(catalog.Ordinal(hit.Ordinal))
+		if keyspace.HashName(hit.ID) != entry.DocumentHash {
+			return nil, newIDMismatchError(e.view.Index, hit.Ordinal)
+		}
 		texts[i] = pb.TextReference{DocumentHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), MatchStart: hit.ChunkStart, MatchEnd: hit.ChunkEnd}
 		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, WriteTimestamp: uint64(entry.WriteTimestamp), Score: hit.Score, SortKey: hit.SortKey, Text: &texts[i]}
 		converted[i] = &values[i]
 	}
-	return converted
+	return converted, nil
+}
+
+// newIDMismatchError reports the segment whose ID for ordinal differs from the catalog's.
+func newIDMismatchError(index *search.View, ordinal search.Ordinal) error {
+	for document := range index.GetDocuments() {
+		if document.Ordinal == ordinal {
+			return &segment.CorruptionError{Segment: document.Segment, Detail: "a document ID does not have the hash that the catalog lists"}
+		}
+	}
+	return apierror.New(apierror.ReplicaNotReady, "the segment of ordinal %d is unreadable", ordinal)
 }

@@ -194,11 +194,11 @@ func serveRead[Response any](ctx context.Context, s *Service, partition uint32, 
 	return serveReadFrom(ctx, s, partition, 0, handle)
 }
 
-// serveReadFrom skips the barrier if minAppliedIndex is not 0 and the replica has applied it. The
-// caller has that index from a read behind the barrier, on any replica of the partition.
-func serveReadFrom[Response any](ctx context.Context, s *Service, partition uint32, minAppliedIndex uint64, handle func(*replica, *state) (*Response, error)) (*Response, error) {
+// serveReadFrom skips the barrier if minTimestamp is not 0 and the replica has applied it. The
+// caller has that position from a read behind the barrier, on any replica of the partition.
+func serveReadFrom[Response any](ctx context.Context, s *Service, partition uint32, minTimestamp keyspace.Timestamp, handle func(*replica, *state) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
-		if !r.hasApplied(minAppliedIndex) && !fault.IsPlanted(fault.SkipReadBarrier) {
+		if !r.hasApplied(minTimestamp) && !fault.IsPlanted(fault.SkipReadBarrier) {
 			wait := s.config.Pressure.StartWait()
 			err := group.WaitForReadBarrier(ctx)
 			wait.End()

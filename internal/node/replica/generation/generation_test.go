@@ -201,20 +201,6 @@ func TestReopenResumesFromFilesAndRefusesUntilScanned(t *testing.T) {
 	f.requireIndexEqualsStore()
 }
 
-func TestEarlierExactViewIsUsedOnlyFromTheGivenRevision(t *testing.T) {
-	f := newFixture(t)
-	f.buildSmallGeneration()
-	revision := f.pinFreshView().Catalog.Revision
-	f.generation.SetSettings(newSettings(true))
-	f.applyOperation(storetest.NewPut(org, "7", 2, "edited", nil))
-	for _, minRevision := range []keyspace.Timestamp{0, revision, revision + 1} {
-		view, err := f.generation.PinViewFrom(t.Context(), org, minRevision, time.Millisecond)
-		if expectsEarlier := minRevision == revision; err != nil || view.IsStale == expectsEarlier || (view.Catalog.Revision == revision) != expectsEarlier {
-			t.Errorf("minRevision=%d, revision=%d: view = %+v, error = %v", minRevision, revision, view, err)
-		}
-	}
-}
-
 func TestDamagedFileIsRebuiltFromTheStore(t *testing.T) {
 	for percent := 0; percent < 100; percent += 10 {
 		f := newFixture(t)

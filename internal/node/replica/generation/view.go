@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -56,15 +57,13 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 	}
 }
 
-// PinViewFrom is PinView for a caller that accepts any catalog from minRevision on, unless that is 0.
-// It need not wait for the indexing of later changes.
-func (g *Generation) PinViewFrom(ctx context.Context, orgName string, minRevision keyspace.Timestamp, maxWait time.Duration) (View, error) {
-	if org := g.catalog.GetOrg(orgName); org != nil && minRevision != 0 {
-		if published := g.getTracker(org).published.Load(); published.exactView != nil && published.exactView.Revision >= minRevision {
-			return View{Catalog: published.exactView, Index: published.index}, nil
-		}
+// RewindView is the defect fault.ScoreIndexedView: it returns the catalog of the last indexing round, which
+// lacks the permission changes since.
+func (g *Generation) RewindView(orgName string, view View) View {
+	if org := g.catalog.GetOrg(orgName); org != nil {
+		view.Catalog = cmp.Or(g.getTracker(org).published.Load().exactView, view.Catalog)
 	}
-	return g.PinView(ctx, orgName, maxWait)
+	return view
 }
 
 func (t *tracker) pinStaleView() (View, error) {

@@ -1,0 +1,16 @@
+//go:build faults
+
+package replica
+
+import (
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/fault"
+)
+
+func TestPlantedScoringViewIsFound(t *testing.T) {
+	defer fault.PlantBug(fault.ScoreIndexedView)()
+	if findWrongScoringView(t, 0) == nil {
+		t.Errorf("the property holds with the defect %s", fault.ScoreIndexedView)
+	}
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// searchParent passes no read barrier.
+func (n splitNode) searchParent(minTimestamp uint64, request *pb.SearchRequest) (*pb.PartitionAnswer, error) {
+	r := n.getReplica(1)
+	return n.searchState(n.Context(), r, r.state.Load(), &pb.PartitionRead{MinTimestamp: minTimestamp}, request)
+}
+
+// restoreFrom replaces the state of target by a snapshot of source, so its catalog is loaded from the store.
+func (n splitNode) restoreFrom(target, source *replica) {
+	storetest.Check(n, target.Restore(source.stored.AppliedIndex, bytes.NewReader(n.encodeSnapshot(source))))
+	n.countIndexedDocuments(target)
+}
+
+// searchInTwoRounds collects statistics on one node, and scores on another.
+func searchInTwoRounds(first, second splitNode) *pb.SearchResponse {
+	collected, err := first.searchParent(0, &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", StatisticsOnly: true})
+	storetest.Check(first, err)
+	scored, err := second.searchParent(collected.Timestamp,
+		&pb.SearchRequest{
+			Org: splitOrg, Query: "ticket", Principals: collected.Response.Principals, Statistics: collected.Response.Statistics,
+			GenerationId: 1, Limit: 100, DeferTexts: true, CountTotal: true,
+		})
+	storetest.Check(first, err)
+	return scored.Response
+}
+
+func newACLWrite(id string, version int64, allow ...string) *pb.Operation {
+	return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: splitOrg, Id: id, Acl: &pb.ACL{Version: version, Allow: allow}}
+}
+
+func TestScoringOnAnotherReplicaFollowsACLReset(t *testing.T) {
+	live, loaded := openSplitNode(t, t.TempDir()), openSplitNode(t, t.TempDir())
+	r := live.loadParent(1)
+	live.applyRecord(r, &pb.Record{Operations: []*pb.Operation{
+		newACLWrite("0", 2), {Kind: pb.OperationKind_OPERATION_KIND_RESET_ACL, Org: splitOrg, Id: "0", Version: 1},
+	}})
+	loaded.restoreFrom(loaded.openReplica(splitParentID), r)
+	if hits := searchInTwoRounds(loaded, live).Hits; len(hits) > 0 {
+		t.Errorf("hits = %v, expected none after the revocation", hits)
+	}
+}
+
+func TestScoringOnAnotherReplicaFollowsSplit(t *testing.T) {
+	live, loaded := openSplitNode(t, t.TempDir()), openSplitNode(t, t.TempDir())
+	r := live.loadParent(100)
+	// The pause stands for an indexer that has not run the split's round yet.
+	g := r.state.Load().generations[1]
+	paused := g.GetSettings().CloneVT()
+	paused.Paused = true
+	g.SetSettings(generation.Settings{Generation: paused, IsActive: true})
+	live.splitParent(r)
+	loaded.restoreFrom(loaded.openReplica(splitParentID), r)
+	if total, expected := searchInTwoRounds(loaded, live).Total, r.state.Load().catalog.GetSize().DocumentCount; int64(total) != expected {
+		t.Errorf("total = %d, expected the %d documents of the remaining range", total, expected)
+	}
+}
+
+func drawSearchOperation(random *rand.Rand, version int64) *pb.Operation {
+	id, principal := fmt.Sprint(random.IntN(4)), []string{"everyone", "group:staff", "user:other"}[random.IntN(3)]
+	return []*pb.Operation{
+		storetest.NewPut(splitOrg, id, version, fmt.Sprint("ticket ", version), nil),
+		storetest.NewPut(splitOrg, id, version, "ticket", &pb.ACL{Version: version, Allow: []string{principal}}),
+		storetest.NewDelete(splitOrg, id, version),
+		newACLWrite(id, version, principal),
+		storetest.NewMembership(splitOrg, "staff", "user:u", version, random.IntN(3) > 0),
+		{Kind: pb.OperationKind_OPERATION_KIND_RESET_ACL, Org: splitOrg, Id: id, Version: version},
+		{Kind: pb.OperationKind_OPERATION_KIND_RESET_CONTENT, Org: splitOrg, Id: id, Version: version},
+		{Kind: pb.OperationKind_OPERATION_KIND_RESET_MEMBER, Org: splitOrg, Id: "staff", Principal: "user:u", Version: version},
+	}[random.IntN(8)]
+}
+
+// findWrongScoringView applies random records to two replicas, of which one reloads its catalog at random. After each
+// record, the two rounds of a search on any pair of them must find the documents that GetDocument lets the user read.
+func findWrongScoringView(t *testing.T, seed uint64) error {
+	random := rand.New(rand.NewPCG(seed, 0))
+	nodes := []splitNode{openSplitNode(t, t.TempDir()), openSplitNode(t, t.TempDir())}
+	replicas := []*replica{nodes[0].loadParent(4), nodes[1].loadParent(4)}
+	for version := int64(2); version < 100; version++ {
+		operation := drawSearchOperation(random, version)
+		for i, n := range nodes {
+			n.applyRecord(replicas[i], &pb.Record{Operations: []*pb.Operation{operation}})
+			n.countIndexedDocuments(replicas[i])
+		}
+		if random.IntN(4) == 0 {
+			nodes[1].restoreFrom(replicas[1], replicas[0])
+		}
+		var expectedIDs []string
+		for _, id := range []string{"0", "1", "2", "3"} {
+			_, isVisible, err := replicas[0].readDocument(&pb.GetDocumentRequest{Org: splitOrg, Id: id, User: "u"})
+			if storetest.Check(t, err); isVisible {
+				expectedIDs = append(expectedIDs, id)
+			}
+		}
+		for pair := range 4 {
+			var ids []string
+			for _, hit := range searchInTwoRounds(nodes[pair/2], nodes[pair%2]).Hits {
+				ids = append(ids, hit.Id)
+			}
+			if slices.Sort(ids); !slices.Equal(ids, expectedIDs) {
+				return fmt.Errorf("seed=%d, replicas %d and %d after %v: hits = %v, expected %v", seed, pair/2, pair%2, operation, ids, expectedIDs)
+			}
+		}
+		// Routers compare membership timestamps from different replicas.
+		getPrincipals := func(r *replica) *pb.Principals { return r.state.Load().catalog.GetView(splitOrg).GetPrincipals("u") }
+		if live, loaded := getPrincipals(replicas[0]), getPrincipals(replicas[1]); !live.EqualVT(loaded) {
+			return fmt.Errorf("seed=%d, after %v: principals are %v on one replica and %v on the other", seed, operation, live, loaded)
+		}
+	}
+	return nil
+}
+
+func TestRoundsOnAnyReplicasFindTheReadableDocuments(t *testing.T) {
+	for seed := range uint64(3) {
+		storetest.Check(t, findWrongScoringView(t, seed))
+	}
+}
