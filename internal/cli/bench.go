@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/bench"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 	"github.com/genswitch/genswitch/internal/testing/history"
+	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
 func newBenchCommand() *cobra.Command {
@@ -89,6 +90,7 @@ func (f *benchFlags) registerScaleFlags(command *cobra.Command) {
 	command.Flags().BoolVar(&f.config.KillsNode, "kill-node", false, "kill one node when half of the build is done")
 	command.Flags().IntVar(&f.config.MeanDocumentBytes, "mean-bytes", 0, "mean size of a synthetic body (default 6,700)")
 	command.Flags().StringVar((*string)(&f.config.TextStyle), "text", string(corpus.StyleProse), "what synthetic text mostly is: prose, cjk or logs")
+	command.Flags().StringVar((*string)(&f.overrides.Mix), "traffic", "", "mix of queries and edits: standard (default) or helpdesk")
 	command.Flags().IntVar(&f.overrides.TrafficCoreCount, "traffic-cores", 0, "send the live load of this many cores (default --cores)")
 }
 
@@ -112,7 +114,7 @@ func (f *benchFlags) attachRun(command *cobra.Command, defaultProfile string, ru
 	flags := command.Flags()
 	flags.StringVar(&f.profileName, "profile", defaultProfile,
 		"small (20,000 documents, 3 nodes, 4 cores), serving (100,000, 3 nodes, 12 cores), standard (1.5 million, 6 nodes, 24 cores), "+
-			"wide (50 million short ones, 24 nodes, 300 routers) or large (50 million, an existing cluster)")
+			"medium (3 million, an existing cluster), wide (50 million short ones, 24 nodes, 300 routers) or large (50 million, an existing cluster)")
 	flags.StringVar(&f.config.CorpusPath, "corpus", "", "NDJSON `FILE` with org, id, title and body, in place of synthetic text")
 	flags.BoolVar(&f.config.EnableProfiling, "pprof", false, "print the address at which each process serves pprof")
 	flags.StringArrayVar(&f.config.NodeArguments, "node-flag", nil, "extra `FLAG` for every node, such as --node-flag=--result-cache-mib=0 (repeatable)")
@@ -139,6 +141,9 @@ func (f *benchFlags) completeConfig(command *cobra.Command) error {
 	}
 	if style := f.config.TextStyle; style != "" && !slices.Contains(corpus.GetStyles(), style) {
 		return newUsageError("--text %q: expected one of %q", style, corpus.GetStyles())
+	}
+	if mix := f.overrides.Mix; mix != "" && mix != workload.StandardMix && mix != workload.HelpdeskMix {
+		return newUsageError("--traffic %q: expected standard or helpdesk", mix)
 	}
 	if f.config.MeanDocumentBytes < 0 {
 		return newUsageError("--mean-bytes %d: expected at least 1", f.config.MeanDocumentBytes)

@@ -26,6 +26,8 @@ type Profile struct {
 	CoreCount int `json:"cores"`
 	// TrafficCoreCount, if not 0, selects the live load of that many cores in place of CoreCount.
 	TrafficCoreCount int `json:"traffic_cores,omitempty"`
+	// Mix is that of the live load.
+	Mix workload.Mix `json:"traffic,omitempty"`
 	// PartitionCount is passed to `init`. Zero selects the binary's default.
 	PartitionCount int `json:"partitions,omitempty"`
 	// LargestOrgPartitionCount is the number of partitions that the largest organization spans.
@@ -44,6 +46,9 @@ var profiles = []Profile{
 	{Name: "coordination", DocumentCount: 200, OrgCount: 200, NodeCount: 100, RouterCount: 2, CoreCount: 24, PartitionCount: 2000,
 		LargestOrgPartitionCount: 1, WarmUpDuration: 3 * time.Second, ServeDuration: 20 * time.Second},
 	{Name: "standard", DocumentCount: 1_500_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
+		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
+	// This one needs an existing cluster on 9 machines.
+	{Name: "medium", DocumentCount: 3_000_000, OrgCount: 200, NodeCount: 9, RouterCount: 9, CoreCount: 72,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 30 * time.Second, ServeDuration: 20 * time.Second},
 	// The load generator needs more cores than the cluster to saturate it.
 	{Name: "serving", DocumentCount: 100_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
@@ -74,6 +79,7 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 	p.DocumentCount = cmp.Or(overrides.DocumentCount, p.DocumentCount)
 	p.OrgCount = cmp.Or(overrides.OrgCount, p.OrgCount)
 	p.TrafficCoreCount = cmp.Or(overrides.TrafficCoreCount, p.TrafficCoreCount)
+	p.Mix = overrides.Mix
 	p.NodeCount = cmp.Or(overrides.NodeCount, p.NodeCount)
 	p.RouterCount = cmp.Or(overrides.RouterCount, p.RouterCount)
 	p.CoreCount = cmp.Or(overrides.CoreCount, p.CoreCount)
@@ -91,7 +97,13 @@ func (p Profile) ApplyOverrides(overrides Profile) Profile {
 
 // getLiveTraffic returns the load that the cluster carries during a run.
 func (p Profile) getLiveTraffic() workload.Traffic {
-	return workload.GetLiveTraffic(cmp.Or(p.TrafficCoreCount, p.CoreCount))
+	return p.getTraffic(cmp.Or(p.TrafficCoreCount, p.CoreCount))
+}
+
+func (p Profile) getTraffic(coreCount int) workload.Traffic {
+	traffic := workload.GetLiveTraffic(coreCount)
+	traffic.Mix = p.Mix
+	return traffic
 }
 
 // Config describes one run.

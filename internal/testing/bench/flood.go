@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
 // floodStream is one kind of request of a flood. Its requests are not recorded in the history, and
@@ -75,7 +76,7 @@ func (s *floodStream) offerLoad(ctx context.Context, duration time.Duration, fig
 	start := time.Now()
 	arrivals, cancel := context.WithTimeout(ctx, duration)
 	defer cancel()
-	scheduleArrivals(arrivals, figures.Offered, func(int64, time.Time) {
+	for range workload.ScheduleArrivals(arrivals, figures.Offered, nil) {
 		select {
 		case slots <- struct{}{}:
 			requests.Go(func() {
@@ -84,18 +85,7 @@ func (s *floodStream) offerLoad(ctx context.Context, duration time.Duration, fig
 			})
 		default:
 		}
-	})
+	}
 	requests.Wait()
 	figures.Sent, figures.Served = tally.sentCount/duration.Seconds(), tally.servedCount/max(duration, time.Since(start)).Seconds()
-}
-
-// scheduleArrivals calls start at equal intervals until ctx ends. number counts from 1.
-func scheduleArrivals(ctx context.Context, ratePerSecond float64, start func(number int64, scheduled time.Time)) {
-	first := time.Now()
-	for number := int64(1); ctx.Err() == nil; number++ {
-		scheduled := first.Add(time.Duration(float64(number-1) / ratePerSecond * float64(time.Second)))
-		if delay := time.Until(scheduled); delay <= 0 || ctxtime.Sleep(ctx, delay) == nil {
-			start(number, scheduled)
-		}
-	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/testing/history"
+	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
 // probeOrgCount organizations outside the corpus spread the probe over the partitions.
@@ -40,10 +41,13 @@ func startProbe(ctx context.Context, ratePerSecond float64, revoke func(number i
 	var requests sync.WaitGroup
 	scheduling, stopScheduling := context.WithCancel(ctx)
 	requests.Go(func() {
-		scheduleArrivals(scheduling, ratePerSecond, func(number int64, scheduled time.Time) {
+		start, startedCount := time.Now(), int64(0)
+		for offset := range workload.ScheduleArrivals(scheduling, ratePerSecond, nil) {
+			startedCount++
+			number := startedCount
 			requests.Go(func() {
 				err := revoke(number)
-				latency := time.Since(scheduled)
+				latency := time.Since(start) - offset
 				mutex.Lock()
 				defer mutex.Unlock()
 				latencies = append(latencies, latency)
@@ -51,7 +55,7 @@ func startProbe(ctx context.Context, ratePerSecond float64, revoke func(number i
 					failedCount++
 				}
 			})
-		})
+		}
 	})
 	return func() RevocationFigures {
 		stopScheduling()

@@ -12,7 +12,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/testing/history"
-	"github.com/genswitch/genswitch/internal/testing/workload"
 )
 
 // ScriptResult is the outcome of RunScript. Its times are on the clock of the history.
@@ -175,7 +174,7 @@ func (r *scriptRun) replaceTraffic(step scriptStep) {
 	r.endTraffic = func() {}
 	r.workload.MarkPhase(step.line)
 	if step.coreCount > 0 {
-		r.endTraffic = r.startReportedTraffic(workload.GetLiveTraffic(step.coreCount))
+		r.endTraffic = r.startReportedTraffic(r.config.Profile.getTraffic(step.coreCount))
 	}
 }
 

@@ -34,7 +34,10 @@ func (e *environment) loadCorpus(ctx context.Context) (workload.LoadProgress, er
 	source := e.workload.GetSource()
 	e.progress.printStep("Loading %d documents of %d organizations", source.GetDocumentCount(), len(source.GetOrgs()))
 	defer callPeriodically(progressInterval, func() { e.progress.printStatus("") })()
-	options := workload.LoadOptions{Parallelism: max(minLoadParallelism, e.config.Profile.CoreCount), QueriesPerSecond: e.config.LoadQueriesPerSecond}
+	options := workload.LoadOptions{
+		IsSequential: e.config.Profile.Mix == workload.HelpdeskMix,
+		Parallelism:  max(minLoadParallelism, e.config.Profile.CoreCount), QueriesPerSecond: e.config.LoadQueriesPerSecond,
+	}
 	options.OnProgress = func(p workload.LoadProgress) {
 		e.progress.setStatus(uint64(p.DocumentsDone), uint64(p.DocumentsTotal),
 			fmt.Sprintf("%d documents, %.0f MB/s", p.DocumentsDone, getMegabyteRate(p.TextBytes, p.Elapsed)))

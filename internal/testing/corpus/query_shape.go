@@ -3,6 +3,7 @@ package corpus
 import (
 	"math/rand/v2"
 	"strings"
+	"unicode"
 )
 
 // QueryShape is a class of queries with similar cost.
@@ -36,6 +37,34 @@ func NewShapedQueryText(source Source, random *rand.Rand, org Org, shape QuerySh
 	default:
 		return drawSample(words, random, [...]int{2, 2, 2, 3, 4}[random.IntN(5)])
 	}
+}
+
+// NewPrefixQueryText draws the first 2 to 8 letters of a word, as a prefix query.
+func NewPrefixQueryText(source Source, random *rand.Rand, org Org) string {
+	letters := []rune(drawMatchingWord(source, random, org, func(word string) bool {
+		return len(word) >= 4 && !strings.ContainsFunc(word, func(character rune) bool { return !unicode.IsLetter(character) })
+	}))
+	return string(letters[:min(2+random.IntN(7), len(letters))]) + "*"
+}
+
+// NewIdentifierQueryText draws an identifier, a number or an address.
+func NewIdentifierQueryText(source Source, random *rand.Rand, org Org) string {
+	return drawMatchingWord(source, random, org, func(word string) bool { return strings.ContainsAny(word, "@_.0123456789") })
+}
+
+// drawMatchingWord returns any word if several documents have no match.
+func drawMatchingWord(source Source, random *rand.Rand, org Org, isMatch func(string) bool) string {
+	const maxDocumentCount = 8
+	var words []string
+	for range maxDocumentCount {
+		words = drawWords(source, random, org)
+		for _, index := range random.Perm(len(words)) {
+			if isMatch(words[index]) {
+				return words[index]
+			}
+		}
+	}
+	return words[0]
 }
 
 // drawRun joins up to wordCount consecutive words.

@@ -46,10 +46,35 @@ func GetMarkerPrefix(document DocumentIndex) string {
 	return strings.TrimSuffix(GetMarker(document, AnyRevision), "q") + "*"
 }
 
+// A revision counts the replacements of a text in its low bits, and the comments since the last one above commentShift.
+const (
+	commentShift        = 24
+	maxCommentCount     = 20
+	sentencesPerComment = 8
+)
+
+// ReplaceText returns the revision after revision that has an unrelated text.
+func ReplaceText(revision int32) int32 { return revision%(1<<commentShift) + 1 }
+
+// AppendComment returns the revision after revision that has one more paragraph.
+func AppendComment(revision int32) int32 {
+	if revision>>commentShift == maxCommentCount {
+		return ReplaceText(revision)
+	}
+	return revision + 1<<commentShift
+}
+
 // GetDocumentText returns the text that a put of revision carries: that of the source, with a last
 // paragraph that holds the document's and the revision's markers.
 func GetDocumentText(source corpus.Source, document DocumentIndex, revision int32) corpus.Document {
-	text := source.GetDocument(int(document), int(revision))
-	text.Body += "\n\n" + GetMarker(document, AnyRevision) + " " + GetMarker(document, revision)
+	text := source.GetDocument(int(document), int(revision%(1<<commentShift)))
+	var comments strings.Builder
+	for sentence := range int(revision>>commentShift) * sentencesPerComment {
+		if sentence%sentencesPerComment == 0 {
+			comments.WriteString("\n\n")
+		}
+		comments.WriteString(source.GetTitle((int(document)+1+sentence)%source.GetDocumentCount()) + ". ")
+	}
+	text.Body += comments.String() + "\n\n" + GetMarker(document, AnyRevision) + " " + GetMarker(document, revision)
 	return text
 }

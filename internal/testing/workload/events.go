@@ -52,6 +52,7 @@ type eventSource struct {
 	shardOrgs
 
 	// The fields below belong to one goroutine at a time. The maps hold only what traffic has changed.
+	mix         Mix
 	random      *rand.Rand
 	documents   map[history.DocumentIndex]*documentState
 	memberships map[history.OrgIndex][]history.MembershipSlot
@@ -154,9 +155,7 @@ func (s *eventSource) advanceContent(org *orgLayout, document history.DocumentIn
 		change := history.Change{Op: client.OpDelete, Document: document, Version: state.getVersion()}
 		return event{org, change, state.revision, history.GetAdminName(0), document}
 	}
-	if !drawChance(s.random, tagEditShare) {
-		state.revision++
-	}
+	state.revision = s.mix.drawRevision(s.random, state.revision)
 	hasACL := drawChance(s.random, editACLShare)
 	if hasACL {
 		state.aclChangeCount++

@@ -37,7 +37,7 @@ func TestEachVersionOfARegisterHasOneValue(t *testing.T) {
 			addValue(fmt.Sprint("content ", c.Document, c.Version), []any{e.revision, *c.Content})
 		}
 	}
-	for block := range source.listInitialBlocks(128) {
+	for block := range source.listInitialBlocks(128, false) {
 		for i := range block {
 			addEvent(&block[i])
 		}

@@ -116,10 +116,10 @@ func (s *followerSet) endInterval(id IntervalID, record history.Record) {
 }
 
 // loadShards runs Load on each follower, and passes increments of their progress to addProgress.
-func (s *followerSet) loadShards(ctx context.Context, parallelism int, addProgress func(LoadProgress)) error {
+func (s *followerSet) loadShards(ctx context.Context, options LoadOptions, addProgress func(LoadProgress)) error {
 	loaded := make(chan error, 1)
 	go func() {
-		_, err := callFollowers[Empty](ctx, s, "Load", parallelism)
+		_, err := callFollowers[Empty](ctx, s, "Load", options)
 		loaded <- err
 	}()
 	for isDone := false; !isDone; {

@@ -157,12 +157,13 @@ func (s *generatorService) GetTime(_ Empty, now *history.Time) error {
 	return nil
 }
 
-func (s *generatorService) Load(parallelism int, _ *Empty) error {
-	_, err := s.getWorkload().Load(s.ctx, LoadOptions{Parallelism: parallelism, OnProgress: func(progress LoadProgress) {
+func (s *generatorService) Load(options LoadOptions, _ *Empty) error {
+	options.OnProgress = func(progress LoadProgress) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
 		s.loaded = progress
-	}})
+	}
+	_, err := s.getWorkload().Load(s.ctx, options)
 	return err
 }
 

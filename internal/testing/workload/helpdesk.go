@@ -4,10 +4,8 @@ import (
 	"context"
 	"math/rand/v2"
 	"strings"
-	"time"
 
 	"github.com/genswitch/genswitch/client"
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
@@ -25,7 +23,7 @@ const (
 // scheduleHelpdeskQueries sends queries with prefixes, sorts and totals until ctx ends.
 func (r *trafficRun) scheduleHelpdeskQueries(ctx context.Context) {
 	random := rand.New(rand.NewPCG(^r.events.seed, uint64(r.events.ownOrgs[0].Index)))
-	for ctxtime.TrySleep(ctx, time.Duration(random.ExpFloat64()/r.traffic.HelpdeskQueriesPerSecond*float64(time.Second))) {
+	for range ScheduleArrivals(ctx, r.traffic.HelpdeskQueriesPerSecond, random) {
 		queryRandom := forkRandom(random)
 		r.startTask(r.probeSlots, func() { r.runHelpdeskQuery(queryRandom) })
 	}

@@ -31,6 +31,8 @@ const (
 type LoadOptions struct {
 	// Parallelism is the number of bulk requests in flight, from all generators. The default is 8.
 	Parallelism int
+	// IsSequential loads one organization after another.
+	IsSequential bool
 	// QueriesPerSecond, if positive, is the rate of checked queries during the load.
 	QueriesPerSecond float64
 	// OnProgress, if set, is called after each bulk request, by one goroutine at a time.
@@ -75,13 +77,15 @@ func (w *Workload) Load(ctx context.Context, options LoadOptions) (LoadProgress,
 	workers, ctx := errgroup.WithContext(ctx)
 	blocks := make(chan []event)
 	parallelism := cmp.Or(options.Parallelism, defaultLoadParallelism)
-	workers.Go(func() error { return w.followers.loadShards(ctx, parallelism, addProgress) })
+	workers.Go(func() error {
+		return w.followers.loadShards(ctx, LoadOptions{Parallelism: parallelism, IsSequential: options.IsSequential}, addProgress)
+	})
 	for range max(1, int(float64(parallelism)*w.events.ownShare)) {
 		workers.Go(func() error { return w.loadBlocks(ctx, blocks, reportBatch) })
 	}
 	workers.Go(func() error {
 		defer close(blocks)
-		for block := range w.events.listInitialBlocks(w.getBlockDocumentCount()) {
+		for block := range w.events.listInitialBlocks(w.getBlockDocumentCount(), options.IsSequential) {
 			select {
 			case blocks <- block:
 			case <-ctx.Done():
@@ -104,7 +108,7 @@ func (w *Workload) getBlockDocumentCount() int {
 }
 
 // listInitialBlocks yields the events of the load.
-func (s *eventSource) listInitialBlocks(blockDocumentCount int) iter.Seq[[]event] {
+func (s *eventSource) listInitialBlocks(blockDocumentCount int, isSequential bool) iter.Seq[[]event] {
 	return func(yield func([]event) bool) {
 		var ranges []history.DocumentRange
 		for _, org := range s.ownOrgs {
@@ -123,7 +127,10 @@ func (s *eventSource) listInitialBlocks(blockDocumentCount int) iter.Seq[[]event
 				})
 			}
 		}
-		for _, index := range s.random.Perm(len(ranges)) {
+		for position, index := range s.random.Perm(len(ranges)) {
+			if isSequential {
+				index = position
+			}
 			block := make([]event, ranges[index].Count)
 			for offset := range block {
 				block[offset] = s.buildInitialPut(ranges[index].First + history.DocumentIndex(offset))

@@ -4,9 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"time"
 
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
@@ -46,14 +44,11 @@ func (w *Workload) startLoadQueries(ctx context.Context, queriesPerSecond float6
 	random := forkRandom(w.events.random)
 	arrivalCtx, stopArrivals := context.WithCancel(ctx)
 	r.tasks.Go(func() {
-		for scheduled := w.recorder.GetTime(); ; {
-			scheduled += time.Duration(random.ExpFloat64() / queriesPerSecond * float64(time.Second))
-			if ctxtime.Sleep(arrivalCtx, scheduled-w.recorder.GetTime()) != nil {
-				return
-			}
+		start := w.recorder.GetTime()
+		for offset := range ScheduleArrivals(arrivalCtx, queriesPerSecond, random) {
 			if document, isFound := loaded.drawDocument(random); isFound {
 				org := w.events.findOrg(document)
-				r.startQuery(forkRandom(random), org, scheduled)
+				r.startQuery(forkRandom(random), org, start+offset)
 				r.startTask(r.probeSlots, func() {
 					w.runProbe(ctx, newProbe(org, document, history.AnyRevision, history.GetAdminName(0), "", w.chooseRouter()))
 				})

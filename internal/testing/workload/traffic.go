@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
 
@@ -28,6 +27,7 @@ const (
 // Generators divide the rates by their numbers of documents. The other fields apply to each.
 type Traffic struct {
 	QueriesPerSecond, EditsPerSecond, PermissionChangesPerSecond float64
+	Mix                                                          Mix
 	// QueryClientCount closed-loop clients each send one query after another, in addition.
 	QueryClientCount int
 	// EditClientCount, if not 0, replaces all open-loop arrivals by that many closed-loop clients
@@ -111,6 +111,7 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 	for _, rate := range []*float64{&traffic.QueriesPerSecond, &traffic.EditsPerSecond, &traffic.PermissionChangesPerSecond} {
 		*rate *= w.events.ownShare
 	}
+	w.events.mix = traffic.Mix
 	traffic.StillPeriod = cmp.Or(traffic.StillPeriod, defaultStillPeriod)
 	newSlots := func() chan struct{} { return make(chan struct{}, cmp.Or(traffic.MaxInFlight, defaultMaxInFlight)) }
 	arrivalCtx, stopArrivals := context.WithCancel(context.Background())
@@ -146,14 +147,9 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 func (r *trafficRun) scheduleArrivals(ctx context.Context) {
 	random, traffic := r.events.random, r.traffic
 	rate := traffic.QueriesPerSecond + traffic.EditsPerSecond + traffic.PermissionChangesPerSecond
-	if rate <= 0 {
-		return
-	}
-	for scheduled := r.recorder.GetTime(); ; {
-		scheduled += time.Duration(random.ExpFloat64() / rate * float64(time.Second))
-		if ctxtime.Sleep(ctx, scheduled-r.recorder.GetTime()) != nil {
-			return
-		}
+	start := r.recorder.GetTime()
+	for offset := range ScheduleArrivals(ctx, rate, random) {
+		scheduled := start + offset
 		switch draw := random.Float64() * rate; {
 		case draw < traffic.QueriesPerSecond:
 			r.startQuery(forkRandom(random), r.events.drawOrg(), scheduled)
@@ -191,6 +187,7 @@ func (r *trafficRun) startQuery(random *rand.Rand, org *orgLayout, scheduled his
 
 func (r *trafficRun) runScheduledQuery(random *rand.Rand, org *orgLayout, scheduled history.Time) {
 	search := r.drawSearch(random, org)
+	r.traffic.Mix.adaptSearch(r.source, random, org, &search)
 	search.Scheduled = scheduled
 	if drawChance(random, standbyShare) {
 		targets := r.generations.listTargets()
