@@ -12,7 +12,8 @@ listen_host=${LISTEN_HOST:-$host}
 join=$(format_node_addresses "$@")
 
 nohup "$binary" node --data-dir "$data_directory" --listen "$listen_host:$NODE_PORT" --advertise "$host:$NODE_PORT" \
-  --zone "${ZONE:-}" ${NODE_PPROF_ADDRESS:+"--pprof-listen=$NODE_PPROF_ADDRESS"} --join "$join" --credentials "$credentials" >>"$log_directory/node.log" 2>&1 &
+  --zone "${ZONE:-}" ${NODE_PPROF_ADDRESS:+"--pprof-listen=$NODE_PPROF_ADDRESS"} ${NODE_METRICS_ADDRESS:+"--metrics-listen=$NODE_METRICS_ADDRESS"} \
+  --join "$join" --credentials "$credentials" >>"$log_directory/node.log" 2>&1 &
 echo $! >"$log_directory/node.pid"
 nohup "$binary" router --listen "$listen_host:$ROUTER_PORT" --allow-plain-http ${ROUTER_PPROF_ADDRESS:+"--pprof-listen=$ROUTER_PPROF_ADDRESS"} \
   --join "$join" --credentials "$credentials" >>"$log_directory/router.log" 2>&1 &
