@@ -59,8 +59,24 @@ func (i BulkItem) GetError() error {
 
 // BulkResponse has one item for each non-blank line, in order.
 type BulkResponse struct {
-	Errors bool       `json:"errors"`
-	Items  []BulkItem `json:"items"`
+	Errors bool `json:"errors"`
+	// SupersededACLCount counts the puts and set_acl lines whose ACL lost to a higher version, and so is not in effect.
+	SupersededACLCount int `json:"superseded_acl_count"`
+	// SupersededMembershipCount is the same for add_member and remove_member lines.
+	SupersededMembershipCount int        `json:"superseded_membership_count"`
+	Items                     []BulkItem `json:"items"`
+}
+
+// CountItem adds item, the outcome of a line with op, to Errors and the counts.
+func (r *BulkResponse) CountItem(op string, item BulkItem) {
+	switch isSuperseded := item.Result == ResultSuperseded; {
+	case item.Status != http.StatusOK:
+		r.Errors = true
+	case item.ACLResult == ResultSuperseded || isSuperseded && op == OpSetACL:
+		r.SupersededACLCount++
+	case isSuperseded && (op == OpAddMember || op == OpRemoveMember):
+		r.SupersededMembershipCount++
+	}
 }
 
 // ChangesResponse is a page of the change feed, in position order. It can be empty although

@@ -22,6 +22,8 @@ type Progress struct {
 
 // Generation is one index of all documents under one scheme.
 type Generation struct {
+	// ID is never reused, unlike Name.
+	ID               uint64          `json:"id"`
 	Name             string          `json:"name"`
 	Scheme           json.RawMessage `json:"scheme"`
 	State            string          `json:"state"`
@@ -72,6 +74,8 @@ type Route struct {
 	PendingPartitions []uint32 `json:"pending_partitions"`
 	// RollbackTarget is where a rollback from Active leads. It is Previous, except after a rollout was undone.
 	RollbackTarget string `json:"rollback_target,omitempty"`
+	// RolledBack means that the last switch was a rollback from Previous.
+	RolledBack bool `json:"rolled_back,omitzero"`
 	// Rollout is nil if Active answers all organizations.
 	Rollout *Rollout `json:"rollout,omitempty"`
 }

@@ -45,6 +45,8 @@ type AccessToken struct {
 	State     string    `json:"state"`
 	CreatedAt time.Time `json:"created_at"`
 	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	// CreatedBy is the ID of the token that registered this one, "root", or empty for a token of version 0.1.0.
+	CreatedBy string `json:"created_by,omitempty"`
 	// Token is the secret. Only the call that creates it returns it.
 	Token string `json:"token,omitempty"`
 }

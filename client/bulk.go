@@ -32,8 +32,8 @@ func (c *Client) WriteBulk(ctx context.Context, operations []Operation) (*BulkRe
 			break
 		}
 	}
-	for _, item := range result.Items {
-		result.Errors = result.Errors || item.Status != http.StatusOK
+	for i, item := range result.Items {
+		result.CountItem(operations[i].Op, item)
 	}
 	return result, nil
 }

@@ -1,7 +1,8 @@
 // Package client is the Go client of the genswitch HTTP API.
 //
 // A Client spreads requests over its routers. Every request of the API is safe to repeat, so by
-// default it retries on the next router after a connection failure, a 429 or a 503.
+// default it retries on the next router after a connection failure, a 429 or a 503. It also leaves a router
+// that is paused or cut off, after about 3 s, and avoids it until it is ready again.
 package client
 
 import (
@@ -30,7 +31,7 @@ const (
 
 // Client calls one cluster. It is safe for concurrent use.
 type Client struct {
-	urls           []string
+	routers        []*router
 	authorization  string
 	httpClient     *http.Client
 	maxAttempts    int
@@ -63,18 +64,19 @@ func WithAttemptTimeout(timeout time.Duration) Option {
 func New(urls []string, token string, options ...Option) *Client {
 	c := &Client{authorization: "Bearer " + token, maxAttempts: defaultMaxAttempts, attemptTimeout: defaultAttemptTimeout}
 	for _, routerURL := range urls {
-		c.urls = append(c.urls, strings.TrimRight(routerURL, "/"))
+		c.routers = append(c.routers, &router{url: strings.TrimRight(routerURL, "/")})
 	}
 	for _, option := range options {
 		option(c)
 	}
 	if c.httpClient == nil {
 		c.httpClient = &http.Client{Transport: &http.Transport{
-			Proxy:               http.ProxyFromEnvironment,
-			DialContext:         (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
-			MaxIdleConnsPerHost: 1024,
-			IdleConnTimeout:     time.Minute,
-			DisableCompression:  true,
+			Proxy:                 http.ProxyFromEnvironment,
+			DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			MaxIdleConnsPerHost:   1024,
+			IdleConnTimeout:       time.Minute,
+			DisableCompression:    true,
+			ExpectContinueTimeout: 10 * time.Second,
 		}}
 	}
 	return c
@@ -89,6 +91,11 @@ type request struct {
 	path        string
 	contentType string
 	body        []byte
+}
+
+// changesRoute reports whether a late copy of the request could undo a later one. Writes have versions, which prevent that.
+func (r request) changesRoute() bool {
+	return r.method == http.MethodPost && (r.path == "/v1/rollback" || strings.HasSuffix(r.path, "/cutover"))
 }
 
 // rawBody is an output that receives the response without decoding.
@@ -119,14 +126,19 @@ func newEncoder(w io.Writer) *json.Encoder {
 
 // sendWithRetries never returns a 429 after an attempt whose outcome is unknown.
 func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output any) error {
-	if len(c.urls) == 0 {
+	if len(c.routers) == 0 {
 		return errors.New("client has no router URL")
 	}
-	firstRouter := c.requestCount.Add(1)
+	index := int(c.requestCount.Add(1) % uint64(len(c.routers)))
 	var unknownOutcome error
 	for attempt := 0; ; attempt++ {
-		routerURL := c.urls[(firstRouter+uint64(attempt))%uint64(len(c.urls))]
-		err := c.sendRequest(ctx, routerURL, outgoing, output)
+		send := c.sendWhileReady
+		if len(c.routers) == 1 || attempt+1 == c.maxAttempts {
+			send = c.sendRequest
+		}
+		index = c.selectRouter(index)
+		err := send(ctx, c.routers[index], outgoing, output)
+		index++
 		var retryAfter time.Duration
 		if IsOutcomeUnknown(err) {
 			unknownOutcome = err
@@ -155,16 +167,20 @@ func waitBeforeRetry(ctx context.Context, attempt int, retryAfter time.Duration)
 	}
 }
 
-func (c *Client) sendRequest(ctx context.Context, routerURL string, outgoing request, output any) error {
+func (c *Client) sendRequest(ctx context.Context, target *router, outgoing request, output any) error {
 	ctx, cancel := context.WithTimeout(ctx, c.attemptTimeout)
 	defer cancel()
-	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, routerURL+outgoing.path, bytes.NewReader(outgoing.body))
+	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, target.url+outgoing.path, bytes.NewReader(outgoing.body))
 	if err != nil {
 		return err
 	}
 	httpRequest.Header.Set("Authorization", c.authorization)
 	if outgoing.contentType != "" {
 		httpRequest.Header.Set("Content-Type", outgoing.contentType)
+	}
+	if outgoing.changesRoute() {
+		// The body stays here until the router reads it. A paused router therefore cannot apply an abandoned attempt when it resumes.
+		httpRequest.Header.Set("Expect", "100-continue")
 	}
 	response, err := c.httpClient.Do(httpRequest)
 	if err != nil {

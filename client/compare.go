@@ -18,11 +18,11 @@ func (c *Client) CompareGenerations(ctx context.Context, comparison CompareReque
 // ListRecentQueries returns the samples of all routers, interleaved with the newest first. It fails
 // only if no router answers.
 func (c *Client) ListRecentQueries(ctx context.Context) ([]ComparedQuery, error) {
-	samples, errs := make([]api.RecentQueries, len(c.urls)), make([]error, len(c.urls))
+	samples, errs := make([]api.RecentQueries, len(c.routers)), make([]error, len(c.routers))
 	var calls sync.WaitGroup
-	for i, routerURL := range c.urls {
+	for i, target := range c.routers {
 		calls.Go(func() {
-			errs[i] = c.sendRequest(ctx, routerURL, request{method: http.MethodGet, path: "/v1/queries/recent"}, &samples[i])
+			errs[i] = c.sendWhileReady(ctx, target, request{method: http.MethodGet, path: "/v1/queries/recent"}, &samples[i])
 		})
 	}
 	calls.Wait()

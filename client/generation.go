@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 
 	"github.com/genswitch/genswitch/api"
@@ -68,6 +69,12 @@ func (c *Client) DropGeneration(ctx context.Context, name string, force bool) er
 	if force {
 		path += "?force=true"
 	}
+	return c.sendWithRetries(ctx, request{method: http.MethodDelete, path: path}, nil)
+}
+
+// DropGenerationIfID is DropGeneration, but fails with CodeGenerationGone if name now belongs to a generation with another ID.
+func (c *Client) DropGenerationIfID(ctx context.Context, name string, id uint64, force bool) error {
+	path := fmt.Sprintf("%s?force=%t&if_id=%d", formatGenerationPath(name), force, id)
 	return c.sendWithRetries(ctx, request{method: http.MethodDelete, path: path}, nil)
 }
 

@@ -29,6 +29,12 @@ func (c *Client) ListTokens(ctx context.Context) ([]AccessToken, error) {
 }
 
 // RevokeToken takes about 3 s. After it succeeds, no router accepts a new request with the token.
+// The tokens that it registered stay valid, so that a token can create its own replacement.
 func (c *Client) RevokeToken(ctx context.Context, id string) (*AccessToken, error) {
 	return callJSON[AccessToken](ctx, c, http.MethodDelete, "/v1/tokens/"+escapeSegment(id), nil)
+}
+
+// RevokeTokenWithDescendants is RevokeToken for the token and all that it created, directly or through others.
+func (c *Client) RevokeTokenWithDescendants(ctx context.Context, id string) (*AccessToken, error) {
+	return callJSON[AccessToken](ctx, c, http.MethodDelete, "/v1/tokens/"+escapeSegment(id)+"?descendants=true", nil)
 }

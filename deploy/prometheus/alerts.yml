@@ -43,7 +43,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "The p99 of permission changes is {{ $value | humanizeDuration }}."}
       - alert: GenswitchRevocationsFailing
-        expr: sum(rate(genswitch_request_failures_total{class="permission",status=~"429|503"}[2m])) > 0
+        expr: >
+          sum(rate(genswitch_request_failures_total{class=~"permission|permission bulk",status=~"429|503"}[2m])) > 0
+          or sum(rate(genswitch_bulk_line_failures_total{op=~"delete|set_acl|add_member|remove_member|erase_org",status=~"429|503"}[2m])) > 0
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "Permission changes fail, so users keep access that they should lose."}
@@ -62,6 +64,13 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "{{ $value | humanize }} {{ $labels.class }} requests a second get {{ $labels.status }}."}
+      - alert: GenswitchBulkPutsFailing
+        expr: >
+          sum(rate(genswitch_request_failures_total{class="bulk",status="503"}[2m])) > 0
+          or sum(rate(genswitch_bulk_line_failures_total{op="put",status="503"}[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Bulk puts fail, and so do the ACLs that they carry."}
       - alert: GenswitchDiskLow
         expr: genswitch_node_disk_build_bytes == 0
         for: 5m

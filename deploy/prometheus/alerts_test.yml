@@ -37,3 +37,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "The control group has no leader: no rollback, no token revocation and no cluster metrics."}
+  - name: failed revocations in bulk lines, and refused puts that only slow an import
+    interval: 1m
+    input_series:
+      - {series: 'genswitch_bulk_line_failures_total{op="set_acl",status="503"}', values: 0+100x8 800x12}
+      - {series: 'genswitch_bulk_line_failures_total{op="put",status="429"}', values: 0+100x20}
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: GenswitchRevocationsFailing
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "Permission changes fail, so users keep access that they should lose."}
+      - {eval_time: 18m, alertname: GenswitchRevocationsFailing}
+      - {eval_time: 18m, alertname: GenswitchBulkPutsFailing}

@@ -70,24 +70,33 @@ func newTokenRevokeCommand() *cobra.Command {
 		Long:  "Revoke a token. This takes about 3 s. Once it has succeeded, no router accepts the token, not even one that is cut off.",
 		Args:  cobra.ExactArgs(1),
 	}
+	descendants := command.Flags().Bool("descendants", false, "also revoke every token that it created, directly or through others, as after a leak")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
-		token, err := call.client.RevokeToken(ctx, call.arguments[0])
+		revokeToken := call.client.RevokeToken
+		if *descendants {
+			revokeToken = call.client.RevokeTokenWithDescendants
+		}
+		token, err := revokeToken(ctx, call.arguments[0])
 		if err != nil {
 			return err
+		}
+		if !*descendants && !call.usesJSON && token.Role == client.RoleAdmin && token.Orgs == nil {
+			command.PrintErrln("Tokens that it created stay valid. Repeat the command with --descendants to revoke them too.")
 		}
 		return call.printResult(token, formatTokens(*token))
 	})
 }
 
 func formatTokens(tokens ...client.AccessToken) table {
-	rows := table{{"ID", "NAME", "ROLE", "ORGS", "USER", "STATE", "EXPIRES"}}
+	rows := table{{"ID", "NAME", "ROLE", "ORGS", "USER", "STATE", "EXPIRES", "CREATED BY"}}
 	for _, token := range tokens {
 		expiry := "never"
 		if !token.ExpiresAt.IsZero() {
 			expiry = token.ExpiresAt.Format(time.RFC3339)
 		}
 		rows = append(rows, []string{token.ID, cmp.Or(formatCell(token.Name), "-"), token.Role,
-			cmp.Or(formatCell(strings.Join(token.Orgs, ",")), "(all)"), cmp.Or(formatCell(token.User), "-"), token.State, expiry})
+			cmp.Or(formatCell(strings.Join(token.Orgs, ",")), "(all)"), cmp.Or(formatCell(token.User), "-"), token.State, expiry,
+			cmp.Or(token.CreatedBy, "-")})
 	}
 	return rows
 }

@@ -37,7 +37,7 @@ const (
 const leaseTimeout = 1400 * time.Millisecond
 
 // rootClaims are those of the token in the credentials directory, which is not in the registry.
-var rootClaims = &pb.TokenClaims{Id: "root", Role: pb.Role_ROLE_ADMIN}
+var rootClaims = &pb.TokenClaims{Id: access.RootTokenID, Role: pb.Role_ROLE_ADMIN}
 
 var roleNames = map[pb.Role]string{pb.Role_ROLE_SEARCH: "search", pb.Role_ROLE_WRITE: "write", pb.Role_ROLE_ADMIN: "admin"}
 
@@ -128,11 +128,13 @@ func (x *exchange) authorizeUser(requested string) (string, error) {
 	case bound != "" && requested != "" && requested != bound:
 		return "", apierror.New(apierror.Forbidden, "user is %.256q, but the token is bound to %q", requested, bound)
 	case bound != "":
-		return bound, nil
+		return bound, validateUnprefixedID("the token's user", bound)
 	case requested == "" && x.claims.Role != pb.Role_ROLE_ADMIN:
 		return "", newInvalidError("user is required for a token with the role %s", roleNames[x.claims.Role])
+	case requested == "":
+		return "", nil
 	}
-	return requested, nil
+	return requested, validateUnprefixedID("user", requested)
 }
 
 // getChargedOrg keeps a bulk request from using the admission share of an organization outside its scope.

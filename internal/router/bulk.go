@@ -25,8 +25,9 @@ type bulkItem struct {
 	api.BulkItem
 
 	text []byte
-	// operation is nil if the line is invalid.
+	// operation is nil if the line is invalid or has been written. kind outlives it.
 	operation *pb.Operation
+	kind      pb.OperationKind
 	// isMisrouted means that the last attempt met a split, and mayBeApplied that the outcome of one is unknown.
 	isMisrouted, mayBeApplied bool
 }
@@ -74,9 +75,9 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	s.writeItems(ctx, current, items)
 	result := &bulkResponseJSON{Items: items}
 	for i := range items {
+		result.CountItem(operationNames[items[i].kind], items[i].BulkItem)
 		if items[i].Status != http.StatusOK {
-			result.Errors = true
-			s.metrics.recordFailedLine(items[i].Status)
+			s.metrics.recordFailedLine(items[i].kind, items[i].Status)
 		}
 		if items[i].Status == http.StatusTooManyRequests {
 			x.writer.Header().Set("Retry-After", retryAfterSeconds)
@@ -122,7 +123,7 @@ func (s *server) parseItems(ctx context.Context, x *exchange, items []bulkItem, 
 				if err != nil {
 					item.setOutcome(api.WriteResult{}, err)
 				} else {
-					item.operation = operation
+					item.operation, item.kind = operation, operation.Kind
 				}
 				item.text = nil
 			}

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -35,5 +36,5 @@ func (s *server) handleReadiness(context.Context, *exchange) (response, error) {
 	if current.Encoded.DeliveredConfiguration == nil {
 		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")
 	}
-	return response{body: map[string]string{"status": "ready"}}, nil
+	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId)}}, nil
 }

@@ -25,7 +25,7 @@ const (
 	jsonWhitespace     = " \t\r\n"
 )
 
-var decodeOptions = json.RejectUnknownMembers(true)
+var decodeOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.WithUnmarshalers(permissionUnmarshalers))
 
 // decodeJSON rejects unknown and repeated fields, names in another case, invalid UTF-8 and trailing
 // data. The error is an *apierror.Error that names the field.
@@ -167,17 +167,6 @@ func validateIdentifier(field, value string) error {
 		return newInvalidError("%s is not valid UTF-8", field)
 	}
 	return nil
-}
-
-func validatePrincipal(field, value string) error {
-	if value == "everyone" {
-		return nil
-	}
-	kind, id, _ := strings.Cut(value, ":")
-	if kind != "user" && kind != "group" || id == "" {
-		return newInvalidError("%s has the principal %.80q, expected user:ID, group:ID or everyone", field, value)
-	}
-	return validateIdentifier(field, id)
 }
 
 func validateLimit(limit int64) error {

@@ -138,6 +138,15 @@ func (x *exchange) getQueryIdentifier(name string) (string, error) {
 	return x.query.Get(name), validateIdentifier(name, x.query.Get(name))
 }
 
+// getQueryBoolean returns false if the parameter is absent.
+func (x *exchange) getQueryBoolean(name string) (bool, error) {
+	value := x.query.Get(name)
+	if x.query.Has(name) && value != "true" && value != "false" {
+		return false, newInvalidError("%s is %.40q, expected true or false", name, value)
+	}
+	return value == "true", nil
+}
+
 func (x *exchange) checkBodyLength(maxBytes int64) error {
 	if max(x.request.ContentLength, int64(len(x.body))) > maxBytes {
 		return apierror.New(apierror.TooLarge, "request body exceeds the limit of %d bytes", maxBytes)

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"net/http"
+	"strconv"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/grpc"
@@ -30,7 +31,7 @@ type generationJSON struct {
 
 func formatGeneration(info *pb.GenerationInfo) *generationJSON {
 	formatted := &generationJSON{Generation: api.Generation{
-		Name: info.GetName(), Scheme: info.GetScheme(), State: info.GetState(), Paused: info.GetPaused(),
+		ID: info.GetId(), Name: info.GetName(), Scheme: info.GetScheme(), State: info.GetState(), Paused: info.GetPaused(),
 		SnapshotPosition: info.GetSnapshotPosition(), LagSeconds: info.GetLagSeconds(), DiskBytes: info.GetDiskBytes(),
 	}}
 	if p := info.GetProgress(); p != nil {
@@ -117,11 +118,17 @@ func (s *server) setGenerationPaused(ctx context.Context, name string, paused bo
 }
 
 func (s *server) handleDropGeneration(ctx context.Context, x *exchange) (response, error) {
-	force := x.query.Get("force")
-	if x.query.Has("force") && force != "true" && force != "false" {
-		return response{}, newInvalidError("force is %.40q, expected true or false", force)
+	force, err := x.getQueryBoolean("force")
+	if err != nil {
+		return response{}, err
 	}
-	_, err := callControl(ctx, s, pb.ControlClient.DropGeneration, &pb.DropGenerationRequest{Name: x.name, Force: force == "true"})
+	request := &pb.DropGenerationRequest{Name: x.name, Force: force}
+	if x.query.Has("if_id") {
+		if request.IfId, err = strconv.ParseUint(x.query.Get("if_id"), 10, 64); err != nil || request.IfId == 0 {
+			return response{}, newInvalidError("if_id is %.40q, expected a positive integer", x.query.Get("if_id"))
+		}
+	}
+	_, err = callControl(ctx, s, pb.ControlClient.DropGeneration, request)
 	return response{status: http.StatusNoContent}, err
 }
 

@@ -8,6 +8,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // durationBuckets have bounds at the targets for revocations (25 ms) and queries (150 ms).
@@ -42,13 +44,18 @@ func newRouterMetrics(registerer prometheus.Registerer) *routerMetrics {
 		failures: factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_request_failures_total",
 			Help: "Requests with a status of 400 or more, by admission class."}, []string{"class", "status"}),
 		failedLines: factory.NewCounterVec(prometheus.CounterOpts{Name: "genswitch_bulk_line_failures_total",
-			Help: "Lines of bulk requests with a status of 400 or more."}, []string{"status"}),
+			Help: "Lines of bulk requests with a status of 400 or more."}, []string{"op", "status"}),
 	}
 	for _, e := range endpoints {
 		metrics.durations[e] = durations.WithLabelValues(e.method + " " + e.pattern)
-		// A series that starts at 0 makes rate() count its first failures.
-		for _, status := range []int{http.StatusTooManyRequests, http.StatusServiceUnavailable} {
-			metrics.failures.WithLabelValues(string(e.class), strconv.Itoa(status))
+	}
+	// A series that starts at 0 makes rate() count its first failures.
+	for _, status := range []string{"429", "503"} {
+		for _, class := range []requestClass{classQuery, classBulk, classEdit, classPermission, classPermissionBulk, classExport, classAdmin} {
+			metrics.failures.WithLabelValues(string(class), status)
+		}
+		for _, op := range operationNames[kindPut:] {
+			metrics.failedLines.WithLabelValues(op, status)
 		}
 	}
 	return metrics
@@ -86,6 +93,6 @@ func (m *routerMetrics) recordThreshold(isExact bool) {
 	}
 }
 
-func (m *routerMetrics) recordFailedLine(status int) {
-	m.failedLines.WithLabelValues(strconv.Itoa(status)).Inc()
+func (m *routerMetrics) recordFailedLine(kind pb.OperationKind, status int) {
+	m.failedLines.WithLabelValues(cmp.Or(operationNames[kind], "none"), strconv.Itoa(status)).Inc()
 }

@@ -110,6 +110,14 @@ func parseLine(data []byte) (*pb.Operation, error) {
 }
 
 func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
+	operation, err := l.buildVerbatimOperation()
+	if err == nil && getValue(l.Position) == "" {
+		err = rejectPrefixedIDs(operation)
+	}
+	return operation, err
+}
+
+func (l *lineJSON) buildVerbatimOperation() (*pb.Operation, error) {
 	kind := pb.OperationKind(slices.Index(operationNames, l.Op))
 	if kind < kindPut {
 		return nil, newInvalidError("op is %.40q, expected put, delete, set_acl, add_member or remove_member", l.Op)

@@ -32,7 +32,7 @@ type routeJSON struct {
 func formatRoute(route *pb.RouteInfo) *routeJSON {
 	formatted := &routeJSON{Route: api.Route{Active: route.GetActive(), Epoch: route.GetEpoch(), PendingPartitions: route.GetPendingPartitions()}}
 	if route.GetPrevious() != "" {
-		formatted.Previous, formatted.RollbackTarget = &route.Previous, route.RollbackTarget
+		formatted.Previous, formatted.RollbackTarget, formatted.RolledBack = &route.Previous, route.RollbackTarget, route.IsRolledBack
 	}
 	if current := route.GetRollout(); current != nil {
 		formatted.Rollout = &api.Rollout{Generation: current.GenerationName, Percent: current.Percent, Orgs: current.Orgs}

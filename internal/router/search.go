@@ -104,7 +104,7 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 		return nil, newInvalidError("operator is %.40q, expected and or or", operator)
 	}
 	filter, err := attribute.ParseFilter(body.Filter)
-	if err := cmp.Or(validateIdentifier("user", body.User), validateLimit(limit), err); err != nil {
+	if err := cmp.Or(validateUnprefixedID("user", body.User), validateLimit(limit), err); err != nil {
 		return nil, err
 	}
 	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, MatchAny: operator == "or",

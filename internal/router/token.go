@@ -44,7 +44,7 @@ func convertUnixTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC
 func formatToken(record *pb.TokenRecord) *api.AccessToken {
 	claims := record.Claims
 	formatted := &api.AccessToken{ID: claims.Id, Name: record.Name, Role: roleNames[claims.Role], Orgs: claims.Orgs, User: claims.User,
-		State: "active", CreatedAt: convertUnixTime(record.CreationTime)}
+		State: "active", CreatedBy: record.CreatorId, CreatedAt: convertUnixTime(record.CreationTime)}
 	if claims.ExpiryTime != 0 {
 		formatted.ExpiresAt = convertUnixTime(claims.ExpiryTime)
 	}
@@ -94,7 +94,7 @@ func (body *createTokenJSON) buildClaims() (*pb.TokenClaims, error) {
 	if claims.Role != pb.Role_ROLE_SEARCH || len(claims.Orgs) != 1 {
 		return nil, newInvalidError("user requires the role search and exactly one element in orgs")
 	}
-	return claims, validateIdentifier("user", claims.User)
+	return claims, validateUnprefixedID("user", claims.User)
 }
 
 // rejectNullFields keeps a client's unset variable from passing for an absent limit.
@@ -127,7 +127,9 @@ func (s *server) handleCreateToken(ctx context.Context, x *exchange) (response, 
 		return response{}, err
 	}
 	x.auditFields = []any{"created_token_id", claims.Id, "role", body.Role, "orgs", claims.Orgs, "user", claims.User}
-	record, err := callControl(ctx, s, pb.ControlClient.CreateToken, &pb.TokenRecord{Claims: claims, Name: getValue(body.Name), CreationTime: x.startTime.Unix()})
+	record, err := callControl(ctx, s, pb.ControlClient.CreateToken, &pb.TokenRecord{
+		Claims: claims, Name: getValue(body.Name), CreatorId: x.claims.Id, CreationTime: x.startTime.Unix(),
+	})
 	if err != nil {
 		return response{}, err
 	}
@@ -145,7 +147,7 @@ func (s *server) handleCreateUserToken(_ context.Context, x *exchange) (response
 		return response{}, err
 	}
 	expiryTime, err := x.computeExpiryTime(cmp.Or(body.TTLSeconds, new(int64(defaultUserTokenTTL.Seconds()))), maxUserTokenTTL)
-	if err := cmp.Or(validateIdentifier("user", body.User), err); err != nil {
+	if err := cmp.Or(validateUnprefixedID("user", body.User), err); err != nil {
 		return response{}, err
 	}
 	claims := &pb.TokenClaims{Id: x.claims.Id, MapVersion: x.claims.MapVersion, Role: pb.Role_ROLE_SEARCH, Orgs: []string{x.org}, User: body.User, ExpiryTime: expiryTime}
@@ -176,9 +178,13 @@ func (s *server) handleRevokeToken(ctx context.Context, x *exchange) (response, 
 	if x.id == rootClaims.Id {
 		return response{}, newInvalidError("token %s is not in the registry: replace admin-token in the credentials and restart the routers", x.id)
 	}
+	includesDescendants, err := x.getQueryBoolean("descendants")
+	if err != nil {
+		return response{}, err
+	}
 	callContext, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	record, err := callControl(callContext, s, pb.ControlClient.RevokeToken, &pb.RevokeTokenRequest{Id: x.id})
+	record, err := callControl(callContext, s, pb.ControlClient.RevokeToken, &pb.RevokeTokenRequest{Id: x.id, IncludesDescendants: includesDescendants})
 	if err != nil {
 		return response{}, err
 	}

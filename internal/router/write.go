@@ -57,7 +57,11 @@ func (s *server) parsePut(ctx context.Context, x *exchange) (*pb.Operation, erro
 	if err := decodeJSON(x.body, &put); err != nil {
 		return nil, err
 	}
-	return put.buildOperation(x.org, x.id)
+	operation, err := put.buildOperation(x.org, x.id)
+	if err != nil {
+		return nil, err
+	}
+	return operation, rejectPrefixedIDs(operation)
 }
 
 func (s *server) handlePutDocument(ctx context.Context, x *exchange) (response, error) {
@@ -117,7 +121,11 @@ func (s *server) handleSetACL(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	return s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_PERMISSION, &pb.Operation{Kind: kindSetACL, Org: x.org, Id: x.id, Acl: acl})
+	operation := &pb.Operation{Kind: kindSetACL, Org: x.org, Id: x.id, Acl: acl}
+	if err := rejectPrefixedIDs(operation); err != nil {
+		return response{}, err
+	}
+	return s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_PERMISSION, operation)
 }
 
 func (s *server) handleDeleteDocument(ctx context.Context, x *exchange) (response, error) {
@@ -128,6 +136,13 @@ func (s *server) handleMembership(ctx context.Context, x *exchange) (response, e
 	operation := &pb.Operation{Kind: kindAddMember, Org: x.org, Id: x.group, Principal: x.principal}
 	if x.request.Method == http.MethodDelete {
 		operation.Kind = kindRemoveMember
+	}
+	isVerbatim, err := x.getQueryBoolean("verbatim")
+	if err == nil && !isVerbatim {
+		err = rejectPrefixedIDs(operation)
+	}
+	if err != nil {
+		return response{}, err
 	}
 	return s.writeWithQueryVersion(ctx, x, operation)
 }

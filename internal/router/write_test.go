@@ -83,7 +83,7 @@ func TestBulkReportsEachLine(t *testing.T) {
 	if actual := summarizeItems(result.Items); actual != expected || !result.Errors || result.Items[6].Version != 4 {
 		t.Errorf("items = %s, expected %s: %+v", actual, expected, result)
 	}
-	if _, text := f.sendRequest("POST /v1/bulk", nil); text != `{"errors":false,"items":[]}` {
+	if _, text := f.sendRequest("POST /v1/bulk", nil); text != `{"errors":false,"superseded_acl_count":0,"superseded_membership_count":0,"items":[]}` {
 		t.Errorf("empty bulk = %s", text)
 	}
 }
@@ -155,13 +155,13 @@ func TestOnlyRevokingPutsPassAnOverload(t *testing.T) {
 	}})
 	checkPuts := func() {
 		for acl, expected := range map[string]int{
-			`null`: 429,
-			`{"version":6,"allow":["user:a","user:b","user:c"]}`:          429,
-			`{"version":4,"allow":["user:a"]}`:                            429,
-			`{"version":6,"allow":["user:a"]}`:                            200,
-			`{"version":6,"allow":["user:a","user:b"],"deny":["user:a"]}`: 200,
+			``: 429,
+			`,"acl":{"version":6,"allow":["user:a","user:b","user:c"]}`:          429,
+			`,"acl":{"version":4,"allow":["user:a"]}`:                            429,
+			`,"acl":{"version":6,"allow":["user:a"]}`:                            200,
+			`,"acl":{"version":6,"allow":["user:a","user:b"],"deny":["user:a"]}`: 200,
 		} {
-			reply, _ := f.sendRequest("PUT /v1/orgs/o/documents/d", strings.NewReader(`{"version":1,"acl":`+acl+`}`))
+			reply, _ := f.sendRequest("PUT /v1/orgs/o/documents/d", strings.NewReader(`{"version":1`+acl+`}`))
 			if reply.StatusCode != expected || (reply.Header.Get("Retry-After") != "") != (expected == 429) {
 				t.Errorf("put with acl %s: status %d and header %v, expected %d", acl, reply.StatusCode, reply.Header, expected)
 			}

@@ -1890,9 +1890,11 @@ func (x *SetGenerationPausedRequest) GetPaused() bool {
 }
 
 type DropGenerationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Force         bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Force bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
+	// If not 0, the ID that the generation must have.
+	IfId          uint64 `protobuf:"varint,3,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1939,6 +1941,13 @@ func (x *DropGenerationRequest) GetForce() bool {
 		return x.Force
 	}
 	return false
+}
+
+func (x *DropGenerationRequest) GetIfId() uint64 {
+	if x != nil {
+		return x.IfId
+	}
+	return 0
 }
 
 type DropGenerationResponse struct {
@@ -2523,8 +2532,10 @@ type RouteInfo struct {
 	Rollout           *Rollout `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// Where a rollback from the active generation leads, or empty.
 	RollbackTarget string `protobuf:"bytes,6,opt,name=rollback_target,json=rollbackTarget,proto3" json:"rollback_target,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last route change was a rollback.
+	IsRolledBack  bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RouteInfo) Reset() {
@@ -2597,6 +2608,13 @@ func (x *RouteInfo) GetRollbackTarget() string {
 		return x.RollbackTarget
 	}
 	return ""
+}
+
+func (x *RouteInfo) GetIsRolledBack() bool {
+	if x != nil {
+		return x.IsRolledBack
+	}
+	return false
 }
 
 type AppendBatchRequest struct {
@@ -3205,10 +3223,11 @@ const file_control_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
 	"\x1aSetGenerationPausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06paused\x18\x02 \x01(\bR\x06paused\"A\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\"V\n" +
 	"\x15DropGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"\x18\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\x12\x13\n" +
+	"\x05if_id\x18\x03 \x01(\x04R\x04ifId\"\x18\n" +
 	"\x16DropGenerationResponse\"-\n" +
 	"\x17VerifyGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xaf\x01\n" +
@@ -3245,14 +3264,15 @@ const file_control_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
 	"\x10SplitOrgResponse\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xde\x01\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\x84\x02\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12-\n" +
 	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\x12/\n" +
 	"\arollout\x18\x05 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x12'\n" +
-	"\x0frollback_target\x18\x06 \x01(\tR\x0erollbackTarget\"\x86\x01\n" +
+	"\x0frollback_target\x18\x06 \x01(\tR\x0erollbackTarget\x12$\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\"\x86\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
 	"\n" +

@@ -687,6 +687,7 @@ func (m *DropGenerationRequest) CloneVT() *DropGenerationRequest {
 	r := new(DropGenerationRequest)
 	r.Name = m.Name
 	r.Force = m.Force
+	r.IfId = m.IfId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -928,6 +929,7 @@ func (m *RouteInfo) CloneVT() *RouteInfo {
 	r.Epoch = m.Epoch
 	r.Rollout = m.Rollout.CloneVT()
 	r.RollbackTarget = m.RollbackTarget
+	r.IsRolledBack = m.IsRolledBack
 	if rhs := m.PendingPartitions; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2064,6 +2066,9 @@ func (this *DropGenerationRequest) EqualVT(that *DropGenerationRequest) bool {
 	if this.Force != that.Force {
 		return false
 	}
+	if this.IfId != that.IfId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2367,6 +2372,9 @@ func (this *RouteInfo) EqualVT(that *RouteInfo) bool {
 		return false
 	}
 	if this.RollbackTarget != that.RollbackTarget {
+		return false
+	}
+	if this.IsRolledBack != that.IsRolledBack {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4428,6 +4436,11 @@ func (m *DropGenerationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Force {
 		i--
 		if m.Force {
@@ -5013,6 +5026,16 @@ func (m *RouteInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRolledBack {
+		i--
+		if m.IsRolledBack {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.RollbackTarget) > 0 {
 		i -= len(m.RollbackTarget)
@@ -6179,6 +6202,9 @@ func (m *DropGenerationRequest) SizeVT() (n int) {
 	if m.Force {
 		n += 2
 	}
+	if m.IfId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6407,6 +6433,9 @@ func (m *RouteInfo) SizeVT() (n int) {
 	l = len(m.RollbackTarget)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsRolledBack {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10814,6 +10843,25 @@ func (m *DropGenerationRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Force = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfId", wireType)
+			}
+			m.IfId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12260,6 +12308,26 @@ func (m *RouteInfo) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RollbackTarget = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRolledBack", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRolledBack = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -172,8 +172,12 @@ type TokenRecord struct {
 	CreationTime int64 `protobuf:"varint,3,opt,name=creation_time,json=creationTime,proto3" json:"creation_time,omitempty"`
 	// A partition with this configuration revision or a later one has the revocation. 0 if there is none.
 	RevocationRevision uint64 `protobuf:"varint,4,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The ID of the token that created this one, "root", or empty in a record of version 0.1.0.
+	CreatorId string `protobuf:"bytes,5,opt,name=creator_id,json=creatorId,proto3" json:"creator_id,omitempty"`
+	// The nearest ancestor that still has a record, once the creator has none.
+	AncestorId    string `protobuf:"bytes,6,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TokenRecord) Reset() {
@@ -232,6 +236,20 @@ func (x *TokenRecord) GetRevocationRevision() uint64 {
 		return x.RevocationRevision
 	}
 	return 0
+}
+
+func (x *TokenRecord) GetCreatorId() string {
+	if x != nil {
+		return x.CreatorId
+	}
+	return ""
+}
+
+func (x *TokenRecord) GetAncestorId() string {
+	if x != nil {
+		return x.AncestorId
+	}
+	return ""
 }
 
 type ListTokensRequest struct {
@@ -316,10 +334,11 @@ func (x *ListTokensResponse) GetTokens() []*TokenRecord {
 }
 
 type RevokeTokenRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Id                  string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	IncludesDescendants bool                   `protobuf:"varint,2,opt,name=includes_descendants,json=includesDescendants,proto3" json:"includes_descendants,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RevokeTokenRequest) Reset() {
@@ -357,6 +376,13 @@ func (x *RevokeTokenRequest) GetId() string {
 		return x.Id
 	}
 	return ""
+}
+
+func (x *RevokeTokenRequest) GetIncludesDescendants() bool {
+	if x != nil {
+		return x.IncludesDescendants
+	}
+	return false
 }
 
 type GetRevisionRequest struct {
@@ -460,17 +486,22 @@ const file_token_proto_rawDesc = "" +
 	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x1f\n" +
 	"\vexpiry_time\x18\x06 \x01(\x03R\n" +
-	"expiryTime\"\xaa\x01\n" +
+	"expiryTime\"\xea\x01\n" +
 	"\vTokenRecord\x121\n" +
 	"\x06claims\x18\x01 \x01(\v2\x19.genswitch.v1.TokenClaimsR\x06claims\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
 	"\rcreation_time\x18\x03 \x01(\x03R\fcreationTime\x12/\n" +
-	"\x13revocation_revision\x18\x04 \x01(\x04R\x12revocationRevision\"\x13\n" +
+	"\x13revocation_revision\x18\x04 \x01(\x04R\x12revocationRevision\x12\x1d\n" +
+	"\n" +
+	"creator_id\x18\x05 \x01(\tR\tcreatorId\x12\x1f\n" +
+	"\vancestor_id\x18\x06 \x01(\tR\n" +
+	"ancestorId\"\x13\n" +
 	"\x11ListTokensRequest\"G\n" +
 	"\x12ListTokensResponse\x121\n" +
-	"\x06tokens\x18\x01 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\"$\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\"W\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"7\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
+	"\x14includes_descendants\x18\x02 \x01(\bR\x13includesDescendants\"7\n" +
 	"\x12GetRevisionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"L\n" +
 	"\x13GetRevisionResponse\x125\n" +

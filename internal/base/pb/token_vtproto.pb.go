@@ -54,6 +54,8 @@ func (m *TokenRecord) CloneVT() *TokenRecord {
 	r.Name = m.Name
 	r.CreationTime = m.CreationTime
 	r.RevocationRevision = m.RevocationRevision
+	r.CreatorId = m.CreatorId
+	r.AncestorId = m.AncestorId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -110,6 +112,7 @@ func (m *RevokeTokenRequest) CloneVT() *RevokeTokenRequest {
 	}
 	r := new(RevokeTokenRequest)
 	r.Id = m.Id
+	r.IncludesDescendants = m.IncludesDescendants
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -213,6 +216,12 @@ func (this *TokenRecord) EqualVT(that *TokenRecord) bool {
 	if this.RevocationRevision != that.RevocationRevision {
 		return false
 	}
+	if this.CreatorId != that.CreatorId {
+		return false
+	}
+	if this.AncestorId != that.AncestorId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -279,6 +288,9 @@ func (this *RevokeTokenRequest) EqualVT(that *RevokeTokenRequest) bool {
 		return false
 	}
 	if this.Id != that.Id {
+		return false
+	}
+	if this.IncludesDescendants != that.IncludesDescendants {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -430,6 +442,20 @@ func (m *TokenRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AncestorId) > 0 {
+		i -= len(m.AncestorId)
+		copy(dAtA[i:], m.AncestorId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AncestorId)))
+		i--
+		dAtA[i] = 0x32
+	}
+	if len(m.CreatorId) > 0 {
+		i -= len(m.CreatorId)
+		copy(dAtA[i:], m.CreatorId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.CreatorId)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.RevocationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RevocationRevision))
 		i--
@@ -567,6 +593,16 @@ func (m *RevokeTokenRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesDescendants {
+		i--
+		if m.IncludesDescendants {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Id) > 0 {
 		i -= len(m.Id)
@@ -707,6 +743,14 @@ func (m *TokenRecord) SizeVT() (n int) {
 	if m.RevocationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RevocationRevision))
 	}
+	l = len(m.CreatorId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AncestorId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -746,6 +790,9 @@ func (m *RevokeTokenRequest) SizeVT() (n int) {
 	l = len(m.Id)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IncludesDescendants {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1116,6 +1163,70 @@ func (m *TokenRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CreatorId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CreatorId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AncestorId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AncestorId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1335,6 +1446,26 @@ func (m *RevokeTokenRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Id = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesDescendants", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesDescendants = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

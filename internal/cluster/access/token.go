@@ -19,6 +19,9 @@ import (
 
 const tokenPrefix = "gs1_"
 
+// RootTokenID identifies the token in the credentials directory, which is not in the registry.
+const RootTokenID = "root"
+
 var tokenEncoding = base64.RawURLEncoding.Strict()
 
 // Signer converts between claims and bearer tokens, which have the form

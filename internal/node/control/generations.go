@@ -222,6 +222,9 @@ func (s *Service) DropGeneration(ctx context.Context, request *pb.DropGeneration
 				_, err = findGeneration(next.DeliveredConfiguration, request.Name)
 				return err
 			}
+			if request.IfId != 0 && request.IfId != generation.Id {
+				return apierror.New(apierror.GenerationGone, "if_id is %d, but generation %q now has the ID %d", request.IfId, request.Name, generation.Id)
+			}
 			if err := checkUnused(configuration.Route, generation, request.Force); err != nil {
 				return err
 			}

@@ -36,6 +36,7 @@ func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
 		Epoch:             route.Epoch,
 		Rollout:           route.Rollout,
 		RollbackTarget:    rollbackTarget,
+		IsRolledBack:      m.RouteChange.IsRollback,
 		PendingPartitions: c.getPendingPartitions(m, m.RouteChange.Revision),
 	}
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -36,19 +37,65 @@ func registerToken(next *pb.ClusterMap, record *pb.TokenRecord, now time.Time) (
 	if isFound {
 		return next.Tokens[index], nil
 	}
+	// A request that started before its token's revocation must not add a descendant after it.
+	if id := record.CreatorId; id != "" && id != access.RootTokenID && access.IsRevoked(&pb.TokenClaims{Id: id}, next) {
+		return nil, apierror.New(apierror.Unauthenticated, "token %s is revoked", id)
+	}
 	record.Claims.MapVersion = next.Version
 	next.Tokens = slices.Insert(next.Tokens, index, record)
 	if isRegistryOverfull(next.Tokens) {
-		next.Tokens = slices.DeleteFunc(next.Tokens, func(other *pb.TokenRecord) bool {
-			isRevokedEverywhere := other.RevocationRevision != 0 && other.RevocationRevision <= next.DeliveredConfiguration.GetRevision()
-			return isRevokedEverywhere || access.IsExpired(other.Claims, now)
-		})
+		pruneTokens(next, now)
 	}
 	if isRegistryOverfull(next.Tokens) {
 		return nil, apierror.New(apierror.InvalidRequest, "the limit is %d valid tokens with %d bytes in all: revoke some, or issue user tokens, which are not stored",
 			maxTokenCount, maxTokenRegistryBytes)
 	}
 	return record, nil
+}
+
+func getParentID(record *pb.TokenRecord) string { return cmp.Or(record.AncestorId, record.CreatorId) }
+
+// pruneTokens passes the children of each record that it deletes to that record's parent.
+func pruneTokens(next *pb.ClusterMap, now time.Time) {
+	isInvalid := func(record *pb.TokenRecord) bool {
+		isRevokedEverywhere := record.RevocationRevision != 0 && record.RevocationRevision <= next.DeliveredConfiguration.GetRevision()
+		return isRevokedEverywhere || access.IsExpired(record.Claims, now)
+	}
+	for _, record := range next.Tokens {
+		if isInvalid(record) {
+			for _, child := range appendChildren(nil, next.Tokens, record) {
+				child.AncestorId = getParentID(record)
+			}
+		}
+	}
+	next.Tokens = slices.DeleteFunc(next.Tokens, isInvalid)
+}
+
+func appendChildren(children, records []*pb.TokenRecord, parent *pb.TokenRecord) []*pb.TokenRecord {
+	for _, record := range records {
+		if getParentID(record) == parent.Claims.Id {
+			children = append(children, record)
+		}
+	}
+	return children
+}
+
+// markRevoked returns the token's record, and the configuration revision that holds all revocations of request.
+func markRevoked(next *pb.ClusterMap, request *pb.RevokeTokenRequest) (_ *pb.TokenRecord, revision uint64, _ error) {
+	index, isFound := access.FindRecord(next.Tokens, request.Id)
+	if !isFound {
+		return nil, 0, apierror.New(apierror.NotFound, "no token has the ID %q", request.Id)
+	}
+	for queue := []*pb.TokenRecord{next.Tokens[index]}; len(queue) > 0; queue = queue[1:] {
+		record := queue[0]
+		record.RevocationRevision = cmp.Or(record.RevocationRevision, next.Configuration.Revision+1)
+		revision = max(revision, record.RevocationRevision)
+		if request.IncludesDescendants {
+			queue = appendChildren(queue, next.Tokens, record)
+		}
+	}
+	next.Configuration.Revision = max(next.Configuration.Revision, revision)
+	return next.Tokens[index], revision, nil
 }
 
 func isRegistryOverfull(records []*pb.TokenRecord) bool {
@@ -67,21 +114,15 @@ func (s *Service) ListTokens(ctx context.Context, _ *pb.ListTokensRequest) (*pb.
 // has that revision, after which no router renews its lease with an earlier map.
 func (s *Service) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.TokenRecord, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (record *pb.TokenRecord, err error) {
-		_, err = c.updateMap(ctx, func(next *pb.ClusterMap) error {
-			index, isFound := access.FindRecord(next.Tokens, request.Id)
-			if !isFound {
-				return apierror.New(apierror.NotFound, "no token has the ID %q", request.Id)
-			}
-			if record = next.Tokens[index]; record.RevocationRevision == 0 {
-				next.Configuration.Revision++
-				record.RevocationRevision = next.Configuration.Revision
-			}
-			return nil
+		var revision uint64
+		_, err = c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
+			record, revision, err = markRevoked(next, request)
+			return err
 		})
 		if err != nil {
 			return nil, err
 		}
-		_, err = c.waitForDelivery(ctx, record.RevocationRevision, revocationDeliveryTimeout)
+		_, err = c.waitForDelivery(ctx, revision, revocationDeliveryTimeout)
 		return record, err
 	})
 }

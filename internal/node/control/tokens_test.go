@@ -2,6 +2,7 @@ package control
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -30,5 +31,42 @@ func TestFullRegistryForgetsOnlyInvalidTokens(t *testing.T) {
 	}
 	if err := register("c"); !apierror.HasCode(err, apierror.InvalidRequest) || clusterMap.Tokens[0].Claims.Id != "0002" {
 		t.Errorf("error is %v and the first token %v, expected invalid_request and 0002", err, clusterMap.Tokens[0])
+	}
+}
+
+func TestRevocationReachesDescendantsOfPrunedTokens(t *testing.T) {
+	configuration := &pb.Configuration{}
+	clusterMap := &pb.ClusterMap{Version: 2, Configuration: configuration, DeliveredConfiguration: configuration}
+	createToken := func(id, creatorID string) error {
+		_, err := registerToken(clusterMap, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id}, CreatorId: creatorID}, time.Now())
+		return err
+	}
+	for _, pair := range [][2]string{{"c", "root"}, {"e", "c"}, {"a", "e"}, {"d", "a"}, {"b", "d"}, {"other", "root"}} {
+		if err := createToken(pair[0], pair[1]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	requireValidAfter := func(request *pb.RevokeTokenRequest, expected ...string) {
+		t.Helper()
+		_, revision, err := markRevoked(clusterMap, request)
+		var validIDs []string
+		for _, record := range clusterMap.Tokens {
+			if record.RevocationRevision == 0 {
+				validIDs = append(validIDs, record.Claims.Id)
+			}
+		}
+		if err != nil || revision != configuration.Revision || !slices.Equal(validIDs, expected) {
+			t.Fatalf("after %v: %v are valid, expected %v; revision %d of %d, error %v", request, validIDs, expected, revision, configuration.Revision, err)
+		}
+	}
+	requireValidAfter(&pb.RevokeTokenRequest{Id: "e"}, "a", "b", "c", "d", "other")
+	requireValidAfter(&pb.RevokeTokenRequest{Id: "a"}, "b", "c", "d", "other")
+	pruneTokens(clusterMap, time.Now())
+	requireValidAfter(&pb.RevokeTokenRequest{Id: "c"}, "b", "d", "other")
+	requireValidAfter(&pb.RevokeTokenRequest{Id: "c", IncludesDescendants: true}, "other")
+	for _, creatorID := range []string{"b", "a"} {
+		if err := createToken("late", creatorID); !apierror.HasCode(err, apierror.Unauthenticated) {
+			t.Errorf("creation by the revoked token %s: error %v, expected unauthenticated", creatorID, err)
+		}
 	}
 }
