@@ -35,8 +35,18 @@ type Operation struct {
 	// Group and Principal are for OpAddMember and OpRemoveMember.
 	Group     string `json:"group,omitempty"`
 	Principal string `json:"principal,omitempty"`
-	// Position is set by the feed and ignored by bulk requests.
+	// The feed sets the remaining fields. Replay them unchanged: they keep an older change from undoing a repair.
 	Position string `json:"position,omitempty"`
+	// Repair is set if the operation's register has been repaired, and ACLRepair if that of a put's ACL has.
+	Repair    *Repair `json:"repair,omitempty"`
+	ACLRepair *Repair `json:"acl_repair,omitempty"`
+}
+
+// Repair describes the repairs that a register has had.
+type Repair struct {
+	Count int64 `json:"count"`
+	// MaxVersion is the highest version that none of them took for a mistake.
+	MaxVersion int64 `json:"max_version"`
 }
 
 // BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail.

@@ -17,7 +17,7 @@ type Replica struct {
 	// Healthy means that the replica is reachable and can answer.
 	Healthy bool   `json:"healthy"`
 	NodeID  string `json:"node_id"`
-	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "indexing",
+	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "indexing", "diverged",
 	// "unproven", "missing" or "unreachable".
 	State        string `json:"state"`
 	AppliedIndex uint64 `json:"applied_index"`

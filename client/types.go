@@ -41,6 +41,7 @@ type (
 	Replica                 = api.Replica
 	RollbackRequest         = api.RollbackRequest
 	Rollout                 = api.Rollout
+	Repair                  = api.Repair
 	Route                   = api.Route
 	SearchRequest           = api.SearchRequest
 	SearchResponse          = api.SearchResponse

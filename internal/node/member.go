@@ -98,12 +98,14 @@ func (p *process) runMember(parent context.Context) (err error) {
 	pb.RegisterDataServer(server, replicas)
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
+	pb.RegisterDigestsServer(server, replicas)
 	pb.RegisterControlServer(server, controlService)
 	pb.RegisterNodeServer(server, m)
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { stop(server.Serve(listener)) })
 	tasks.Go(func() { controlService.Run(ctx) })
+	tasks.Go(func() { replicas.DetectDivergence(ctx) })
 	tasks.Go(func() { p.finishRecovery(ctx, host, replicas) })
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })
 	p.Logger.Info("node is serving", "node_id", m.id.String(), "listen", p.Listen, "advertise", p.Advertise)

@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"net/http"
-	"slices"
 	"strings"
 	"time"
 
@@ -115,7 +114,7 @@ func checkScope(claims *pb.TokenClaims, role pb.Role, org string) error {
 }
 
 func (x *exchange) authorizeLine(operation *pb.Operation) error {
-	if slices.Contains(writeRoleKinds, operation.Kind) {
+	if !isAdministrative(operation) {
 		return checkScope(x.claims, pb.Role_ROLE_WRITE, operation.Org)
 	}
 	return checkScope(x.claims, pb.Role_ROLE_ADMIN, operation.Org)
@@ -148,7 +147,7 @@ func (x *exchange) getChargedOrg() string {
 // logAdminLines records the lines of a bulk request that the write role could not have sent.
 func (s *server) logAdminLines(x *exchange, items []bulkItem) {
 	for i := range items {
-		if operation := items[i].operation; operation != nil && !slices.Contains(writeRoleKinds, operation.Kind) {
+		if operation := items[i].operation; operation != nil && isAdministrative(operation) {
 			s.auditLogger.Info("admin line", "token_id", x.claims.Id, "op", operationNames[operation.Kind], "org", operation.Org, "id", operation.Id,
 				"remote_address", x.request.RemoteAddr)
 		}

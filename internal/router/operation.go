@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -52,9 +53,11 @@ type lineJSON struct {
 	Group     *string `json:"group,omitzero"`
 	Principal *string `json:"principal,omitzero"`
 	putJSON
-	Allow    *principalList `json:"allow,omitzero"`
-	Deny     *principalList `json:"deny,omitzero"`
-	Position *string        `json:"position,omitzero"`
+	Allow     *principalList `json:"allow,omitzero"`
+	Deny      *principalList `json:"deny,omitzero"`
+	Position  *string        `json:"position,omitzero"`
+	Repair    *api.Repair    `json:"repair,omitzero"`
+	ACLRepair *api.Repair    `json:"acl_repair,omitzero"`
 }
 
 // buildACL validates an ACL whose fields are named with prefix, and turns its lists into sets.
@@ -106,7 +109,11 @@ func parseLine(data []byte) (*pb.Operation, error) {
 	if err := decodeJSON(data, &line); err != nil {
 		return nil, err
 	}
-	return line.buildLineOperation()
+	operation, err := line.buildLineOperation()
+	if err != nil {
+		return nil, err
+	}
+	return operation, line.setReplayFields(operation)
 }
 
 func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
@@ -194,7 +201,7 @@ func formatPut(operation *pb.Operation) (putJSON, error) {
 // formatLine is the inverse of parseLine.
 func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	line = lineJSON{Op: operationNames[operation.Kind], Org: operation.Org, ID: new(operation.Id)}
-	line.Version = version(operation.Version)
+	line.Version, line.Repair, line.ACLRepair = version(operation.Version), formatRepair(operation.Repair), formatRepair(operation.AclRepair)
 	switch operation.Kind {
 	case kindPut:
 		line.putJSON, err = formatPut(operation)

@@ -34,6 +34,9 @@ func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, 
 	switch {
 	case result.Outcome == pb.Outcome_OUTCOME_ORG_ERASED:
 		return api.WriteResult{}, apierror.New(apierror.OrgErased, "organization %q has been erased", operation.Org)
+	case result.Outcome == pb.Outcome_OUTCOME_REPAIR_OUTDATED:
+		return api.WriteResult{}, apierror.New(apierror.VersionConflict,
+			"the repair would undo another acknowledged write with version %d: repair with the source's current value", result.Version)
 	case result.Outcome == conflict && operation.StuckVersion != 0:
 		return api.WriteResult{}, apierror.New(apierror.VersionConflict, "the register has version %d, expected stuck_version %d", result.Version, operation.StuckVersion)
 	case result.AclOutcome == conflict || result.Outcome == conflict && operation.Kind == kindSetACL:

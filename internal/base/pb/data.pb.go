@@ -81,6 +81,8 @@ const (
 	Outcome_OUTCOME_SUPERSEDED       Outcome = 3
 	Outcome_OUTCOME_VERSION_CONFLICT Outcome = 4
 	Outcome_OUTCOME_ORG_ERASED       Outcome = 5
+	// A repair would undo the acknowledged write whose version is in the result.
+	Outcome_OUTCOME_REPAIR_OUTDATED Outcome = 6
 )
 
 // Enum value maps for Outcome.
@@ -92,6 +94,7 @@ var (
 		3: "OUTCOME_SUPERSEDED",
 		4: "OUTCOME_VERSION_CONFLICT",
 		5: "OUTCOME_ORG_ERASED",
+		6: "OUTCOME_REPAIR_OUTDATED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -100,6 +103,7 @@ var (
 		"OUTCOME_SUPERSEDED":       3,
 		"OUTCOME_VERSION_CONFLICT": 4,
 		"OUTCOME_ORG_ERASED":       5,
+		"OUTCOME_REPAIR_OUTDATED":  6,
 	}
 )
 
@@ -2569,6 +2573,7 @@ type ReplicaStatus struct {
 	Generations           []*GenerationStatus `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
 	// Operations applied plus searches served, since the replica was opened.
 	RequestCount  uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	IsDiverged    bool   `protobuf:"varint,30,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2657,6 +2662,13 @@ func (x *ReplicaStatus) GetRequestCount() uint64 {
 		return x.RequestCount
 	}
 	return 0
+}
+
+func (x *ReplicaStatus) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
 }
 
 type GetStatusResponse struct {
@@ -3029,7 +3041,7 @@ const file_data_proto_rawDesc = "" +
 	"\vbytes_total\x18\a \x01(\x04R\n" +
 	"bytesTotal\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xda\x02\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xfb\x02\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -3039,7 +3051,9 @@ const file_data_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x06 \x01(\x04R\ttextBytes\x12@\n" +
 	"\vgenerations\x18\a \x03(\v2\x1e.genswitch.v1.GenerationStatusR\vgenerations\x12#\n" +
-	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\"|\n" +
+	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\x12\x1f\n" +
+	"\vis_diverged\x18\x1e \x01(\bR\n" +
+	"isDiverged\"|\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
 	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytesJ\x04\b\x02\x10\x03\"H\n" +
@@ -3052,14 +3066,15 @@ const file_data_proto_rawDesc = "" +
 	"WriteClass\x12\x14\n" +
 	"\x10WRITE_CLASS_EDIT\x10\x00\x12\x14\n" +
 	"\x10WRITE_CLASS_BULK\x10\x01\x12\x1a\n" +
-	"\x16WRITE_CLASS_PERMISSION\x10\x02*\x9c\x01\n" +
+	"\x16WRITE_CLASS_PERMISSION\x10\x02*\xb9\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
 	"\x11OUTCOME_DUPLICATE\x10\x02\x12\x16\n" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
-	"\x12OUTCOME_ORG_ERASED\x10\x052\xd2\b\n" +
+	"\x12OUTCOME_ORG_ERASED\x10\x05\x12\x1b\n" +
+	"\x17OUTCOME_REPAIR_OUTDATED\x10\x062\xd2\b\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +

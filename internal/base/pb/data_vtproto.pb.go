@@ -807,6 +807,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.DocumentCount = m.DocumentCount
 	r.TextBytes = m.TextBytes
 	r.RequestCount = m.RequestCount
+	r.IsDiverged = m.IsDiverged
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*GenerationStatus, len(rhs))
 		for k, v := range rhs {
@@ -2060,6 +2061,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		}
 	}
 	if this.RequestCount != that.RequestCount {
+		return false
+	}
+	if this.IsDiverged != that.IsDiverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4394,6 +4398,18 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiverged {
+		i--
+		if m.IsDiverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RequestCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestCount))
 		i--
@@ -5480,6 +5496,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.RequestCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RequestCount))
+	}
+	if m.IsDiverged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10986,6 +11005,26 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -350,7 +350,12 @@ type Operation struct {
 	// A repair of an ACL repeats acl.version in version.
 	StuckVersion int64 `protobuf:"varint,8,opt,name=stuck_version,json=stuckVersion,proto3" json:"stuck_version,omitempty"`
 	// For ERASE_ORG, all keys of org that the partition holds.
-	Range         *KeyRange `protobuf:"bytes,9,opt,name=range,proto3" json:"range,omitempty"`
+	Range *KeyRange `protobuf:"bytes,9,opt,name=range,proto3" json:"range,omitempty"`
+	// The next three fields are set in a change that is replayed from a feed: the repairs of its register,
+	// those of a put's ACL, and the timestamp of its position.
+	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
+	AclRepair     *Repair `protobuf:"bytes,11,opt,name=acl_repair,json=aclRepair,proto3" json:"acl_repair,omitempty"`
+	FeedTimestamp uint64  `protobuf:"fixed64,12,opt,name=feed_timestamp,json=feedTimestamp,proto3" json:"feed_timestamp,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +453,81 @@ func (x *Operation) GetRange() *KeyRange {
 	return nil
 }
 
+func (x *Operation) GetRepair() *Repair {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+func (x *Operation) GetAclRepair() *Repair {
+	if x != nil {
+		return x.AclRepair
+	}
+	return nil
+}
+
+func (x *Operation) GetFeedTimestamp() uint64 {
+	if x != nil {
+		return x.FeedTimestamp
+	}
+	return 0
+}
+
+// The repairs that a register has had.
+type Repair struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Count int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	// No repair has discarded a version at or below this one.
+	MaxVersion    int64 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repair) Reset() {
+	*x = Repair{}
+	mi := &file_record_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repair) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repair) ProtoMessage() {}
+
+func (x *Repair) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repair.ProtoReflect.Descriptor instead.
+func (*Repair) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Repair) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *Repair) GetMaxVersion() int64 {
+	if x != nil {
+		return x.MaxVersion
+	}
+	return 0
+}
+
 // What a partition knows of one generation.
 type Generation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -469,7 +549,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +561,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[5]
+	mi := &file_record_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +574,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{5}
+	return file_record_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -561,7 +641,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -573,7 +653,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -586,7 +666,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -638,7 +718,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +730,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +743,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -709,7 +789,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +801,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +814,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -777,6 +857,9 @@ type Record struct {
 	VerificationId uint64 `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// The first record of a partition carries its range.
 	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
+	// 1. Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest,
+	// since other replicas have applied it without them.
+	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// A record with a split has no other effect.
 	Split         *Split `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -785,7 +868,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +880,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +893,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -848,6 +931,13 @@ func (x *Record) GetInitialRange() *KeyRange {
 	return nil
 }
 
+func (x *Record) GetFormatVersion() uint32 {
+	if x != nil {
+		return x.FormatVersion
+	}
+	return 0
+}
+
 func (x *Record) GetSplit() *Split {
 	if x != nil {
 		return x.Split
@@ -872,7 +962,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +974,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +987,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -946,7 +1036,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1048,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1061,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -1001,7 +1091,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1103,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1116,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -1073,7 +1163,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03ACL\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x12\n" +
-	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xbf\x02\n" +
+	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xc9\x03\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -1083,7 +1173,16 @@ const file_record_proto_rawDesc = "" +
 	"\x03acl\x18\x06 \x01(\v2\x11.genswitch.v1.ACLR\x03acl\x12\x1c\n" +
 	"\tprincipal\x18\a \x01(\tR\tprincipal\x12#\n" +
 	"\rstuck_version\x18\b \x01(\x03R\fstuckVersion\x12,\n" +
-	"\x05range\x18\t \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\"\xd4\x01\n" +
+	"\x05range\x18\t \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12,\n" +
+	"\x06repair\x18\n" +
+	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
+	"\n" +
+	"acl_repair\x18\v \x01(\v2\x14.genswitch.v1.RepairR\taclRepair\x12%\n" +
+	"\x0efeed_timestamp\x18\f \x01(\x06R\rfeedTimestamp\"?\n" +
+	"\x06Repair\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x1f\n" +
+	"\vmax_version\x18\x02 \x01(\x03R\n" +
+	"maxVersion\"\xd4\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1108,7 +1207,7 @@ const file_record_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
 	"\x05route\x18\x03 \x01(\v2\x13.genswitch.v1.RouteR\x05route\x12,\n" +
-	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\"\xb3\x02\n" +
+	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\"\xda\x02\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -1116,7 +1215,8 @@ const file_record_proto_rawDesc = "" +
 	"operations\x12A\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
-	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12)\n" +
+	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12%\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x12)\n" +
 	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\"\x9f\x01\n" +
 	"\x05Split\x12\x19\n" +
 	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
@@ -1158,7 +1258,7 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_record_proto_goTypes = []any{
 	(OperationKind)(0),    // 0: genswitch.v1.OperationKind
 	(*Key)(nil),           // 1: genswitch.v1.Key
@@ -1166,14 +1266,15 @@ var file_record_proto_goTypes = []any{
 	(*Content)(nil),       // 3: genswitch.v1.Content
 	(*ACL)(nil),           // 4: genswitch.v1.ACL
 	(*Operation)(nil),     // 5: genswitch.v1.Operation
-	(*Generation)(nil),    // 6: genswitch.v1.Generation
-	(*Route)(nil),         // 7: genswitch.v1.Route
-	(*Rollout)(nil),       // 8: genswitch.v1.Rollout
-	(*Configuration)(nil), // 9: genswitch.v1.Configuration
-	(*Record)(nil),        // 10: genswitch.v1.Record
-	(*Split)(nil),         // 11: genswitch.v1.Split
-	(*Ancestor)(nil),      // 12: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),   // 13: genswitch.v1.SplitLimits
+	(*Repair)(nil),        // 6: genswitch.v1.Repair
+	(*Generation)(nil),    // 7: genswitch.v1.Generation
+	(*Route)(nil),         // 8: genswitch.v1.Route
+	(*Rollout)(nil),       // 9: genswitch.v1.Rollout
+	(*Configuration)(nil), // 10: genswitch.v1.Configuration
+	(*Record)(nil),        // 11: genswitch.v1.Record
+	(*Split)(nil),         // 12: genswitch.v1.Split
+	(*Ancestor)(nil),      // 13: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),   // 14: genswitch.v1.SplitLimits
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -1182,19 +1283,21 @@ var file_record_proto_depIdxs = []int32{
 	3,  // 3: genswitch.v1.Operation.content:type_name -> genswitch.v1.Content
 	4,  // 4: genswitch.v1.Operation.acl:type_name -> genswitch.v1.ACL
 	2,  // 5: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
-	8,  // 6: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	6,  // 7: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	7,  // 8: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	5,  // 9: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	9,  // 10: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 11: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	11, // 12: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 13: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	6,  // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
+	6,  // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
+	9,  // 8: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	7,  // 9: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	8,  // 10: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	5,  // 11: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	10, // 12: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 13: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	12, // 14: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 15: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1208,7 +1311,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

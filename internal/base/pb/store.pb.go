@@ -28,14 +28,16 @@ type StoredDocument struct {
 	Version          int64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	ContentTimestamp uint64 `protobuf:"fixed64,2,opt,name=content_timestamp,json=contentTimestamp,proto3" json:"content_timestamp,omitempty"`
 	// The timestamp of the last change of title or body. 0 for a tombstone.
-	TextTimestamp uint64 `protobuf:"fixed64,3,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
-	TextBytes     uint32 `protobuf:"varint,4,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
-	TextDigest    []byte `protobuf:"bytes,5,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
-	Attributes    []byte `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Acl           *ACL   `protobuf:"bytes,7,opt,name=acl,proto3" json:"acl,omitempty"`
-	AclTimestamp  uint64 `protobuf:"fixed64,8,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TextTimestamp  uint64           `protobuf:"fixed64,3,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
+	TextBytes      uint32           `protobuf:"varint,4,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
+	TextDigest     []byte           `protobuf:"bytes,5,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
+	Attributes     []byte           `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Acl            *ACL             `protobuf:"bytes,7,opt,name=acl,proto3" json:"acl,omitempty"`
+	AclTimestamp   uint64           `protobuf:"fixed64,8,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
+	ContentHistory *RegisterHistory `protobuf:"bytes,9,opt,name=content_history,json=contentHistory,proto3" json:"content_history,omitempty"`
+	AclHistory     *RegisterHistory `protobuf:"bytes,10,opt,name=acl_history,json=aclHistory,proto3" json:"acl_history,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -124,11 +126,26 @@ func (x *StoredDocument) GetAclTimestamp() uint64 {
 	return 0
 }
 
+func (x *StoredDocument) GetContentHistory() *RegisterHistory {
+	if x != nil {
+		return x.ContentHistory
+	}
+	return nil
+}
+
+func (x *StoredDocument) GetAclHistory() *RegisterHistory {
+	if x != nil {
+		return x.AclHistory
+	}
+	return nil
+}
+
 type StoredMembership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Removed       bool                   `protobuf:"varint,3,opt,name=removed,proto3" json:"removed,omitempty"`
+	History       *RegisterHistory       `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -184,6 +201,94 @@ func (x *StoredMembership) GetRemoved() bool {
 	return false
 }
 
+func (x *StoredMembership) GetHistory() *RegisterHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// What a repair, and a replay after one, need to know of a register besides its value.
+type RegisterHistory struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Acknowledged writes other than the current one. docs/formats/store.md has the encoding.
+	PastWrites []byte `protobuf:"bytes,1,opt,name=past_writes,json=pastWrites,proto3" json:"past_writes,omitempty"`
+	// Whether the current write has arrived only from a feed.
+	IsReplayed bool    `protobuf:"varint,2,opt,name=is_replayed,json=isReplayed,proto3" json:"is_replayed,omitempty"`
+	Repair     *Repair `protobuf:"bytes,3,opt,name=repair,proto3" json:"repair,omitempty"`
+	// A replayed change without a repair count precedes the last repair if its timestamp is below this one.
+	MinFeedTimestamp uint64 `protobuf:"fixed64,4,opt,name=min_feed_timestamp,json=minFeedTimestamp,proto3" json:"min_feed_timestamp,omitempty"`
+	// Whether the current write was there before a replayed repair.
+	PrecedesRepair bool `protobuf:"varint,5,opt,name=precedes_repair,json=precedesRepair,proto3" json:"precedes_repair,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RegisterHistory) Reset() {
+	*x = RegisterHistory{}
+	mi := &file_store_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterHistory) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterHistory) ProtoMessage() {}
+
+func (x *RegisterHistory) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterHistory.ProtoReflect.Descriptor instead.
+func (*RegisterHistory) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RegisterHistory) GetPastWrites() []byte {
+	if x != nil {
+		return x.PastWrites
+	}
+	return nil
+}
+
+func (x *RegisterHistory) GetIsReplayed() bool {
+	if x != nil {
+		return x.IsReplayed
+	}
+	return false
+}
+
+func (x *RegisterHistory) GetRepair() *Repair {
+	if x != nil {
+		return x.Repair
+	}
+	return nil
+}
+
+func (x *RegisterHistory) GetMinFeedTimestamp() uint64 {
+	if x != nil {
+		return x.MinFeedTimestamp
+	}
+	return 0
+}
+
+func (x *RegisterHistory) GetPrecedesRepair() bool {
+	if x != nil {
+		return x.PrecedesRepair
+	}
+	return false
+}
+
 // How often a register has been repaired or reset, and when last.
 type StoredReset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -195,7 +300,7 @@ type StoredReset struct {
 
 func (x *StoredReset) Reset() {
 	*x = StoredReset{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +312,7 @@ func (x *StoredReset) String() string {
 func (*StoredReset) ProtoMessage() {}
 
 func (x *StoredReset) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +325,7 @@ func (x *StoredReset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReset.ProtoReflect.Descriptor instead.
 func (*StoredReset) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *StoredReset) GetCount() int64 {
@@ -237,18 +342,21 @@ func (x *StoredReset) GetTimestamp() uint64 {
 	return 0
 }
 
-// An organization whose writes the partition refuses.
+// A part of an organization's keys, within one partition, whose registers are void and whose writes are refused.
 type Erasure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Org           string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
-	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Org       string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	Timestamp uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Range     *KeyRange              `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	// The partitions that wrote the positions of those registers.
+	Writers       []*Ancestor `protobuf:"bytes,4,rep,name=writers,proto3" json:"writers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -260,7 +368,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -273,7 +381,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Erasure) GetOrg() string {
@@ -290,6 +398,20 @@ func (x *Erasure) GetTimestamp() uint64 {
 	return 0
 }
 
+func (x *Erasure) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Erasure) GetWriters() []*Ancestor {
+	if x != nil {
+		return x.Writers
+	}
+	return nil
+}
+
 // Written in the same batch as the effects of the entry at applied_index.
 type StoredPartition struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -299,15 +421,19 @@ type StoredPartition struct {
 	// Both oldest first.
 	Ancestors []*Ancestor `protobuf:"bytes,10,rep,name=ancestors,proto3" json:"ancestors,omitempty"`
 	Splits    []*Split    `protobuf:"bytes,11,rep,name=splits,proto3" json:"splits,omitempty"`
-	// Sorted by org.
-	Erasures      []*Erasure `protobuf:"bytes,12,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	// Only in format version 2.
+	Erasures []*Erasure `protobuf:"bytes,12,rep,name=erasures,proto3" json:"erasures,omitempty"`
+	// A hash chain over the applied records and their results.
+	Digest uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
+	// Set while digest differs from that of another replica, and no majority shares it.
+	IsDiverged    bool `protobuf:"varint,14,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StoredPartition) Reset() {
 	*x = StoredPartition{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +445,7 @@ func (x *StoredPartition) String() string {
 func (*StoredPartition) ProtoMessage() {}
 
 func (x *StoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +458,7 @@ func (x *StoredPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPartition.ProtoReflect.Descriptor instead.
 func (*StoredPartition) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredPartition) GetAppliedIndex() uint64 {
@@ -377,6 +503,20 @@ func (x *StoredPartition) GetErasures() []*Erasure {
 	return nil
 }
 
+func (x *StoredPartition) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *StoredPartition) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
+}
+
 // The first frame of a partition snapshot.
 type SnapshotHeader struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -389,7 +529,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +541,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +554,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -442,7 +582,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xa8\x02\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xb0\x03\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -455,17 +595,32 @@ const file_store_proto_rawDesc = "" +
 	"attributes\x18\x06 \x01(\fR\n" +
 	"attributes\x12#\n" +
 	"\x03acl\x18\a \x01(\v2\x11.genswitch.v1.ACLR\x03acl\x12#\n" +
-	"\racl_timestamp\x18\b \x01(\x06R\faclTimestamp\"d\n" +
+	"\racl_timestamp\x18\b \x01(\x06R\faclTimestamp\x12F\n" +
+	"\x0fcontent_history\x18\t \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\x0econtentHistory\x12>\n" +
+	"\vacl_history\x18\n" +
+	" \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\n" +
+	"aclHistory\"\x9d\x01\n" +
 	"\x10StoredMembership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
-	"\aremoved\x18\x03 \x01(\bR\aremoved\"A\n" +
+	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xd8\x01\n" +
+	"\x0fRegisterHistory\x12\x1f\n" +
+	"\vpast_writes\x18\x01 \x01(\fR\n" +
+	"pastWrites\x12\x1f\n" +
+	"\vis_replayed\x18\x02 \x01(\bR\n" +
+	"isReplayed\x12,\n" +
+	"\x06repair\x18\x03 \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x12,\n" +
+	"\x12min_feed_timestamp\x18\x04 \x01(\x06R\x10minFeedTimestamp\x12'\n" +
+	"\x0fprecedes_repair\x18\x05 \x01(\bR\x0eprecedesRepair\"A\n" +
 	"\vStoredReset\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"9\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x99\x01\n" +
 	"\aErasure\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x90\x02\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12,\n" +
+	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x120\n" +
+	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xc9\x02\n" +
 	"\x0fStoredPartition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12,\n" +
@@ -473,7 +628,10 @@ const file_store_proto_rawDesc = "" +
 	"\tancestors\x18\n" +
 	" \x03(\v2\x16.genswitch.v1.AncestorR\tancestors\x12+\n" +
 	"\x06splits\x18\v \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x121\n" +
-	"\berasures\x18\f \x03(\v2\x15.genswitch.v1.ErasureR\berasures\"\xb7\x01\n" +
+	"\berasures\x18\f \x03(\v2\x15.genswitch.v1.ErasureR\berasures\x12\x16\n" +
+	"\x06digest\x18\r \x01(\x06R\x06digest\x12\x1f\n" +
+	"\vis_diverged\x18\x0e \x01(\bR\n" +
+	"isDiverged\"\xb7\x01\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +
@@ -491,33 +649,41 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_store_proto_goTypes = []any{
 	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
 	(*StoredMembership)(nil), // 1: genswitch.v1.StoredMembership
-	(*StoredReset)(nil),      // 2: genswitch.v1.StoredReset
-	(*Erasure)(nil),          // 3: genswitch.v1.Erasure
-	(*StoredPartition)(nil),  // 4: genswitch.v1.StoredPartition
-	(*SnapshotHeader)(nil),   // 5: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),              // 6: genswitch.v1.ACL
-	(*KeyRange)(nil),         // 7: genswitch.v1.KeyRange
-	(*Ancestor)(nil),         // 8: genswitch.v1.Ancestor
-	(*Split)(nil),            // 9: genswitch.v1.Split
-	(*Configuration)(nil),    // 10: genswitch.v1.Configuration
+	(*RegisterHistory)(nil),  // 2: genswitch.v1.RegisterHistory
+	(*StoredReset)(nil),      // 3: genswitch.v1.StoredReset
+	(*Erasure)(nil),          // 4: genswitch.v1.Erasure
+	(*StoredPartition)(nil),  // 5: genswitch.v1.StoredPartition
+	(*SnapshotHeader)(nil),   // 6: genswitch.v1.SnapshotHeader
+	(*ACL)(nil),              // 7: genswitch.v1.ACL
+	(*Repair)(nil),           // 8: genswitch.v1.Repair
+	(*KeyRange)(nil),         // 9: genswitch.v1.KeyRange
+	(*Ancestor)(nil),         // 10: genswitch.v1.Ancestor
+	(*Split)(nil),            // 11: genswitch.v1.Split
+	(*Configuration)(nil),    // 12: genswitch.v1.Configuration
 }
 var file_store_proto_depIdxs = []int32{
-	6,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
-	7,  // 1: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	8,  // 2: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	9,  // 3: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	3,  // 4: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	4,  // 5: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	10, // 6: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	7,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	2,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
+	2,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
+	2,  // 3: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
+	8,  // 4: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
+	9,  // 5: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	10, // 6: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	9,  // 7: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	10, // 8: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	11, // 9: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	4,  // 10: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	5,  // 11: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	12, // 12: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -532,7 +698,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ const (
 	ReplicaLeaderless    ReplicaState = "leaderless"
 	ReplicaReconfiguring ReplicaState = "reconfiguring"
 	ReplicaIndexing      ReplicaState = "indexing"
+	ReplicaDiverged      ReplicaState = "diverged"
 	ReplicaLearner       ReplicaState = "learner"
 	ReplicaUnproven      ReplicaState = "unproven"
 	ReplicaMissing       ReplicaState = "missing"
@@ -112,6 +113,8 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		if state.IsHealthy() && group != m.Control {
 			if survey.Nodes[node.ID] == nil {
 				state = ReplicaUnreachable
+			} else if survey.GetReplica(node.ID, group.ID).GetIsDiverged() {
+				state = ReplicaDiverged
 			} else if lacksReadyGeneration(survey.GetReplica(node.ID, group.ID), m.Configuration) {
 				state = ReplicaIndexing
 			}

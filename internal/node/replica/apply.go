@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -12,6 +14,8 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
+
+const recordFormatVersion = 1
 
 // applyResult is the outcome of one record. It is a function of the log alone.
 type applyResult struct {
@@ -41,11 +45,16 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	if err := record.UnmarshalVT(entry.Data); err != nil {
 		return nil, errors.Join(store.ErrCorrupt, err)
 	}
+	if record.FormatVersion > recordFormatVersion {
+		return nil, fmt.Errorf("record format version is %d, expected at most %d", record.FormatVersion, recordFormatVersion)
+	}
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	batch := r.service.store.NewBatch(r.id)
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	r.stored.AppliedIndex, batch.Ancestors, batch.Erasures = entry.Index, r.stored.Ancestors, r.stored.Erasures
+	r.stored.AppliedIndex, batch.Ancestors, batch.IsLegacyRecord = entry.Index, r.stored.Ancestors, record.FormatVersion == 0
+	r.extendDigest(batch, xxh3.HashSeed(entry.Data, entry.Index))
+	defer func() { r.digests.addDigest(r.stored) }()
 
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {
@@ -115,14 +124,12 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 		return err
 	}
 	for _, operation := range record.Operations {
-		if next.clock++; operation.StuckVersion != 0 {
-			// A repair takes two positions.
-			next.clock++
-		}
+		next.clock += store.CountPositions(operation)
 		written, err := batch.ApplyOperation(operation, next.clock)
 		if err != nil {
 			return err
 		}
+		r.extendDigest(batch, uint64(written.Outcome), uint64(written.AclOutcome), uint64(written.Version), written.Timestamp)
 		written.AncestorId = uint32(store.FindAncestor(batch.Ancestors, written.Timestamp))
 		result.writes = append(result.writes, written)
 		r.load.recordRequest(func() keyspace.Key { return keyspace.GetOperationKey(operation) })
@@ -136,7 +143,7 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 			return err
 		}
 	}
-	r.stored.Clock, r.stored.Erasures = uint64(next.clock), batch.Erasures
+	r.stored.Clock = uint64(next.clock)
 	return batch.Commit(r.stored)
 }
 

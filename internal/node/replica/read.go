@@ -77,10 +77,9 @@ func (s *Service) ResolveUser(ctx context.Context, request *pb.ResolveUserReques
 
 // GetErasure implements pb.DataServer.
 func (s *Service) GetErasure(ctx context.Context, request *pb.GetErasureRequest) (*pb.GetErasureResponse, error) {
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.GetErasureResponse, error) {
-		r.applyMutex.RLock()
-		defer r.applyMutex.RUnlock()
-		return &pb.GetErasureResponse{IsErased: store.IsErased(r.stored.Erasures, request.Org)}, current.checkKey(keyspace.GetHomeKey(request.Org))
+	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.GetErasureResponse, error) {
+		org := current.catalog.GetOrg(request.Org)
+		return &pb.GetErasureResponse{IsErased: org != nil && org.IsErased()}, current.checkKey(keyspace.GetHomeKey(request.Org))
 	})
 }
 

@@ -33,6 +33,9 @@ type replica struct {
 	// drops counts the dropped generations that are still being closed and deleted.
 	drops sync.WaitGroup
 	splitState
+	digests digestLog
+	// isDiverged mirrors stored.IsDiverged.
+	isDiverged atomic.Bool
 }
 
 // state is replaced after each record, once the catalog and the generations have been told of it.
@@ -54,6 +57,9 @@ type state struct {
 var lastCatalogNumber atomic.Uint64
 
 func (r *replica) getState() (*state, error) {
+	if r.isDiverged.Load() {
+		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d on this node has diverged from another replica", r.id)
+	}
 	if current := r.state.Load(); current != nil {
 		return current, nil
 	}
@@ -81,6 +87,7 @@ func (r *replica) loadState() error {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
 	r.stored, r.reportedSplitCount = stored, 0
+	r.resetDigests()
 	r.startedSplitCount.Store(int64(len(stored.Splits)))
 	if configuration == nil {
 		return nil

@@ -42,6 +42,8 @@ type Config struct {
 	DialNode func(changelog.NodeID, transport.Traffic) (grpc.ClientConnInterface, error)
 	// GetGroup returns nil while the change log has no such group.
 	GetGroup func(changelog.GroupID) *changelog.Group
+	// PurgeLog removes the applied entries from the files of the change log.
+	PurgeLog func(context.Context) error
 	// OnFatalError reports a failure after which the node must stop. It must not block.
 	OnFatalError func(error)
 	Logger       *slog.Logger
@@ -52,6 +54,7 @@ type Config struct {
 // Service holds the partition replicas of one node and implements pb.DataServer and pb.SegmentsServer.
 type Service struct {
 	pb.UnimplementedDataServer
+	pb.UnimplementedDigestsServer
 	pb.UnimplementedSegmentsServer
 	config     Config
 	store      *store.Store
@@ -78,7 +81,7 @@ func IsCorruption(err error) bool { return store.IsCorruption(err) }
 func Open(config Config) (*Service, error) {
 	documents, err := store.Open(store.Config{
 		FS: config.Pressure.WrapBackground(config.FS, pressure.Store), Directory: config.FS.PathJoin(config.Directory, "store"),
-		Logger: config.Logger, OnCorruption: config.OnFatalError,
+		Logger: config.Logger, OnFatalError: config.OnFatalError, PurgeLog: config.PurgeLog,
 	})
 	if err != nil {
 		return nil, err
@@ -218,7 +221,7 @@ func (s *Service) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.GetStatu
 	}
 	response := &pb.GetStatusResponse{DiskBuildBytes: usage.GetBuildBytes()}
 	for _, r := range s.getReplicas() {
-		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load()}
+		status := &pb.ReplicaStatus{PartitionId: uint32(r.id), RequestCount: r.load.requestCount.Load(), IsDiverged: r.isDiverged.Load()}
 		response.Replicas = append(response.Replicas, status)
 		if current := r.state.Load(); current != nil {
 			size := current.catalog.GetSize()

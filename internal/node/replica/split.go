@@ -155,6 +155,7 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 		return nil, err
 	}
 	child := &replica{service: s, id: id, stored: stored}
+	child.resetDigests()
 	child.applyMutex.Lock()
 	s.addReplica(child)
 	return child, nil

@@ -81,6 +81,7 @@ func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.Ap
 
 func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Record, class changelog.Class) (*applyResult, error) {
 	record.Timestamp = max(record.Timestamp, uint64(max(fault.GetWallTime().UnixNano(), 1)))
+	record.FormatVersion = recordFormatVersion
 	data, err := record.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode log record: %w", err)

@@ -3,7 +3,6 @@
 package catalog
 
 import (
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -31,15 +30,18 @@ func New() *Catalog { return &Catalog{dictionary: new(attribute.Dictionary), org
 // Load builds the catalog of a partition.
 func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) {
 	c, keys := New(), keyspace.DecodeRange(partition.Range)
-	for _, erasure := range partition.Erasures {
+	erasures, err := reader.ListErasures(keys)
+	if err != nil {
+		return nil, err
+	}
+	for _, erasure := range erasures {
 		c.ApplyUpdate(store.Update{ErasedOrg: erasure.Org, Timestamp: keyspace.Timestamp(erasure.Timestamp)})
 	}
 	applyMembership := func(membership store.Membership) {
 		c.ApplyUpdate(store.Update{Membership: membership, Timestamp: keyspace.Timestamp(membership.Timestamp)})
 	}
 	// Members come first: they get the shortest principal IDs, and the membership table stays dense.
-	err := errors.Join(reader.ScanMembershipResets(keys, applyMembership), reader.ScanMemberships(keys, applyMembership))
-	if err != nil {
+	if err := reader.ScanMemberships(keys, applyMembership); err != nil {
 		return nil, err
 	}
 	return c, reader.ScanDocuments(keys, func(document store.Document) error {

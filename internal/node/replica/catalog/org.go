@@ -33,6 +33,7 @@ type Org struct {
 	// of its groups as the payload.
 	memberships   table[halves]
 	size          Size
+	isErased      bool
 	revision      keyspace.Timestamp
 	textRevision  keyspace.Timestamp
 	aclRevision   keyspace.Timestamp
@@ -44,6 +45,13 @@ type Org struct {
 
 func newOrg(name string, dictionary *attribute.Dictionary) *Org {
 	return &Org{Name: name, Hash: keyspace.HashName(name), dictionary: dictionary}
+}
+
+// IsErased reports whether the partition has erased the organization.
+func (o *Org) IsErased() bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.isErased
 }
 
 // GetView returns the current state.
@@ -193,6 +201,7 @@ func (o *Org) eraseRegisters(timestamp keyspace.Timestamp) Size {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	added := o.removeDocumentsLocked(0, timestamp)
+	o.isErased = true
 	o.extendMembershipsLocked(everyone)
 	o.memberships.setSlot(uint32(everyone), newHalves(uint64(timestamp)), nil)
 	return added

@@ -81,6 +81,9 @@ func (o *Org) removeDocuments(firstHash uint64, timestamp keyspace.Timestamp) Si
 }
 
 func (o *Org) removeDocumentsLocked(firstHash uint64, timestamp keyspace.Timestamp) (added Size) {
+	if firstHash == 0 {
+		return o.clearLocked(timestamp)
+	}
 	for ordinal, entry := range o.getViewLocked().GetEntries() {
 		if entry.DocumentHash >= firstHash {
 			o.documents.setSlot(uint32(ordinal), identity{}, nil)
@@ -89,12 +92,24 @@ func (o *Org) removeDocumentsLocked(firstHash uint64, timestamp keyspace.Timesta
 			o.recordTextChangeLocked(ordinal, timestamp)
 		}
 	}
-	if o.grants = nil; firstHash == 0 {
-		o.documents, o.memberships, o.freeOrdinals = table[identity]{}, table[halves]{}, nil
-	}
+	o.grants = nil
 	o.size.Add(added)
 	o.rebuildOrdinalsLocked()
 	o.view, o.revision = nil, timestamp
+	return added
+}
+
+// clearLocked removes all registers without visiting any.
+func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
+	if o.size.DocumentCount > 0 {
+		o.recordTextChangeLocked(0, timestamp)
+		for _, subscription := range o.subscriptions {
+			subscription.pending.AddRange(0, uint64(o.documents.length))
+		}
+	}
+	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
+	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, table[halves]{}, nil, hashIndex{}
+	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp
 	return added
 }
 

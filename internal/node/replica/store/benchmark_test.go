@@ -73,7 +73,7 @@ func openBenchmark(b *testing.B, source corpus.Source) *storeBenchmark {
 		})
 	}
 	var err error
-	s.Store, err = store.Open(store.Config{FS: vfs.Default, Directory: s.directory, Logger: slog.New(slog.DiscardHandler), OnCorruption: func(err error) { b.Error(err) }})
+	s.Store, err = store.Open(store.Config{FS: vfs.Default, Directory: s.directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { b.Error(err) }})
 	storetest.Check(b, errors.Join(err, generators.Wait()))
 	b.Cleanup(func() { storetest.Check(b, s.Close()) })
 	return s

@@ -23,6 +23,7 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		return response, nil
 	}
 	response.ScannedTimestamp = min(state.Clock, request.LastTimestamp)
+	erasedOrgs := map[string]bool{}
 	var scannedCount, replyBytes int
 	err = s.scanPositions(s.partition, state, keyspace.Timestamp(request.FirstTimestamp), func(key, registerKey []byte) error {
 		timestamp := binary.BigEndian.Uint64(key[len(key)-8:])
@@ -33,7 +34,18 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		if err := decodeRegisterKey(registerKey, &org); err != nil {
 			return err
 		}
-		if request.Org == "" || request.Org == string(org) {
+		isSelected := request.Org == "" || request.Org == string(org)
+		if isSelected && registerKey[0] != tableErasures {
+			isErased, found := erasedOrgs[string(org)]
+			if !found {
+				if isErased, err = s.hasErasure(string(org), keyspace.DecodeRange(state.Range)); err != nil {
+					return err
+				}
+				erasedOrgs[string(org)] = isErased
+			}
+			isSelected = !isErased
+		}
+		if isSelected {
 			operation, err := s.buildChange(registerKey, timestamp)
 			if err != nil {
 				return err
@@ -47,7 +59,6 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 		}
 		return nil
 	})
-	mergeErasures(response, state, request)
 	return response, err
 }
 
@@ -57,6 +68,10 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation
 		return r.buildReset(registerKey)
 	}
 	var org, id, principal []byte
+	if registerKey[0] == tableErasures {
+		err := decodeRegisterKey(registerKey, &org)
+		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: string(org), Version: 1}, err
+	}
 	if registerKey[0] == tableMemberships {
 		if err := decodeRegisterKey(registerKey, &org, &id, &principal); err != nil {
 			return nil, err
@@ -64,7 +79,7 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation
 		membership, err := r.getMembership(string(org), string(id), string(principal))
 		operation := &pb.Operation{
 			Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: membership.Org, Id: membership.Group,
-			Principal: membership.Principal, Version: membership.Version,
+			Principal: membership.Principal, Version: membership.Version, Repair: membership.History.GetRepair(),
 		}
 		if membership.Removed {
 			operation.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
@@ -74,16 +89,22 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation
 	if err := decodeRegisterKey(registerKey, &org, &id); err != nil {
 		return nil, err
 	}
-	document, err := r.GetDocument(string(org), string(id))
+	document, err := r.readDocument(string(org), string(id))
 	switch {
 	case err != nil:
 		return nil, err
 	case document.ContentTimestamp == timestamp && document.IsLive():
 		return r.buildPutChange(document)
 	case document.ContentTimestamp == timestamp:
-		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: document.Org, Id: document.ID, Version: document.Version}, nil
+		return &pb.Operation{
+			Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: document.Org, Id: document.ID,
+			Version: document.Version, Repair: document.ContentHistory.GetRepair(),
+		}, nil
 	case document.AclTimestamp == timestamp:
-		return &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: document.Org, Id: document.ID, Acl: document.Acl}, nil
+		return &pb.Operation{
+			Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: document.Org, Id: document.ID,
+			Acl: document.Acl, Repair: document.AclHistory.GetRepair(),
+		}, nil
 	default:
 		return nil, fmt.Errorf("%w: no register of document %q has timestamp %d", ErrCorrupt, document.ID, timestamp)
 	}

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -48,6 +49,11 @@ func (u fileUsage) getLiveRatio() float64 {
 // CollectTexts reclaims the space of swept texts, given the current time. The store calls it in the
 // background. It reports whether another call would reclaim more.
 func (s *Store) CollectTexts(ctx context.Context, now time.Time) (hasMore bool, err error) {
+	return s.collectTexts(ctx, now, 0)
+}
+
+// collectTexts treats the files up to lastExpired as older than maxGarbageAge.
+func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired textfile.Number) (hasMore bool, err error) {
 	s.collectMutex.Lock()
 	defer s.collectMutex.Unlock()
 	usages, err := s.measureFiles(ctx)
@@ -58,7 +64,12 @@ func (s *Store) CollectTexts(ctx context.Context, now time.Time) (hasMore bool, 
 	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil {
 		spareBytes = int64(usage.AvailableBytes / 2)
 	}
-	selected, hasMore := selectFiles(usages, s.config.TextFileBytes, spareBytes, now)
+	selected, hasMore := selectFiles(usages, s.config.TextFileBytes, spareBytes, func(file textfile.FileInfo) bool {
+		return file.Number <= lastExpired || now.Sub(file.CreatedAt) > maxGarbageAge
+	})
+	if len(selected) == 0 && hasMore && lastExpired != 0 {
+		return false, fmt.Errorf("rewrite a text file within %d spare bytes: %w", spareBytes, syscall.ENOSPC)
+	}
 	if len(selected) == 0 {
 		return false, s.texts.DeleteRetiredFiles()
 	}
@@ -127,7 +138,9 @@ func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error
 }
 
 // selectFiles picks the files to collect, whose live bytes do not exceed spareBytes.
-func selectFiles(usages []fileUsage, fileBytes, spareBytes int64, now time.Time) (selected map[textfile.Number]bool, hasMore bool) {
+func selectFiles(
+	usages []fileUsage, fileBytes, spareBytes int64, isExpired func(textfile.FileInfo) bool,
+) (selected map[textfile.Number]bool, hasMore bool) {
 	slices.SortFunc(usages, func(a, b fileUsage) int {
 		return cmp.Or(cmp.Compare(a.getLiveRatio(), b.getLiveRatio()), cmp.Compare(a.Number, b.Number))
 	})
@@ -144,7 +157,7 @@ func selectFiles(usages []fileUsage, fileBytes, spareBytes int64, now time.Time)
 	selected = map[textfile.Number]bool{}
 	for _, usage := range usages {
 		isDue := usage.liveBytes == 0 || garbageBytes > liveBytes/garbageDivisor ||
-			usage.liveBytes < usage.RecordBytes && now.Sub(usage.CreatedAt) > maxGarbageAge ||
+			usage.liveBytes < usage.RecordBytes && isExpired(usage.FileInfo) ||
 			usage.RecordBytes < fileBytes/smallFileDivisor && smallFileCount > maxSmallFileCount
 		if !isDue {
 			continue

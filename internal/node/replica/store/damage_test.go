@@ -27,7 +27,7 @@ const (
 )
 
 func openOnDisk(directory string, onCorruption func(error)) (*store.Store, error) {
-	return store.Open(store.Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnCorruption: onCorruption})
+	return store.Open(store.Config{FS: vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: onCorruption})
 }
 
 // createFlushedStore returns the directory of a closed store in which each entry adds one document.

@@ -1,113 +1,171 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"slices"
-	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// Erasures are a part of the partition's state and not of its key range, since an organization's
-// erasure must hold in both halves of any later split.
+// Applying an erasure writes one row. From then on every read omits the organization's registers, and each
+// node deletes them by itself, in the background.
 
-func findErasure(erasures []*pb.Erasure, org string) (index int, found bool) {
-	return slices.BinarySearchFunc(erasures, org, func(erasure *pb.Erasure, org string) int { return strings.Compare(erasure.Org, org) })
+// erasureSet mirrors the erasure table.
+type erasureSet struct {
+	mutex sync.RWMutex
+	byOrg map[string][]*pb.Erasure
 }
 
-// IsErased reports whether a partition's erasures include org.
-func IsErased(erasures []*pb.Erasure, org string) bool {
-	_, found := findErasure(erasures, org)
-	return found
-}
-
-// selectErasures returns the erasures of the organizations that overlap keys.
-func selectErasures(erasures []*pb.Erasure, keys keyspace.Range) []*pb.Erasure {
-	return slices.DeleteFunc(slices.Clone(erasures), func(erasure *pb.Erasure) bool { return !keys.Overlaps(keyspace.GetOrgRange(erasure.Org)) })
-}
-
-// eraseOrg deletes the organization's registers in operation.Range. Its texts become garbage.
-func (b *Batch) eraseOrg(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	index, found := findErasure(b.Erasures, operation.Org)
-	if found {
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_DUPLICATE, Version: operation.Version, Timestamp: b.Erasures[index].Timestamp}, nil
+// findErasure returns nil unless org is erased at key.
+func (s *erasureSet) findErasure(org string, key keyspace.Key) *pb.Erasure {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for _, erasure := range s.byOrg[org] {
+		if keyspace.DecodeRange(erasure.Range).Contains(key) {
+			return erasure
+		}
 	}
-	b.Erasures = slices.Insert(slices.Clone(b.Erasures), index, &pb.Erasure{Org: operation.Org, Timestamp: uint64(timestamp)})
-	b.Updates = append(b.Updates, Update{ErasedOrg: operation.Org, Timestamp: timestamp})
-	var positions []uint64
-	for _, table := range []byte{tableDocuments, tableMemberships, tableResets} {
-		// The iterator does not see the batch's later writes.
-		err := b.scanSpan(getRangeSpan(table, keyspace.DecodeRange(operation.Range)), func(key, value []byte) (err error) {
-			// Another organization may have the same hash.
-			var org []byte
-			if err := decodeRegisterKey(key, &org); err != nil || string(org) != operation.Org {
-				return err
-			}
-			positions, err = b.eraseRegister(positions, key, value)
+	return nil
+}
+
+// addErasures replaces those that start at the same key.
+func (s *erasureSet) addErasures(erasures []*pb.Erasure) {
+	for _, added := range erasures {
+		s.mutex.Lock()
+		hasSameStart := func(other *pb.Erasure) bool { return getFirstKey(other) == getFirstKey(added) }
+		s.byOrg[added.Org] = append(slices.DeleteFunc(s.byOrg[added.Org], hasSameStart), added)
+		s.mutex.Unlock()
+	}
+}
+
+func (s *erasureSet) removeRange(keys keyspace.Range) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for org, erasures := range s.byOrg {
+		s.byOrg[org] = slices.DeleteFunc(erasures, func(erasure *pb.Erasure) bool { return keys.Contains(getFirstKey(erasure)) })
+		if len(s.byOrg[org]) == 0 {
+			delete(s.byOrg, org)
+		}
+	}
+}
+
+func getFirstKey(erasure *pb.Erasure) keyspace.Key {
+	return keyspace.DecodeKey(erasure.Range.GetFirst())
+}
+
+func encodeErasureKey(table byte, erasure *pb.Erasure) []byte {
+	return encodeRegisterKey(table, getFirstKey(erasure), erasure.Org)
+}
+
+// IsErased reports whether the partition that holds key has erased org.
+func (s *Store) IsErased(org string, key keyspace.Key) bool {
+	return s.erasures.findErasure(org, key) != nil
+}
+
+// ListErasures returns the erasures that overlap keys.
+func (r Reader) ListErasures(keys keyspace.Range) (erasures []*pb.Erasure, err error) {
+	scanned := keyspace.Range{First: keyspace.Key{OrgHash: keys.First.OrgHash}, Last: keys.Last}
+	err = r.scanSpan(getRangeSpan(tableErasures, scanned), func(_, value []byte) error {
+		erasure := &pb.Erasure{}
+		err := decodeMessage(value, erasure)
+		if keyspace.DecodeRange(erasure.Range).Overlaps(keys) {
+			erasures = append(erasures, erasure)
+		}
+		return err
+	})
+	return erasures, err
+}
+
+// hasErasure reports whether the partition whose range is keys has erased org.
+func (r Reader) hasErasure(org string, keys keyspace.Range) (bool, error) {
+	first := keyspace.GetHomeKey(org)
+	first.DocumentHash, _ = keys.GetDocumentHashes(first.OrgHash)
+	return r.readValue(encodeRegisterKey(tableErasures, first, org), func([]byte) error { return nil })
+}
+
+func (s *Store) loadErasures() error {
+	erasures, err := s.ListErasures(keyspace.FullRange)
+	s.erasures.addErasures(erasures)
+	return err
+}
+
+// scanRegisters is scanSpan for the registers of keys in table that are not erased.
+func (r Reader) scanRegisters(table byte, keys keyspace.Range, visit func(key, value []byte) error) error {
+	listed, err := r.ListErasures(keys)
+	if err != nil {
+		return err
+	}
+	return r.scanSpan(getRangeSpan(table, keys), func(key, value []byte) error {
+		var org []byte
+		if err := decodeRegisterKey(key, &org); err != nil {
 			return err
-		})
-		if err != nil {
-			return nil, err
 		}
-	}
-	// Insertion in key order is cheaper for the batch and the memtable.
-	slices.Sort(positions)
-	for _, position := range slices.Compact(positions) {
-		if err := b.deletePosition(position); err != nil {
-			return nil, err
+		hash := decodeKeyPrefix(key)
+		for len(listed) > 0 && getFirstKey(listed[0]).OrgHash < hash.OrgHash {
+			listed = listed[1:]
 		}
-	}
-	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: operation.Version, Timestamp: uint64(timestamp)}, nil
+		for i := 0; i < len(listed) && getFirstKey(listed[i]).OrgHash == hash.OrgHash; i++ {
+			if listed[i].Org == string(org) && keyspace.DecodeRange(listed[i].Range).Contains(hash) {
+				return nil
+			}
+		}
+		return visit(key, value)
+	})
 }
 
-// eraseRegister deletes a register and appends the timestamps of its positions.
-func (b *Batch) eraseRegister(positions []uint64, key, value []byte) ([]uint64, error) {
-	var err error
-	switch key[0] {
-	case tableMemberships:
-		stored := &pb.StoredMembership{}
-		err = decodeMessage(value, stored)
-		positions = append(positions, stored.Timestamp)
-	case tableResets:
-		stored := &pb.StoredReset{}
-		err = decodeMessage(value, stored)
-		positions = append(positions, stored.Timestamp)
-	default:
-		document := Document{Key: decodeKeyPrefix(key), StoredDocument: &pb.StoredDocument{}}
-		if err = decodeMessage(value, document.StoredDocument); document.IsLive() {
-			err = errors.Join(err, b.discardText(document.GetTextKey(), document.TextBytes))
-		}
-		positions = append(positions, document.ContentTimestamp, document.AclTimestamp)
-	}
-	return positions, errors.Join(err, b.batch.Delete(key, nil))
+// writeErasure stores erasure and schedules its purge.
+func writeErasure(batch *pebble.Batch, erasure *pb.Erasure) error {
+	return errors.Join(setMessage(batch, encodeErasureKey(tableErasures, erasure), erasure),
+		setMessage(batch, encodeErasureKey(tablePurges, erasure), erasure))
 }
 
-// listErasureChanges returns the erasures of request's interval and organization. The
-// home partition is erased last, and only its erasure is a change, so that the feed has exactly one.
-func listErasureChanges(state *pb.StoredPartition, request *pb.ReadChangesRequest) (changes []*pb.Change) {
-	for _, erasure := range state.Erasures {
-		if request.FirstTimestamp <= erasure.Timestamp && erasure.Timestamp <= request.LastTimestamp && (request.Org == "" || request.Org == erasure.Org) &&
-			keyspace.DecodeRange(state.Range).Contains(keyspace.GetHomeKey(erasure.Org)) {
-			changes = append(changes, &pb.Change{
-				Timestamp: erasure.Timestamp, AncestorId: uint32(FindAncestor(state.Ancestors, erasure.Timestamp)),
-				Operation: &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: erasure.Org, Version: 1},
-			})
-		}
+// addErasure gives only the home partition's erasure a position. It is applied last, so the feed has exactly one.
+func (b *Batch) addErasure(org string, keys *pb.KeyRange, timestamp keyspace.Timestamp) error {
+	erasure := &pb.Erasure{
+		Org: org, Timestamp: uint64(timestamp), Range: keys,
+		Writers: append(slices.Clone(b.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: uint64(timestamp)}),
 	}
-	return changes
+	b.erasures = append(b.erasures, erasure)
+	err := writeErasure(b.batch, erasure)
+	if getFirstKey(erasure) == keyspace.GetHomeKey(org) {
+		err = errors.Join(err, b.setPosition(timestamp, encodeErasureKey(tableErasures, erasure)))
+	}
+	return err
 }
 
-// mergeErasures adds the erasures up to response.ScannedTimestamp, which it lowers if they exceed the limit.
-func mergeErasures(response *pb.ReadChangesResponse, state *pb.StoredPartition, request *pb.ReadChangesRequest) {
-	erasures := slices.DeleteFunc(listErasureChanges(state, request), func(change *pb.Change) bool { return change.Timestamp > response.ScannedTimestamp })
-	if len(erasures) == 0 {
-		return
+// findErasure also sees the batch's own erasures.
+func (b *Batch) findErasure(operation *pb.Operation) *pb.Erasure {
+	for _, erasure := range b.erasures {
+		if erasure.Org == operation.Org {
+			return erasure
+		}
 	}
-	response.Changes = append(response.Changes, erasures...)
-	slices.SortFunc(response.Changes, func(left, right *pb.Change) int { return cmp.Compare(left.Timestamp, right.Timestamp) })
-	if limit := int(request.Limit); len(response.Changes) > limit {
-		response.Changes, response.ScannedTimestamp = response.Changes[:limit], response.Changes[limit-1].Timestamp
+	return b.store.erasures.findErasure(operation.Org, keyspace.GetOperationKey(operation))
+}
+
+func (b *Batch) eraseOrg(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	if erasure := b.findErasure(operation); erasure != nil {
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_DUPLICATE, Version: operation.Version, Timestamp: erasure.Timestamp}, nil
 	}
+	b.Updates = append(b.Updates, Update{ErasedOrg: operation.Org, Timestamp: timestamp})
+	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: operation.Version, Timestamp: uint64(timestamp)},
+		b.addErasure(operation.Org, operation.Range, timestamp)
+}
+
+// splitErasures divides the erasures that have keys both before and from first.
+func (b *Batch) splitErasures(first keyspace.Key) error {
+	erasures, err := b.ListErasures(keyspace.Range{First: first, Last: first})
+	for _, before := range erasures {
+		if getFirstKey(before) != first {
+			after := before.CloneVT()
+			before.Range.Last, after.Range.First = first.GetPrevious().Encode(), first.Encode()
+			b.erasures = append(b.erasures, after, before)
+			err = errors.Join(err, writeErasure(b.batch, before), writeErasure(b.batch, after))
+		}
+	}
+	return err
 }

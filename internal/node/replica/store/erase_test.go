@@ -50,11 +50,16 @@ func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
 	expected := slices.DeleteFunc(readPartitionChanges(t, writer.Store, storetest.Partition), func(change *pb.Change) bool { return change.Operation.Org == "org0" })
 	result, _ := writer.ApplyOperation(newErasure("org0"))
 	expected = append(expected, &pb.Change{Timestamp: result.Timestamp, Operation: &pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: "org0", Version: 1}})
+	if actual := readPartitionChanges(t, writer.Store, storetest.Partition); !slices.EqualFunc(actual, expected, (*pb.Change).EqualVT) {
+		t.Errorf("before the purge, the partition has %d changes, which differ from the expected %d", len(actual), len(expected))
+	}
+	storetest.Check(t, writer.PurgeErasures(t.Context()))
 	storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Second)))
 
 	stream, restored := writeSnapshot(t, writer), storetest.OpenWriter(t, vfs.NewMem())
-	if count := bytes.Count(stream.Bytes(), []byte("org0")); count != 1 {
-		t.Errorf("the snapshot names the erased organization %d times, expected 1", count)
+	// The erasure's key, its value and its position.
+	if count := bytes.Count(stream.Bytes(), []byte("org0")); count != 3 {
+		t.Errorf("the snapshot names the erased organization %d times, expected 3", count)
 	}
 	storetest.Check(t, restored.RestorePartition(storetest.Partition, 1, stream))
 	if actual := readPartitionChanges(t, restored.Store, storetest.Partition); !slices.EqualFunc(actual, expected, (*pb.Change).EqualVT) {
@@ -78,18 +83,6 @@ func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
 func TestFeedReproducesRepairs(t *testing.T) {
 	random := rand.New(rand.NewPCG(2, 1))
 	source, copied := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem())
-	listState := func(writer *storetest.Writer) (state []string) {
-		for _, change := range readPartitionChanges(t, writer.Store, storetest.Partition) {
-			operation := change.Operation
-			if operation.Acl != nil {
-				state = append(state, fmt.Sprint(operation.Org, operation.Id, operation.Acl))
-			}
-			if operation.Acl = nil; operation.Kind != pb.OperationKind_OPERATION_KIND_SET_ACL {
-				state = append(state, operation.String())
-			}
-		}
-		return slices.Compact(slices.Sorted(slices.Values(state)))
-	}
 	var replayedTimestamp uint64
 	for step := range 4000 {
 		operation := storetest.DrawOperation(random, 4, 5)
@@ -106,13 +99,14 @@ func TestFeedReproducesRepairs(t *testing.T) {
 		}
 		for _, change := range readPartitionChanges(t, source.Store, storetest.Partition) {
 			if change.Timestamp > replayedTimestamp {
+				change.Operation.FeedTimestamp = change.Timestamp
 				if result, _ := copied.ApplyOperation(change.Operation); result.Outcome == pb.Outcome_OUTCOME_VERSION_CONFLICT {
 					t.Fatalf("step=%d: %v conflicts in the copy", step, change.Operation)
 				}
 				replayedTimestamp = change.Timestamp
 			}
 		}
-		if actual, expected := listState(copied), listState(source); !slices.Equal(actual, expected) {
+		if actual, expected := listValues(t, copied), listValues(t, source); !slices.Equal(actual, expected) {
 			t.Fatalf("step=%d: the copy has %q, expected %q", step, actual, expected)
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
-const fullDiskRetryInterval = 100 * time.Millisecond
+const writeRetryInterval = 100 * time.Millisecond
 
 // pebbleFilesystem is the filesystem as Pebble sees it. Pebble flushes when it likes, and a flush
 // takes effect through a write to the manifest. Syncing the texts before each such write means that
@@ -29,7 +29,7 @@ func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (v
 	for {
 		file, err := f.FS.Create(name, category)
 		switch isTable := strings.HasSuffix(name, ".sst"); {
-		case errors.Is(delayIfDiskIsFull(err), syscall.ENOSPC) && !isTable:
+		case isDiskFull(delayError(err)) && !isTable:
 			continue
 		case err != nil:
 			return nil, err
@@ -55,10 +55,14 @@ func removeOptionsFiles(filesystem vfs.FS, directory string) error {
 	return err
 }
 
-// delayIfDiskIsFull returns err. Pebble repeats a failed flush or compaction without a pause.
-func delayIfDiskIsFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
-		time.Sleep(fullDiskRetryInterval)
+func isDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// delayError returns err. Pebble repeats a failed flush or compaction without a pause.
+func delayError(err error) error {
+	if err != nil {
+		time.Sleep(writeRetryInterval)
 	}
 	return err
 }
@@ -67,7 +71,34 @@ type tableFile struct{ vfs.File }
 
 func (f tableFile) Write(data []byte) (int, error) {
 	count, err := f.File.Write(data)
-	return count, delayIfDiskIsFull(err)
+	return count, delayError(err)
+}
+
+func (f tableFile) SyncData() error { return delayError(f.File.SyncData()) }
+
+func (f tableFile) SyncTo(length int64) (isComplete bool, err error) {
+	isComplete, err = f.File.SyncTo(length)
+	return isComplete, delayError(err)
+}
+
+func (f pebbleFilesystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := f.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return readOnlyFile{file}, nil
+}
+
+type readOnlyFile struct{ vfs.File }
+
+func (f readOnlyFile) Read(data []byte) (int, error) {
+	count, err := f.File.Read(data)
+	return count, textfile.ClassifyReadError(err)
+}
+
+func (f readOnlyFile) ReadAt(data []byte, offset int64) (int, error) {
+	count, err := f.File.ReadAt(data, offset)
+	return count, textfile.ClassifyReadError(err)
 }
 
 type metadataFile struct{ vfs.File }
@@ -76,7 +107,7 @@ type metadataFile struct{ vfs.File }
 func (f metadataFile) Write(data []byte) (written int, err error) {
 	for {
 		count, err := f.File.Write(data[written:])
-		if written += count; !errors.Is(delayIfDiskIsFull(err), syscall.ENOSPC) {
+		if written += count; !isDiskFull(delayError(err)) {
 			return written, err
 		}
 	}

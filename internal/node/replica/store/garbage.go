@@ -65,6 +65,15 @@ func (q *garbageQueue) takeItems(cutoff time.Time) []garbageItem {
 	return taken
 }
 
+// isSweptUntil reports whether all texts that were superseded before cutoff have been deleted.
+func (q *garbageQueue) isSweptUntil(cutoff time.Time) bool {
+	q.sweepMutex.Lock()
+	defer q.sweepMutex.Unlock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.items) == 0 || q.items[0].supersededAt.After(cutoff)
+}
+
 func (s *Store) loadGarbage() error {
 	return s.scanSpan(getRangeSpan(tableGarbage, keyspace.FullRange), func(key, _ []byte) error { return s.garbage.addEncodedKey(key) })
 }

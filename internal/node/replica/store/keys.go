@@ -14,6 +14,7 @@ import (
 const (
 	tableConfiguration = 'c'
 	tableDocuments     = 'd'
+	tableErasures      = 'e'
 	tableGarbage       = 'g'
 	tableMemberships   = 'm'
 	tablePositions     = 'p'
@@ -21,7 +22,9 @@ const (
 	tablePartitions    = 's'
 	tableTexts         = 't'
 	tableFormat        = 'v'
+	tablePurges        = 'x'
 	tableSyncCount     = 'y'
+	tableScrub         = 'z'
 )
 
 // keyPrefixBytes is the length of a table byte and a keyspace.Key.
@@ -104,7 +107,7 @@ func getRangeSpan(table byte, keys keyspace.Range) pebble.KeyRange {
 // getDataSpans returns, in key order, all of a partition except its state, configuration and positions.
 func getDataSpans(keys keyspace.Range) []pebble.KeyRange {
 	return []pebble.KeyRange{
-		getRangeSpan(tableDocuments, keys), getRangeSpan(tableGarbage, keys), getRangeSpan(tableMemberships, keys),
-		getRangeSpan(tableResets, keys), getRangeSpan(tableTexts, keys),
+		getRangeSpan(tableDocuments, keys), getRangeSpan(tableErasures, keys), getRangeSpan(tableGarbage, keys),
+		getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys), getRangeSpan(tableTexts, keys),
 	}
 }

@@ -51,27 +51,26 @@ func (s *Store) runWriteback(ctx context.Context) {
 		case <-time.After(interval):
 		}
 		unsyncedBytes, err := s.texts.StartWriteback()
+		if err != nil {
+			s.failure.report(err)
+			return
+		}
 		if interval = min(2*interval, idleWritebackInterval); unsyncedBytes > 0 {
 			interval = writebackInterval
 		}
-		if err == nil && unsyncedBytes > maxUnsyncedBytes && s.isFlushRequested.CompareAndSwap(false, true) {
+		if unsyncedBytes > maxUnsyncedBytes && s.isFlushRequested.CompareAndSwap(false, true) {
 			s.background.Go(func() {
 				defer s.isFlushRequested.Store(false)
 				s.logBackgroundError(ctx, s.syncUnlessCanceled(ctx))
 			})
 		}
-		s.logBackgroundError(ctx, err)
 	}
 }
 
 func (s *Store) runCollector(ctx context.Context) {
 	deadline := time.Now().Add(firstCollectionDelay)
 	repeatUntilCanceled(ctx, collectorInterval, func(now time.Time) {
-		var storedBytes int64
-		for _, file := range s.texts.ListFiles() {
-			storedBytes += file.RecordBytes
-		}
-		if now.Before(deadline) && s.sweptBytes.Load() < max(storedBytes/sweptDivisor, s.config.TextFileBytes) {
+		if now.Before(deadline) && s.sweptBytes.Load() < max(s.getTextFileBytes()/sweptDivisor, s.config.TextFileBytes) {
 			// A snapshot may have pinned them until now.
 			s.logBackgroundError(ctx, s.texts.DeleteRetiredFiles())
 			return
@@ -89,17 +88,27 @@ func (s *Store) runCollector(ctx context.Context) {
 	})
 }
 
+func (s *Store) getTextFileBytes() (byteCount int64) {
+	for _, file := range s.texts.ListFiles() {
+		byteCount += file.RecordBytes
+	}
+	return byteCount
+}
+
 // requestCollection starts a collection soon, after an unknown amount of text has been deleted.
 func (s *Store) requestCollection() { s.sweptBytes.Store(math.MaxInt64 / 2) }
 
 func (s *Store) logBackgroundError(ctx context.Context, err error) {
 	if err != nil && ctx.Err() == nil {
-		s.config.Logger.Warn("maintenance of the text files failed", "error", err)
+		s.config.Logger.Warn("maintenance of the store failed", "error", err)
 	}
 }
 
 // syncUnlessCanceled is like Sync, which does not return while the disk is full.
 func (s *Store) syncUnlessCanceled(ctx context.Context) error {
+	if s.failure.Err() != nil {
+		return context.Cause(s.failure)
+	}
 	flushed, err := s.db.AsyncFlush()
 	if err != nil {
 		return err
@@ -107,6 +116,8 @@ func (s *Store) syncUnlessCanceled(ctx context.Context) error {
 	select {
 	case <-flushed:
 		return nil
+	case <-s.failure.Done():
+		return context.Cause(s.failure)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

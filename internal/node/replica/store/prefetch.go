@@ -59,5 +59,5 @@ func (b *Batch) takeDocument(org, id string) (Document, error) {
 			return document, nil
 		}
 	}
-	return b.GetDocument(org, id)
+	return b.readDocument(org, id)
 }

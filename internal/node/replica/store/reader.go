@@ -103,8 +103,16 @@ func (r Reader) GetPartition(partition keyspace.PartitionID) (*pb.StoredPartitio
 	return state, configuration, err
 }
 
-// GetDocument returns a document's registers, which are zero if it was never written.
-func (r Reader) GetDocument(org, id string) (Document, error) {
+// GetDocument returns a document's registers, which are zero if it was never written or is erased.
+func (s *Store) GetDocument(org, id string) (Document, error) {
+	document, err := s.readDocument(org, id)
+	if s.IsErased(org, document.Key) {
+		document.Reset()
+	}
+	return document, err
+}
+
+func (r Reader) readDocument(org, id string) (Document, error) {
 	document := Document{keyspace.GetDocumentKey(org, id), org, id, &pb.StoredDocument{}}
 	_, err := r.readMessage(document.encodeKey(), document.StoredDocument)
 	return document, err
@@ -124,15 +132,19 @@ func (m Membership) encodeKey() []byte {
 
 // BuildPut returns the put that reproduces a live document and its current ACL.
 func (r Reader) BuildPut(document Document) (*pb.Operation, error) {
-	content := &pb.Content{TextBytes: document.TextBytes, TextDigest: document.TextDigest, Attributes: document.Attributes}
-	err := r.ReadText(document.GetTextKey(), func(_, text []byte) error {
-		content.Text = bytes.Clone(text)
+	put := document.describePut()
+	return put, r.ReadText(document.GetTextKey(), func(_, text []byte) error {
+		put.Content.Text = bytes.Clone(text)
 		return nil
 	})
+}
+
+// describePut is BuildPut without the text.
+func (d Document) describePut() *pb.Operation {
 	return &pb.Operation{
-		Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: document.Org, Id: document.ID,
-		Version: document.Version, Content: content, Acl: document.Acl,
-	}, err
+		Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: d.Org, Id: d.ID, Version: d.Version, Acl: d.Acl,
+		Content: &pb.Content{TextBytes: d.TextBytes, TextDigest: d.TextDigest, Attributes: d.Attributes},
+	}
 }
 
 // ScanDocuments visits every document of keys in key order, tombstones included. visit must not
@@ -155,14 +167,20 @@ func (d inPlaceDocument) UnmarshalVT(value []byte) error { return d.UnmarshalVTU
 func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Document) error) error {
 	var orgName string
 	stored, acl := &pb.StoredDocument{}, &pb.ACL{}
+	var histories [2]pb.RegisterHistory
 	var output message = stored
 	if isInPlace {
 		output = inPlaceDocument{stored}
 	}
-	return r.scanSpan(getRangeSpan(tableDocuments, keys), func(key, value []byte) error {
+	return r.scanRegisters(tableDocuments, keys, func(key, value []byte) error {
 		var org, id []byte
 		*acl = pb.ACL{Allow: acl.Allow[:0], Deny: acl.Deny[:0]}
-		*stored = pb.StoredDocument{TextDigest: stored.TextDigest[:0], Attributes: stored.Attributes[:0], Acl: acl}
+		for i := range histories {
+			histories[i] = pb.RegisterHistory{PastWrites: histories[i].PastWrites[:0]}
+		}
+		*stored = pb.StoredDocument{
+			TextDigest: stored.TextDigest[:0], Attributes: stored.Attributes[:0], Acl: acl, ContentHistory: &histories[0], AclHistory: &histories[1],
+		}
 		if err := errors.Join(decodeRegisterKey(key, &org, &id), decodeMessage(value, output)); err != nil {
 			return err
 		}
@@ -179,7 +197,7 @@ func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Do
 
 // ScanMemberships visits every membership register of keys, removed ones included.
 func (r Reader) ScanMemberships(keys keyspace.Range, visit func(Membership)) error {
-	return r.scanSpan(getRangeSpan(tableMemberships, keys), func(key, value []byte) error {
+	return r.scanRegisters(tableMemberships, keys, func(key, value []byte) error {
 		var org, group, principal []byte
 		stored := &pb.StoredMembership{}
 		if err := errors.Join(decodeRegisterKey(key, &org, &group, &principal), decodeMessage(value, stored)); err != nil {

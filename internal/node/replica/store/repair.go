@@ -2,164 +2,250 @@ package store
 
 import (
 	"errors"
-	"fmt"
+	"math"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// A repair replaces a register's value by one with a lower version. A copy that follows the feed
-// would refuse that value, so the repair also raises the register's reset count, which is a change of
-// its own just before the write. Applying a higher reset count returns a register to its unwritten state.
+// A repair replaces a register's value by one with a lower version, and raises its repair count. Every change
+// in the feed carries that count, and replayed changes are ordered by count and then by version, so they
+// commute. The new count is also a change of its own, a reset, for readers of the feed that only compare versions.
 
-func getResetKind(write pb.OperationKind) pb.OperationKind {
-	switch write {
-	case pb.OperationKind_OPERATION_KIND_SET_ACL:
-		return pb.OperationKind_OPERATION_KIND_RESET_ACL
-	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER:
-		return pb.OperationKind_OPERATION_KIND_RESET_MEMBER
+const (
+	resetContent = pb.OperationKind_OPERATION_KIND_RESET_CONTENT
+	resetACL     = pb.OperationKind_OPERATION_KIND_RESET_ACL
+	resetMember  = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
+)
+
+// getResetKind returns the kind that resets the register of an operation.
+func getResetKind(kind pb.OperationKind) pb.OperationKind {
+	switch kind {
+	case pb.OperationKind_OPERATION_KIND_SET_ACL, resetACL:
+		return resetACL
+	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, resetMember:
+		return resetMember
 	default:
-		return pb.OperationKind_OPERATION_KIND_RESET_CONTENT
+		return resetContent
 	}
 }
 
-// readReset returns the key and the value of the reset count of operation's register.
-func (r Reader) readReset(operation *pb.Operation, kind pb.OperationKind) ([]byte, *pb.StoredReset, error) {
-	key := append(encodeRegisterKey(tableResets, keyspace.GetOperationKey(operation), operation.Org, operation.Id, operation.Principal), byte(kind))
-	stored := &pb.StoredReset{}
-	_, err := r.readMessage(key, stored)
+// registerID names a register.
+type registerID struct {
+	resetKind          pb.OperationKind
+	org, id, principal string
+}
+
+func getRegisterID(operation *pb.Operation) registerID {
+	return registerID{getResetKind(operation.Kind), operation.Org, operation.Id, operation.Principal}
+}
+
+func (r registerID) newOperation(kind pb.OperationKind, version int64) *pb.Operation {
+	return &pb.Operation{Kind: kind, Org: r.org, Id: r.id, Principal: r.principal, Version: version}
+}
+
+func (r registerID) newRemoval(version int64) *pb.Operation {
+	switch r.resetKind {
+	case resetMember:
+		return r.newOperation(pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, version)
+	case resetACL:
+		removal := r.newOperation(pb.OperationKind_OPERATION_KIND_SET_ACL, 0)
+		removal.Acl = &pb.ACL{Version: version}
+		return removal
+	default:
+		return r.newOperation(pb.OperationKind_OPERATION_KIND_DELETE, version)
+	}
+}
+
+func decodeResetKey(key []byte) (registerID, error) {
+	var org, id, principal []byte
+	err := decodeRegisterKey(key, &org, &id, &principal)
+	return registerID{pb.OperationKind(key[len(key)-1]), string(org), string(id), string(principal)}, err
+}
+
+func (r Reader) readReset(id registerID) (key []byte, stored *pb.StoredReset, err error) {
+	hash, stored := keyspace.GetOperationKey(id.newOperation(id.resetKind, 0)), &pb.StoredReset{}
+	key = append(encodeRegisterKey(tableResets, hash, id.org, id.id, id.principal), byte(id.resetKind))
+	_, err = r.readMessage(key, stored)
 	return key, stored, err
 }
 
-// applyRepair applies a write with a stuck version. It uses timestamp and the one before it.
+func (b *Batch) writeReset(id registerID, count int64, timestamp keyspace.Timestamp) error {
+	key, previous, err := b.readReset(id)
+	return errors.Join(err, b.deletePosition(previous.Timestamp),
+		b.writeRegister(key, &pb.StoredReset{Count: count, Timestamp: uint64(timestamp)}, timestamp))
+}
+
+func (r Reader) readRegister(id registerID) (register, error) {
+	if id.resetKind == resetMember {
+		membership, err := r.getMembership(id.org, id.id, id.principal)
+		return membership.getRegister(), err
+	}
+	document, err := r.readDocument(id.org, id.id)
+	if id.resetKind == resetACL {
+		return document.getACLRegister(), err
+	}
+	return document.getContentRegister(), err
+}
+
+// applyRepair applies a write with a stuck version. The past writes whose versions are nearer to the stuck
+// one than to the write's belong to the mistake, unless they are removals. The others still count.
 func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	kind := getResetKind(operation.Kind)
-	current, err := b.readVersion(operation, kind)
+	id := getRegisterID(operation)
+	current, err := b.readRegister(id)
 	switch {
 	case err != nil:
 		return nil, err
-	case current == operation.Version:
+	case current.version == operation.Version:
 		// A retry. If the register holds the same write, it is a duplicate.
-		return b.mergeOperation(operation, timestamp, 0)
-	case current != operation.StuckVersion:
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_VERSION_CONFLICT, Version: current}, nil
+		return b.mergeOperation(operation, timestamp, nil)
+	case current.version != operation.StuckVersion:
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_VERSION_CONFLICT, Version: current.version}, nil
 	}
-	key, reset, err := b.readReset(operation, kind)
-	if err != nil {
-		return nil, err
-	}
-	if err := b.writeReset(key, reset, reset.Count+1, timestamp-1); err != nil {
-		return nil, err
-	}
-	return b.mergeOperation(operation, timestamp, current)
-}
-
-func (r Reader) readVersion(operation *pb.Operation, kind pb.OperationKind) (int64, error) {
-	if kind == pb.OperationKind_OPERATION_KIND_RESET_MEMBER {
-		membership, err := r.getMembership(operation.Org, operation.Id, operation.Principal)
-		return membership.Version, err
-	}
-	document, err := r.GetDocument(operation.Org, operation.Id)
-	if kind == pb.OperationKind_OPERATION_KIND_RESET_ACL {
-		return document.Acl.GetVersion(), err
-	}
-	return document.Version, err
-}
-
-func (b *Batch) writeReset(key []byte, previous *pb.StoredReset, count int64, timestamp keyspace.Timestamp) error {
-	return errors.Join(b.deletePosition(previous.Timestamp), b.writeRegister(key, &pb.StoredReset{Count: count, Timestamp: uint64(timestamp)}, timestamp))
-}
-
-// applyReset applies a reset from a feed, whose version is a reset count.
-func (b *Batch) applyReset(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	key, reset, err := b.readReset(operation, operation.Kind)
-	if err != nil {
-		return nil, err
-	}
-	if operation.Version <= reset.Count {
-		outcome := resolveWrite(registerValue{version: reset.Count}, registerValue{version: operation.Version}, true)
-		return &pb.WriteResult{Outcome: outcome, Version: reset.Count, Timestamp: reset.Timestamp}, nil
-	}
-	if operation.Kind == pb.OperationKind_OPERATION_KIND_RESET_MEMBER {
-		err = b.clearMembership(operation, timestamp)
-	} else {
-		err = b.clearDocumentRegister(operation, timestamp)
-	}
-	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: operation.Version, Timestamp: uint64(timestamp)},
-		errors.Join(err, b.writeReset(key, reset, operation.Version, timestamp))
-}
-
-func (b *Batch) clearMembership(operation *pb.Operation, timestamp keyspace.Timestamp) error {
-	membership, err := b.getMembership(operation.Org, operation.Id, operation.Principal)
-	if err != nil {
-		return err
-	}
-	previous := membership.Timestamp
-	membership.StoredMembership = &pb.StoredMembership{Timestamp: uint64(timestamp), Removed: true}
-	b.Updates = append(b.Updates, Update{Membership: membership, Timestamp: timestamp})
-	return errors.Join(b.deletePosition(previous), b.batch.Delete(membership.encodeKey(), nil))
-}
-
-// ScanMembershipResets visits the last reset of each membership in keys as a removal. A reset deletes
-// the register, so only its count records when the membership last changed.
-func (r Reader) ScanMembershipResets(keys keyspace.Range, visit func(Membership)) error {
-	return r.scanSpan(getRangeSpan(tableResets, keys), func(key, value []byte) error {
-		if pb.OperationKind(key[len(key)-1]) != pb.OperationKind_OPERATION_KIND_RESET_MEMBER {
-			return nil
-		}
-		var org, group, principal []byte
-		stored := &pb.StoredReset{}
-		if err := errors.Join(decodeRegisterKey(key, &org, &group, &principal), decodeMessage(value, stored)); err != nil {
-			return err
-		}
-		visit(Membership{string(org), string(group), string(principal), &pb.StoredMembership{Timestamp: stored.Timestamp, Removed: true}})
-		return nil
+	repair := &pb.Repair{Count: 1, MaxVersion: operation.Version + (operation.StuckVersion-operation.Version)/2}
+	valid := slices.DeleteFunc(decodePastWrites(nil, current.history.GetPastWrites()), func(past write) bool {
+		return past.version >= operation.StuckVersion || past.version > repair.MaxVersion && !past.isRemoval
 	})
-}
-
-// clearDocumentRegister writes the zero value, and leaves the position at timestamp to the reset count.
-func (b *Batch) clearDocumentRegister(operation *pb.Operation, timestamp keyspace.Timestamp) error {
-	document, err := b.takeDocument(operation.Org, operation.Id)
-	if err != nil {
-		return err
+	winner := operation
+	if len(valid) > 0 {
+		if latest := valid[len(valid)-1]; latest.isRemoval && latest.version >= operation.Version {
+			winner = id.newRemoval(latest.version)
+		} else if latest.version > operation.Version {
+			return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_OUTDATED, Version: latest.version}, nil
+		}
 	}
-	isACL := operation.Kind == pb.OperationKind_OPERATION_KIND_RESET_ACL
-	if err := b.writeDocument(document, &pb.Operation{}, timestamp, !isACL, isACL); err != nil {
-		return err
+	if previous := current.history.GetRepair(); previous != nil {
+		repair.Count, repair.MaxVersion = min(previous.Count, math.MaxInt64-1)+1, min(repair.MaxVersion, previous.MaxVersion)
 	}
-	stored := document.CloneVT()
-	if isACL {
-		stored.AclTimestamp = 0
-	} else {
-		stored.ContentTimestamp = 0
+	history := &pb.RegisterHistory{PastWrites: encodePastWrites(valid), Repair: repair, MinFeedTimestamp: math.MaxUint64}
+	if b.IsLegacyRecord {
+		history = newLegacyHistory(repair.Count, 0)
 	}
-	return setMessage(b.batch, document.encodeKey(), stored)
-}
-
-// buildReset returns the operation that reproduces the reset count at key.
-func (r Reader) buildReset(key []byte) (*pb.Operation, error) {
-	var org, id, principal []byte
-	if err := decodeRegisterKey(key, &org, &id, &principal); err != nil {
+	if err := b.writeReset(id, repair.Count, timestamp-1); err != nil {
 		return nil, err
 	}
-	stored := &pb.StoredReset{}
-	found, err := r.readMessage(key, stored)
-	if err == nil && !found {
-		err = fmt.Errorf("%w: a position names the absent reset count of %q", ErrCorrupt, id)
+	result, err := b.mergeOperation(winner, timestamp, &register{history: history})
+	if err == nil && (result.Version != operation.Version || winner.Kind != operation.Kind || !winner.Acl.EqualVT(operation.Acl)) {
+		result.Outcome = pb.Outcome_OUTCOME_SUPERSEDED
 	}
-	return &pb.Operation{Kind: pb.OperationKind(key[len(key)-1]), Org: string(org), Id: string(id), Principal: string(principal), Version: stored.Count}, err
+	return result, err
 }
 
-// buildPutChange is BuildPut, but omits an ACL whose reset comes later in the feed. Until that reset, a
-// copy may hold another ACL of the same version, and the conflict would refuse the content too.
+// newLegacyHistory is for a repair of release 0.1.0, whose later changes carry no repair count. Only their
+// positions tell them from the earlier ones. feedTimestamp is that of the reset in the same feed, or 0 if it is unknown.
+func newLegacyHistory(count int64, feedTimestamp uint64) *pb.RegisterHistory {
+	return &pb.RegisterHistory{Repair: &pb.Repair{Count: count}, MinFeedTimestamp: feedTimestamp}
+}
+
+func newRepairedHistory(repair *pb.Repair) *pb.RegisterHistory {
+	return &pb.RegisterHistory{Repair: repair, MinFeedTimestamp: math.MaxUint64}
+}
+
+// applyReset applies a reset from a feed, whose version is a repair count.
+func (b *Batch) applyReset(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	history := newLegacyHistory(operation.Version, operation.FeedTimestamp)
+	if operation.Repair != nil {
+		history = newRepairedHistory(operation.Repair)
+	}
+	return b.raiseRepairCount(getRegisterID(operation), history, timestamp)
+}
+
+// replayRepairs applies the resets that a replayed write implies, at the four timestamps that end with timestamp.
+func (b *Batch) replayRepairs(operation *pb.Operation, timestamp keyspace.Timestamp) (err error) {
+	if operation.Repair != nil {
+		_, err = b.raiseRepairCount(getRegisterID(operation), newRepairedHistory(operation.Repair), timestamp-2)
+	}
+	if operation.AclRepair != nil && err == nil {
+		_, err = b.raiseRepairCount(registerID{resetACL, operation.Org, operation.Id, ""}, newRepairedHistory(operation.AclRepair), timestamp)
+	}
+	return err
+}
+
+// raiseRepairCount gives a register history, if that has a higher repair count. It discards the replayed
+// writes, which the repair has accounted for, and those above the repair's MaxVersion. If a write remains, the
+// reset takes timestamp-1.
+func (b *Batch) raiseRepairCount(id registerID, history *pb.RegisterHistory, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	current, err := b.readRegister(id)
+	if err != nil {
+		return nil, err
+	}
+	count := history.Repair.Count
+	if previous := current.history.GetRepair().GetCount(); count <= previous {
+		_, reset, err := b.readReset(id)
+		outcome := register{write: write{version: previous}}.resolveWrite(write{version: count}, true)
+		return &pb.WriteResult{Outcome: outcome, Version: previous, Timestamp: reset.Timestamp}, err
+	}
+	valid := slices.DeleteFunc(append(decodePastWrites(nil, current.history.GetPastWrites()), current.write), func(past write) bool {
+		return past.isReplayed || past.version == 0 || past.version > history.Repair.MaxVersion
+	})
+	survivor, resetTimestamp := write{isRemoval: true}, timestamp
+	if last := len(valid) - 1; last >= 0 {
+		if survivor = valid[last]; survivor == current.write || survivor.isRemoval {
+			valid = valid[:last]
+		} else {
+			// Its payload was never stored. This removal supersedes every older write, and yields to a retry of that one.
+			survivor = write{version: survivor.version - 1, isRemoval: true}
+		}
+	}
+	if history.PastWrites = encodePastWrites(valid); survivor.version != 0 {
+		history.PrecedesRepair, resetTimestamp = true, timestamp-1
+	}
+	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: count, Timestamp: uint64(resetTimestamp)},
+		errors.Join(b.writeReset(id, count, resetTimestamp), b.rewriteRegister(id, survivor, history, timestamp))
+}
+
+// rewriteRegister moves a register to timestamp with value, which is its current write or a removal.
+func (b *Batch) rewriteRegister(id registerID, value write, history *pb.RegisterHistory, timestamp keyspace.Timestamp) (err error) {
+	var key []byte
+	if id.resetKind == resetMember {
+		var membership Membership
+		membership, err = b.getMembership(id.org, id.id, id.principal)
+		membership.History = history
+		key, err = membership.encodeKey(), errors.Join(err, b.writeMembership(membership, value, timestamp))
+	} else {
+		var document Document
+		document, err = b.takeDocument(id.org, id.id)
+		operation, isACL := id.newRemoval(value.version), id.resetKind == resetACL
+		if !value.isRemoval {
+			operation = document.describePut()
+		}
+		if isACL {
+			document.AclHistory = history
+		} else {
+			document.ContentHistory = history
+		}
+		key, err = document.encodeKey(), errors.Join(err, b.writeDocument(document, operation, timestamp, !isACL, isACL))
+	}
+	if b.Updates[len(b.Updates)-1].isReset = true; value.version == 0 {
+		return err
+	}
+	return errors.Join(err, b.setPosition(timestamp, key))
+}
+
+// buildReset returns the operation that reproduces the reset at key.
+func (r Reader) buildReset(key []byte) (*pb.Operation, error) {
+	id, err := decodeResetKey(key)
+	if err != nil {
+		return nil, err
+	}
+	current, err := r.readRegister(id)
+	reset := id.newOperation(id.resetKind, current.history.GetRepair().GetCount())
+	reset.Repair = current.history.GetRepair()
+	return reset, err
+}
+
+// buildPutChange is BuildPut with the repairs. It omits an ACL whose reset comes later in the feed: until then, a reader
+// that only compares versions may hold another ACL of the same version.
 func (r Reader) buildPutChange(document Document) (*pb.Operation, error) {
 	put, err := r.BuildPut(document)
-	if err != nil || document.AclTimestamp <= document.ContentTimestamp {
+	put.Repair, put.AclRepair = document.ContentHistory.GetRepair(), document.AclHistory.GetRepair()
+	if err != nil || put.AclRepair == nil {
 		return put, err
 	}
-	_, reset, err := r.readReset(put, pb.OperationKind_OPERATION_KIND_RESET_ACL)
-	if reset.Timestamp > document.ContentTimestamp {
-		put.Acl = nil
+	_, reset, err := r.readReset(registerID{resetACL, document.Org, document.ID, ""})
+	if reset.Timestamp > document.ContentTimestamp || put.Acl == nil {
+		put.Acl, put.AclRepair = nil, nil
 	}
 	return put, err
 }

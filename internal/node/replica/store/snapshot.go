@@ -96,8 +96,8 @@ func ReadSnapshotHeader(input io.Reader) (*pb.SnapshotHeader, error) {
 	if err := header.UnmarshalVT(encoded); err != nil {
 		return nil, fmt.Errorf("decode snapshot header: %w", err)
 	}
-	if header.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("snapshot format version is %d, expected %d", header.FormatVersion, formatVersion)
+	if header.FormatVersion < minFormatVersion || header.FormatVersion > formatVersion {
+		return nil, fmt.Errorf("snapshot format version is %d, expected %d to %d", header.FormatVersion, minFormatVersion, formatVersion)
 	}
 	return header, nil
 }
@@ -119,14 +119,31 @@ func (s *Store) RestorePartition(partition keyspace.PartitionID, appliedIndex ui
 		return err
 	}
 	batch := s.NewBatch(partition)
-	if header.Configuration != nil {
-		err = batch.SetConfiguration(header.Configuration)
-	}
 	header.Partition.AppliedIndex = appliedIndex
-	if err = errors.Join(err, batch.Commit(header.Partition), batch.Close()); err != nil {
+	if err = errors.Join(batch.commitRestore(header), batch.Close()); err != nil {
 		return err
 	}
 	return s.Sync()
+}
+
+func (b *Batch) commitRestore(header *pb.SnapshotHeader) (err error) {
+	if header.Partition.Range != nil {
+		// The sender may not have purged them yet.
+		b.erasures, err = b.ListErasures(keyspace.DecodeRange(header.Partition.Range))
+		for _, erasure := range b.erasures {
+			err = errors.Join(err, writeErasure(b.batch, erasure))
+		}
+		if header.FormatVersion < formatVersion {
+			err = errors.Join(err, b.upgradePartition(header.Partition))
+		}
+	}
+	if header.Configuration != nil {
+		err = errors.Join(err, b.SetConfiguration(header.Configuration))
+	}
+	if err != nil {
+		return err
+	}
+	return b.Commit(header.Partition)
 }
 
 func (s *Store) restorePairs(input io.Reader) (err error) {
@@ -199,7 +216,7 @@ func (b *Batch) commitDeletion(partition keyspace.PartitionID, deleted, state *p
 		return b.Commit(state)
 	}
 	keys, err := keyspace.DecodeRange(deleted.Range), b.deletePositions(partition, deleted)
-	for _, span := range getDataSpans(keys) {
+	for _, span := range append(getDataSpans(keys), getRangeSpan(tablePurges, keys)) {
 		err = errors.Join(err, b.batch.DeleteRange(span.Start, span.End, nil))
 	}
 	if err != nil {
@@ -208,6 +225,10 @@ func (b *Batch) commitDeletion(partition keyspace.PartitionID, deleted, state *p
 	b.store.garbage.sweepMutex.Lock()
 	defer b.store.garbage.sweepMutex.Unlock()
 	defer b.store.requestCollection()
+	defer b.store.erasures.removeRange(keys)
 	b.store.garbage.removeRange(keys)
+	if err := b.store.requestScrub(b.batch); err != nil {
+		return err
+	}
 	return b.Commit(state)
 }

@@ -31,12 +31,14 @@ func FindAncestor(ancestors []*pb.Ancestor, timestamp uint64) keyspace.Partition
 func (b *Batch) CommitSplit(parent *pb.StoredPartition, configuration *pb.Configuration, split *pb.Split, keepsChild bool) (*pb.StoredPartition, error) {
 	childID := keyspace.PartitionID(split.ChildId)
 	child := &pb.StoredPartition{
-		AppliedIndex: 1, Clock: split.Clock, Range: split.ChildRange, Erasures: selectErasures(parent.Erasures, keyspace.DecodeRange(split.ChildRange)),
+		AppliedIndex: 1, Clock: split.Clock, Range: split.ChildRange, Digest: parent.Digest, IsDiverged: parent.IsDiverged,
 		Ancestors: append(slices.Clone(parent.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: split.Clock}),
 	}
 	remainder, _ := keyspace.DecodeRange(parent.Range).CutSuffix(keyspace.DecodeRange(split.ChildRange))
 	parent.Range, parent.Clock, parent.Splits = remainder.Encode(), split.Clock, append(parent.Splits, split)
-	parent.Erasures = selectErasures(parent.Erasures, remainder)
+	if err := b.splitErasures(keyspace.DecodeKey(split.ChildRange.First)); err != nil {
+		return nil, err
+	}
 	if !keepsChild {
 		return child, b.commitDeletion(childID, child, parent)
 	}

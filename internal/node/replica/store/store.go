@@ -18,16 +18,18 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
 const (
-	formatVersion        = 2
 	defaultTextFileBytes = 64 << 20
 	memTableBytes        = 16 << 20
 	cacheBytesPerCore    = 24 << 20
@@ -47,8 +49,10 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
-	// OnCorruption is called when any read or compaction finds damaged data.
-	OnCorruption func(error)
+	// OnFatalError is called when any read or compaction finds damaged data, or a write fails for another reason than a full disk.
+	OnFatalError func(error)
+	// PurgeLog removes the applied entries from the files of the change log. It may be nil.
+	PurgeLog func(context.Context) error
 	// TextFileBytes is the size at which a text file is complete. The default is 64 MiB.
 	TextFileBytes int64
 }
@@ -61,6 +65,10 @@ type Store struct {
 	texts     *textfile.Set
 	garbage   garbageQueue
 	locations locationCache
+	erasures  erasureSet
+	failure   failure
+	// scrubRequestCount is guarded by garbage.sweepMutex.
+	scrubRequestCount uint64
 
 	// collectMutex is held during a collection.
 	collectMutex sync.Mutex
@@ -81,13 +89,17 @@ type Store struct {
 // Open opens or creates the store in config.Directory.
 func Open(config Config) (*Store, error) {
 	config.TextFileBytes = cmp.Or(config.TextFileBytes, defaultTextFileBytes)
+	if config.PurgeLog == nil {
+		config.PurgeLog = func(context.Context) error { return nil }
+	}
 	texts, err := textfile.Open(config.FS, config.FS.PathJoin(config.Directory, "texts"), config.TextFileBytes)
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", config.Directory, err)
 	}
 	var db *pebble.DB
+	failure := newFailure(config.OnFatalError)
 	if err = removeOptionsFiles(config.FS, config.Directory); err == nil {
-		db, err = pebble.Open(config.Directory, buildOptions(config, texts))
+		db, err = pebble.Open(config.Directory, buildOptions(config, texts, failure))
 	}
 	// Pebble marks neither a missing nor a truncated table as corruption, and has no type for the latter.
 	if errors.Is(err, fs.ErrNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
@@ -97,13 +109,21 @@ func Open(config Config) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), texts.Close())
 	}
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &Store{db: db, config: config, texts: texts, locations: newLocationCache(), stopBackground: cancel}
+	s := &Store{db: db, config: config, texts: texts, locations: newLocationCache(), stopBackground: cancel, failure: failure}
+	s.erasures.byOrg = map[string][]*pb.Erasure{}
 	s.Reader = Reader{db, s}
-	if err := errors.Join(s.checkFormatVersion(), s.openSyncCounter(), s.loadGarbage()); err != nil {
+	if err = s.upgradeFormat(); err == nil {
+		err = errors.Join(s.openSyncCounter(), s.loadGarbage(), s.loadErasures())
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open store %s: %w", config.Directory, err), s.Close())
 	}
 	s.background.Go(func() { s.runWriteback(ctx) })
 	s.background.Go(func() { s.runCollector(ctx) })
+	s.background.Go(func() { s.runScrubber(ctx) })
+	s.background.Go(func() {
+		repeatUntilCanceled(ctx, collectorInterval, func(time.Time) { s.logBackgroundError(ctx, s.PurgeErasures(ctx)) })
+	})
 	return s, nil
 }
 
@@ -113,7 +133,7 @@ func getCacheBytes() int64 {
 	return 2*memTableBytes + min(int64(runtime.GOMAXPROCS(0))*cacheBytesPerCore, maxCacheBytes)
 }
 
-func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
+func buildOptions(config Config, texts *textfile.Set, failure failure) *pebble.Options {
 	// GOMAXPROCS rises while the node is paging, when the disk has nothing to spare.
 	compactionCount := max(1, runtime.GOMAXPROCS(0)/4)
 	options := &pebble.Options{
@@ -131,10 +151,13 @@ func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
 		CompactionConcurrencyRange: func() (int, int) { return 1, compactionCount },
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				config.OnCorruption(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
+				config.OnFatalError(fmt.Errorf("%w: %s: %w", ErrCorrupt, info.Path, info.Details))
 			},
 			BackgroundError: func(err error) {
 				config.Logger.Warn("store flush or compaction failed", "error", err)
+				if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !isDiskFull(err) {
+					failure.report(fmt.Errorf("flush or compact store %s: %w", config.Directory, err))
+				}
 			},
 		},
 	}
@@ -145,18 +168,20 @@ func buildOptions(config Config, texts *textfile.Set) *pebble.Options {
 	return options
 }
 
-func (s *Store) checkFormatVersion() error {
-	key := []byte{tableFormat}
-	found, err := s.readValue(key, func(value []byte) error {
-		if len(value) != 1 || value[0] != formatVersion {
-			return fmt.Errorf("format version is %x, expected %02x", value, formatVersion)
+// failure is canceled with the first error of background work after which the store cannot become durable.
+type failure struct {
+	context.Context
+	report func(error)
+}
+
+func newFailure(onFatalError func(error)) failure {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	return failure{ctx, func(err error) {
+		if ctx.Err() == nil {
+			cancel(err)
+			onFatalError(err)
 		}
-		return nil
-	})
-	if found || err != nil {
-		return err
-	}
-	return s.db.Set(key, []byte{formatVersion}, pebble.NoSync)
+	}}
 }
 
 // Sync makes every batch that was committed before the call durable. Calls that arrive during a

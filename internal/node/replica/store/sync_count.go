@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"strconv"
@@ -46,7 +47,7 @@ func (s *Store) flushWithSyncCount() error {
 	if err := s.db.Set([]byte{tableSyncCount}, binary.AppendUvarint(nil, s.syncs.count), pebble.NoSync); err != nil {
 		return err
 	}
-	if err := s.db.Flush(); err != nil {
+	if err := s.syncUnlessCanceled(context.Background()); err != nil {
 		return err
 	}
 	return s.syncs.marker.Move(strconv.FormatUint(s.syncs.count, 10))

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -77,14 +76,14 @@ func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error 
 	}
 	defer texts.release()
 	appended, finishAppend, err := s.texts.Append(textfile.NewRecords, texts.records)
-	isDiskFull := errors.Is(err, syscall.ENOSPC)
+	isInline := isDiskFull(err)
 	if err == nil {
 		defer finishAppend()
-	} else if !isDiskFull {
+	} else if !isInline {
 		return err
 	}
 	for i, key := range texts.keys {
-		if isDiskFull {
+		if isInline {
 			err = batch.Set(key, append([]byte{inlineRecord}, texts.records.GetValue(i)...), nil)
 		} else {
 			location := texts.records.GetLocation(appended, i)
@@ -151,14 +150,14 @@ func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consum
 	return r.store.reportTextError(err)
 }
 
-// reportTextError passes corruption to Config.OnCorruption. The caller must know that no file
+// reportTextError passes corruption to Config.OnFatalError. The caller must know that no file
 // that it tried to read has been retired.
 func (s *Store) reportTextError(err error) error {
 	if errors.Is(err, textfile.ErrNoFile) {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if errors.Is(err, ErrCorrupt) {
-		s.config.OnCorruption(err)
+		s.config.OnFatalError(err)
 	}
 	return err
 }

@@ -38,7 +38,7 @@ func OpenWriter(t testing.TB, filesystem vfs.FS) *Writer {
 func OpenWriterWithHandler(t testing.TB, filesystem vfs.FS, onCorruption func(error)) *Writer {
 	t.Helper()
 	opened, err := store.Open(store.Config{
-		FS: filesystem, Directory: "store", Logger: slog.New(slog.DiscardHandler), OnCorruption: onCorruption, TextFileBytes: TextFileBytes,
+		FS: filesystem, Directory: "store", Logger: slog.New(slog.DiscardHandler), OnFatalError: onCorruption, TextFileBytes: TextFileBytes,
 	})
 	Check(t, err)
 	t.Cleanup(func() { Check(t, opened.Close()) })
@@ -61,13 +61,9 @@ func (w *Writer) ApplyOperation(operation *pb.Operation) (*pb.WriteResult, []sto
 	w.t.Helper()
 	batch := w.NewBatch(Partition)
 	w.State.AppliedIndex++
-	if w.State.Clock++; operation.StuckVersion != 0 {
-		w.State.Clock++
-	}
-	batch.Erasures = w.State.Erasures
+	w.State.Clock += uint64(store.CountPositions(operation))
 	result, err := batch.ApplyOperation(operation, keyspace.Timestamp(w.State.Clock))
 	Check(w.t, err)
-	w.State.Erasures = batch.Erasures
 	Check(w.t, batch.Commit(w.State))
 	Check(w.t, batch.Close())
 	return result, batch.Updates

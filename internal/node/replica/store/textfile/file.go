@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -95,8 +96,16 @@ func (f *file) readAt(data []byte, offset int64) error {
 		if errors.Is(err, io.EOF) {
 			return fmt.Errorf("%w: %s ends before offset %d", ErrCorrupt, f.path, offset+int64(len(data)))
 		}
-		return err
+		return ClassifyReadError(err)
 	})
+}
+
+// ClassifyReadError adds ErrCorrupt to EIO, which is how a bad sector or a filesystem's checksum mismatch arrives.
+func ClassifyReadError(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 // appendData must not be called concurrently. The next call overwrites a partial write.

@@ -2,15 +2,19 @@ package textfile
 
 import "errors"
 
-// epoch counts the calls of RetireFile.
+// epoch counts the calls of RetireFile and WatchPins.
 type epoch uint64
 
 // SealFile ends appends to a file, and waits until all of its locations are published.
 func (s *Set) SealFile(number Number) error {
 	f, err := s.getFile(number)
-	if err != nil {
-		return err
+	if err == nil {
+		s.sealFile(f)
 	}
+	return err
+}
+
+func (s *Set) sealFile(f *file) {
 	for i := range s.streams {
 		state := &s.streams[i]
 		state.mutex.Lock()
@@ -20,7 +24,36 @@ func (s *Set) SealFile(number Number) error {
 		state.mutex.Unlock()
 	}
 	f.appends.Wait()
-	return nil
+}
+
+// SealFiles seals all files, and returns the highest number among them.
+func (s *Set) SealFiles() (last Number) {
+	for _, f := range s.getFiles() {
+		s.sealFile(f)
+		last = max(last, f.number)
+	}
+	return last
+}
+
+// WatchPins returns a function that reports whether all pins from before the call have been released.
+func (s *Set) WatchPins() (areReleased func() bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.epoch++
+	start := s.epoch
+	return func() bool {
+		s.mutex.RLock()
+		defer s.mutex.RUnlock()
+		return s.getOldestPinLocked() >= start
+	}
+}
+
+func (s *Set) getOldestPinLocked() epoch {
+	oldest := s.epoch
+	for pinned := range s.pinCounts {
+		oldest = min(oldest, pinned)
+	}
+	return oldest
 }
 
 // PinFiles keeps every file that is not yet retired, future ones included, readable until unpin is
@@ -59,10 +92,7 @@ func (s *Set) DeleteRetiredFiles() (err error) {
 func (s *Set) takeRetiredFiles() (taken []*file) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	oldestPin := s.epoch
-	for pinned := range s.pinCounts {
-		oldestPin = min(oldestPin, pinned)
-	}
+	oldestPin := s.getOldestPinLocked()
 	for number, lastEpoch := range s.retired {
 		if lastEpoch < oldestPin {
 			taken = append(taken, s.files[number])

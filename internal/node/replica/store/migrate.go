@@ -1,0 +1,87 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	formatVersion = 3
+	// minFormatVersion is that of release 0.1.0.
+	minFormatVersion = 2
+)
+
+// upgradeFormat brings the store to formatVersion. It can be repeated after a crash.
+func (s *Store) upgradeFormat() error {
+	var version byte
+	_, err := s.readValue([]byte{tableFormat}, func(value []byte) error {
+		if len(value) != 1 || value[0] < minFormatVersion || value[0] > formatVersion {
+			return fmt.Errorf("format version is %x, expected %02x to %02x", value, minFormatVersion, formatVersion)
+		}
+		version = value[0]
+		return nil
+	})
+	if version == formatVersion || err != nil {
+		return err
+	}
+	err = s.scanSpan(pebble.KeyRange{Start: []byte{tablePartitions}, End: []byte{tablePartitions + 1}}, func(key, value []byte) error {
+		state := &pb.StoredPartition{}
+		if err := decodeMessage(value, state); err != nil || state.Range == nil {
+			return err
+		}
+		batch := s.NewBatch(keyspace.PartitionID(binary.BigEndian.Uint32(key[1:])))
+		err := batch.upgradePartition(state)
+		if err == nil {
+			err = batch.Commit(state)
+		}
+		return errors.Join(err, batch.Close())
+	})
+	if err != nil {
+		return err
+	}
+	return s.db.Set([]byte{tableFormat}, []byte{formatVersion}, pebble.NoSync)
+}
+
+// upgradePartition converts a partition of format version 2, which lists its erasures in its state and
+// has repair counts only in the reset table.
+func (b *Batch) upgradePartition(state *pb.StoredPartition) (err error) {
+	keys := keyspace.DecodeRange(state.Range)
+	b.Ancestors = state.Ancestors
+	for _, erasure := range state.Erasures {
+		erased := keyspace.GetOrgRange(erasure.Org)
+		erased.First.DocumentHash, erased.Last.DocumentHash = keys.GetDocumentHashes(erased.First.OrgHash)
+		err = errors.Join(err, b.addErasure(erasure.Org, erased.Encode(), keyspace.Timestamp(erasure.Timestamp)))
+	}
+	state.Erasures = nil
+	return errors.Join(err, b.store.scanSpan(getRangeSpan(tableResets, keys), b.upgradeRepairedRegister))
+}
+
+func (b *Batch) upgradeRepairedRegister(resetKey, value []byte) error {
+	reset := &pb.StoredReset{}
+	id, err := decodeResetKey(resetKey)
+	if err = errors.Join(err, decodeMessage(value, reset)); err != nil {
+		return err
+	}
+	history := newLegacyHistory(reset.Count, 0)
+	if id.resetKind == resetMember {
+		membership, err := b.getMembership(id.org, id.id, id.principal)
+		if membership.History = history; membership.Version == 0 {
+			membership.Timestamp, membership.Removed = reset.Timestamp, true
+		}
+		return errors.Join(err, setMessage(b.batch, membership.encodeKey(), membership.StoredMembership))
+	}
+	document, err := b.readDocument(id.org, id.id)
+	if id.resetKind == resetACL {
+		document.AclHistory, document.AclTimestamp = history, cmp.Or(document.AclTimestamp, reset.Timestamp)
+	} else {
+		document.ContentHistory, document.ContentTimestamp = history, cmp.Or(document.ContentTimestamp, reset.Timestamp)
+	}
+	return errors.Join(err, setMessage(b.batch, document.encodeKey(), document.StoredDocument))
+}

@@ -1,0 +1,185 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// Erased data leaves a node in two steps, each recorded in the store until it is complete. A purge deletes the
+// organization's registers. A scrub then rewrites every file that has deleted bytes, whoever they belonged to:
+// nothing records where the earlier texts of an organization were. The deletion of a partition also
+// requests a scrub, since the node will not learn of that partition's erasures.
+const (
+	purgeBatchKeyCount = 1024
+	// A scrub starts after the time that rewriting all texts would take at this rate, which bounds its average cost.
+	scrubBytesPerSecond = 2 << 20
+	maxScrubDelay       = 24 * time.Hour
+	scrubPollInterval   = 100 * time.Millisecond
+)
+
+// PurgeErasures deletes the registers of erased organizations, whose texts become garbage. The store calls it in the background.
+func (s *Store) PurgeErasures(ctx context.Context) error {
+	var pending []*pb.Erasure
+	err := s.scanSpan(getRangeSpan(tablePurges, keyspace.FullRange), func(_, value []byte) error {
+		pending = append(pending, &pb.Erasure{})
+		return decodeMessage(value, pending[len(pending)-1])
+	})
+	for _, erasure := range pending {
+		keys := keyspace.DecodeRange(erasure.Range)
+		spans := []pebble.KeyRange{getRangeSpan(tableDocuments, keys), getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys)}
+		for len(spans) > 0 && err == nil {
+			if spans, err = s.purgeBatch(erasure, spans); err == nil {
+				err = ctx.Err()
+			}
+		}
+	}
+	return err
+}
+
+// purgeBatch deletes the first registers of erasure in spans, and returns the spans that remain.
+func (s *Store) purgeBatch(erasure *pb.Erasure, spans []pebble.KeyRange) (_ []pebble.KeyRange, err error) {
+	s.garbage.sweepMutex.Lock()
+	defer s.garbage.sweepMutex.Unlock()
+	// After a split, the next call finds the parts. After the partition's deletion, its keys may be written again.
+	purgeKey, current := encodeErasureKey(tablePurges, erasure), &pb.Erasure{}
+	if _, err := s.readMessage(purgeKey, current); err != nil || !current.EqualVT(erasure) {
+		return nil, err
+	}
+	batch := &Batch{Reader: s.Reader, batch: s.db.NewBatch(), Ancestors: erasure.Writers}
+	defer func() { err = errors.Join(err, batch.Close()) }()
+	span, spans, keyCount := spans[0], spans[1:], 0
+	err = s.scanSpan(span, func(key, value []byte) error {
+		if keyCount++; keyCount > purgeBatchKeyCount {
+			spans = append(spans, pebble.KeyRange{Start: bytes.Clone(key), End: span.End})
+			return errStopScan
+		}
+		// Another organization may have the same hash.
+		var org []byte
+		if err := decodeRegisterKey(key, &org); err != nil || string(org) != erasure.Org {
+			return err
+		}
+		return batch.purgeRegister(key, value)
+	})
+	if err == nil && len(spans) == 0 {
+		err = errors.Join(batch.batch.Delete(purgeKey, nil), s.requestScrub(batch.batch))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return spans, batch.commitRows()
+}
+
+func (b *Batch) purgeRegister(key, value []byte) (err error) {
+	var positions [2]uint64
+	switch key[0] {
+	case tableMemberships:
+		stored := &pb.StoredMembership{}
+		err = decodeMessage(value, stored)
+		positions[0] = stored.Timestamp
+	case tableResets:
+		stored := &pb.StoredReset{}
+		err = decodeMessage(value, stored)
+		positions[0] = stored.Timestamp
+	default:
+		document := Document{Key: decodeKeyPrefix(key), StoredDocument: &pb.StoredDocument{}}
+		if err = decodeMessage(value, document.StoredDocument); document.IsLive() {
+			err = errors.Join(err, b.discardText(document.GetTextKey(), document.TextBytes))
+		}
+		positions = document.getPositions()
+	}
+	for _, position := range positions {
+		err = errors.Join(err, b.deletePosition(position))
+	}
+	return errors.Join(err, b.batch.Delete(key, nil))
+}
+
+// requestScrub requires sweepMutex until batch is committed. The stored time is that of the oldest open request.
+func (s *Store) requestScrub(batch *pebble.Batch) error {
+	s.scrubRequestCount++
+	if requestedAt, err := s.readScrubRequest(); err != nil || !requestedAt.IsZero() {
+		return err
+	}
+	return batch.Set([]byte{tableScrub}, binary.AppendVarint(nil, time.Now().UnixNano()), nil)
+}
+
+// readScrubRequest returns the zero time if there is no request.
+func (s *Store) readScrubRequest() (requestedAt time.Time, err error) {
+	_, err = s.readValue([]byte{tableScrub}, func(value []byte) error {
+		nanoseconds, _ := binary.Varint(value)
+		requestedAt = time.Unix(0, nanoseconds)
+		return nil
+	})
+	return requestedAt, err
+}
+
+func (s *Store) runScrubber(ctx context.Context) {
+	repeatUntilCanceled(ctx, collectorInterval, func(time.Time) {
+		requestedAt, err := s.readScrubRequest()
+		delay := min(time.Duration(s.getTextFileBytes()/scrubBytesPerSecond)*time.Second, maxScrubDelay)
+		// Setting the clock back must not postpone the scrub.
+		if err == nil && !requestedAt.IsZero() && time.Since(requestedAt).Abs() >= delay {
+			err = s.ScrubFiles(ctx)
+		}
+		if s.logBackgroundError(ctx, err); err != nil {
+			ctxtime.TrySleep(ctx, collectionRetryDelay)
+		}
+	})
+}
+
+// ScrubFiles removes all that was deleted before the call from the text files, Pebble's tables and the change log. It waits
+// for the sweep of the texts that are superseded, and for open snapshots. The store calls it in the background.
+func (s *Store) ScrubFiles(ctx context.Context) error {
+	s.garbage.sweepMutex.Lock()
+	start, requestCount := time.Now(), s.scrubRequestCount
+	s.garbage.sweepMutex.Unlock()
+	if err := pollUntil(ctx, func() bool { return s.garbage.isSweptUntil(start) }); err != nil {
+		return err
+	}
+	lastFile := s.texts.SealFiles()
+	for hasMore := true; hasMore; {
+		var err error
+		if hasMore, err = s.collectTexts(ctx, start, lastFile); err != nil {
+			return err
+		}
+	}
+	if err := pollUntil(ctx, s.texts.WatchPins()); err != nil {
+		return err
+	}
+	if err := errors.Join(s.texts.DeleteRetiredFiles(), s.compactTables(ctx), s.config.PurgeLog(ctx)); err != nil {
+		return err
+	}
+	s.config.Logger.Info("removed deleted data from the store's files and the log", "duration", time.Since(start))
+	s.garbage.sweepMutex.Lock()
+	defer s.garbage.sweepMutex.Unlock()
+	if s.scrubRequestCount != requestCount {
+		return s.db.Set([]byte{tableScrub}, binary.AppendVarint(nil, start.UnixNano()), pebble.NoSync)
+	}
+	return s.db.Delete([]byte{tableScrub}, pebble.NoSync)
+}
+
+// compactTables merges every tombstone into the last level, which drops it with the key that it names. Pebble would only move
+// a table that overlaps no other, so a second table, with keys at both ends of the key space, is flushed on top.
+func (s *Store) compactTables(ctx context.Context) error {
+	first, last := []byte{0}, []byte{0xff}
+	err := errors.Join(s.syncUnlessCanceled(ctx), s.db.Delete(first, pebble.NoSync), s.db.Delete(last, pebble.NoSync), s.syncUnlessCanceled(ctx))
+	if err != nil {
+		return err
+	}
+	return s.db.Compact(ctx, first, last, false)
+}
+
+func pollUntil(ctx context.Context, isDone func() bool) (err error) {
+	for err == nil && !isDone() {
+		err = ctxtime.Sleep(ctx, scrubPollInterval)
+	}
+	return err
+}
