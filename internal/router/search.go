@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
 const (
@@ -115,6 +117,9 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 	}
 	if filter != nil {
 		query.Filter = body.Filter
+		if strings.TrimSpace(query.Query) == "" {
+			query.Query = search.MatchAllQuery
+		}
 	}
 	if body.Generation != nil {
 		if err := validateIdentifier("generation", query.GenerationName); err != nil {

@@ -1,9 +1,6 @@
 package analysis
 
-import (
-	"slices"
-	"strings"
-)
+import "strings"
 
 // maxRewrittenBytes is the longest ending that the English stemmer substitutes, as in "dying" -> "die".
 // Substituted endings consist of rewrittenLetters.
@@ -27,32 +24,4 @@ func (s *Scheme) GetSourcePrefix(term []byte) (prefix []byte, isKnown bool) {
 		}
 	}
 	return term, true
-}
-
-// PrefixWord is a query word that may be incomplete.
-type PrefixWord struct {
-	LeadingTokens []Token
-	// Prefix is the last token without stemming and stop word removal, which apply to complete words only.
-	Prefix string
-	// Stem is the last token's term if the word is complete, or empty if a filter removes it.
-	Stem string
-}
-
-// AnalyzePrefixWord analyzes the plain text before a trailing '*'. found is false if it has no token.
-func (s *Scheme) AnalyzePrefixWord(text []byte) (word PrefixWord, found bool) {
-	plain := s.WithoutHTML()
-	complete := plain.Analyze(text)
-	plain.Analyzer.Filters = slices.DeleteFunc(slices.Clone(s.Analyzer.Filters), func(name string) bool {
-		return filters[name].isStemmer || name == filterStopEnglish
-	})
-	partial := plain.Analyze(text)
-	if len(partial) == 0 {
-		return word, false
-	}
-	last := partial[len(partial)-1]
-	word = PrefixWord{LeadingTokens: complete, Prefix: last.Term}
-	if index := len(complete) - 1; index >= 0 && complete[index].Start >= last.Start {
-		word.LeadingTokens, word.Stem = complete[:index], complete[index].Term
-	}
-	return word, true
 }

@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"strconv"
 	"sync"
 	"unicode/utf8"
 
@@ -22,6 +23,7 @@ type textAnalyzer struct {
 	pool     *sync.Pool
 	analyzer *analysis.Analyzer
 	field    analysis.Field
+	tokens   []textToken
 	matches  []byteRange
 	// lowercased and selected have the length of the text that is being analyzed.
 	lowercased, selected []byte
@@ -30,16 +32,16 @@ type textAnalyzer struct {
 // analyzerPools maps the hash of an analysis.AnalyzerConfig to a *sync.Pool of *textAnalyzer.
 var analyzerPools sync.Map
 
-func getAnalyzerPool(scheme *analysis.Scheme) *sync.Pool {
-	names := append(make([]byte, 0, 128), scheme.Analyzer.Tokenizer...)
-	for _, filter := range scheme.Analyzer.Filters {
+func getAnalyzerPool(config analysis.AnalyzerConfig) *sync.Pool {
+	names := append(strconv.AppendBool(make([]byte, 0, 128), config.StripHTML), config.Tokenizer...)
+	for _, filter := range config.Filters {
 		names = append(append(names, ' '), filter...)
 	}
 	key := xxh3.Hash128(names)
 	found, exists := analyzerPools.Load(key)
 	if !exists {
 		pool := new(sync.Pool)
-		unchunked := &analysis.Scheme{Analyzer: scheme.WithoutHTML().Analyzer, Chunker: analysis.ChunkerConfig{Type: analysis.ChunkerDocument}}
+		unchunked := &analysis.Scheme{Analyzer: config, Chunker: analysis.ChunkerConfig{Type: analysis.ChunkerDocument}}
 		pool.New = func() any { return &textAnalyzer{pool: pool, analyzer: analysis.NewAnalyzer(unchunked)} }
 		found, _ = analyzerPools.LoadOrStore(key, pool)
 	}
@@ -55,7 +57,7 @@ func (a *textAnalyzer) release() {
 // buildSourcePrefixes returns lowercase strings, one of which every ASCII word with a scored term
 // contains. It returns nil if every word has to be analyzed.
 func (q *Query) buildSourcePrefixes() [][]byte {
-	if q.scoredCount > maxPrefixCount || len(q.prefixes.scored) > 0 {
+	if q.scoredCount > maxPrefixCount || q.scoredPrefixCount > 0 || q.highlighter.maxOffset > 0 {
 		return nil
 	}
 	prefixes := make([][]byte, q.scoredCount)

@@ -7,9 +7,6 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// postingsPerSeek is the number of postings that can be scanned for the cost of one seek.
-const postingsPerSeek = 16
-
 // deadCountChange is the difference between a cached entry and a view's delete list.
 type deadCountChange struct {
 	cached      deadCountEntry

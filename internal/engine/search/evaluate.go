@@ -1,7 +1,6 @@
 package search
 
 import (
-	"context"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -16,21 +15,16 @@ const (
 	roundingSlack = 1e-11
 )
 
-// bodyMatch is an occurrence of a query term in the best chunk.
-type bodyMatch struct {
-	isFound         bool
-	chunk, position uint32
-}
-
 // evaluation is the state of one document of a batch. Its score is that of the terms so far.
 type evaluation struct {
 	candidate
-	sourceIndex uint32
-	// occurrences has an element for each term of the query, which is valid if the term isLoaded.
-	occurrences []segment.Occurrences
-	phraseStart uint32 // of an occurrence of the last required phrase
+	// occurrences has an element for each term of the query, which is valid if that of isLoaded is set.
+	occurrences    []segment.Occurrences
+	isLoaded       []bool
+	hasAlternative bool // of the clause that is being checked
 
 	hasTerm               bool
+	prefixes              prefixScore
 	titleScore, bodyScore float64
 	remainingBound        float64 // of the terms that are not in the score yet
 	bestChunk             uint32
@@ -40,30 +34,32 @@ type evaluation struct {
 // evaluator matches and scores a batch of documents. It reads one term for all of them at a time, and
 // drops those that it can before it reads the next.
 type evaluator struct {
-	ctx     context.Context
-	lookup  *Lookup
-	terms   []termScorer
-	ranked  []*termScorer
-	phrases []phrase // those of the query, with their tokens from the rarest to the most frequent
+	lookup *Lookup
+	terms  []termScorer
+	ranked []*termScorer
+	// expectsTerm selects the documents with a scored term, or else those that only prefixes match.
+	expectsTerm bool
 
 	batch     []evaluation
 	remaining []*evaluation // those of batch that have not been dropped
 
-	occurrences   []segment.Occurrences
-	requests      []segment.OccurrenceRequest
-	prefetcher    segment.Prefetcher
-	layout        segment.Layout
-	phraseCursors []phraseCursor
+	occurrences        []segment.Occurrences
+	requests           []segment.OccurrenceRequest
+	prefetcher         segment.Prefetcher
+	layout             segment.Layout
+	phraseCursors      []phraseCursor
+	isLoaded           []bool
+	undecided, matched []*evaluation
+	tokens             []sequenceToken
 }
 
-func (e *evaluator) reset(ctx context.Context, lookup *Lookup, terms []termScorer, ranked []*termScorer) {
-	e.ctx, e.lookup, e.terms, e.ranked = ctx, lookup, terms, ranked
-	e.orderPhrases()
+func (e *evaluator) reset(lookup *Lookup, terms []termScorer, ranked []*termScorer) {
+	e.lookup, e.terms, e.ranked, e.expectsTerm = lookup, terms, ranked, true
 }
 
 // release drops e's references to the query and the view.
 func (e *evaluator) release() {
-	e.ctx, e.lookup = nil, nil
+	e.lookup = nil
 	for i := range e.batch {
 		e.batch[i].source = nil
 	}
@@ -73,7 +69,7 @@ func (e *evaluator) release() {
 }
 
 func (e *evaluator) getBatchSize() int {
-	return min(max(maxBatchOccurrences/len(e.terms), 1), maxBatchSize)
+	return min(max(maxBatchOccurrences/max(len(e.terms), 1), 1), maxBatchSize)
 }
 
 // extendSlice returns values with at least the given length, and keeps what its capacity holds.
@@ -87,35 +83,35 @@ func (e *evaluator) startBatch(documents []pendingDocument) {
 	termCount := len(e.terms)
 	e.batch, e.remaining = extendSlice(e.batch, len(documents)), e.remaining[:0]
 	e.occurrences = extendSlice(e.occurrences, len(documents)*termCount)
+	e.isLoaded = resetSlice(e.isLoaded, len(documents)*termCount)
 	for i, pending := range documents {
 		next := &e.batch[i]
 		*next = evaluation{
-			candidate: candidate{source: &e.lookup.view.segments[pending.sourceIndex], document: pending.document}, sourceIndex: pending.sourceIndex,
-			occurrences: e.occurrences[i*termCount:][:termCount], remainingBound: pending.bound * (1 + roundingSlack), chunkScores: next.chunkScores[:0],
+			candidate:   candidate{source: &e.lookup.view.segments[pending.sourceIndex], sourceIndex: pending.sourceIndex, document: pending.document},
+			occurrences: e.occurrences[i*termCount:][:termCount], isLoaded: e.isLoaded[i*termCount:][:termCount],
+			remainingBound: pending.bound * (1 + roundingSlack), chunkScores: next.chunkScores[:0],
 		}
 		e.remaining = append(e.remaining, next)
 	}
-	for i := range e.terms {
-		e.terms[i].isLoaded = false
-	}
 }
 
-// loadTerm finds the term's occurrences in the remaining documents.
-func (e *evaluator) loadTerm(term *termScorer) {
-	if term.isLoaded {
-		return
-	}
+// loadTerm finds the term's occurrences in those of documents for which it has not done so.
+func (e *evaluator) loadTerm(term *termScorer, documents []*evaluation) {
 	requests := e.requests[:0]
-	for _, next := range e.remaining {
-		if location := e.lookup.getLocations(int(next.sourceIndex))[term.index]; location == segment.NoTerm {
-			next.occurrences[term.index] = segment.Occurrences{}
+	for _, next := range documents {
+		if next.isLoaded[term.index] {
+			continue
+		}
+		next.isLoaded[term.index] = true
+		if result, location := &next.occurrences[term.index], e.lookup.getLocations(int(next.sourceIndex))[term.index]; location == segment.NoTerm {
+			*result = segment.Occurrences{}
 		} else {
-			requests = append(requests, segment.OccurrenceRequest{Segment: next.source.segment, Term: location, Document: next.document, Result: &next.occurrences[term.index]})
+			requests = append(requests, segment.OccurrenceRequest{Segment: next.source.segment, Term: location, Document: next.document, Result: result})
 		}
 	}
 	term.finder.FindOccurrences(requests, &e.prefetcher)
 	clear(requests)
-	e.requests, term.isLoaded = requests, true
+	e.requests = requests
 }
 
 func (e *evaluator) loadLayout(c *candidate) *segment.Layout {
@@ -129,7 +125,8 @@ func (e *evaluator) computeScores(threshold float64) {
 		e.prefetcher.AddRow(next.source.segment, next.document)
 	}
 	e.addAllTerms(threshold)
-	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return !next.hasTerm || next.score < threshold })
+	e.prefetcher.LoadAll()
+	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.hasTerm != e.expectsTerm || next.score < threshold })
 }
 
 // addAllTerms replaces the terms' bounds by their weights, the rarest first. It drops a document, before
@@ -139,9 +136,7 @@ func (e *evaluator) addAllTerms(threshold float64) {
 		if len(e.remaining) == 0 {
 			break
 		}
-		e.loadTerm(term)
-		// A term that a phrase has loaded leaves the rows of computeScores in the prefetcher.
-		e.prefetcher.LoadAll()
+		e.loadTerm(term, e.remaining)
 		kept := e.remaining[:0]
 		for _, next := range e.remaining {
 			if occurrences := &next.occurrences[term.index]; occurrences.Positions.Count != 0 {
@@ -176,32 +171,5 @@ func (e *evaluator) addTerm(next *evaluation, term *termScorer, occurrences *seg
 	} else if occurrences.BodyFrequency != 0 {
 		next.bodyScore += term.chunk.computeWeight(occurrences.BodyFrequency, maxChunkLength)
 	}
-	next.score = next.titleScore + next.bodyScore
-}
-
-// locateMatch sets the match of a scored document to an occurrence in its best chunk: the phrase at
-// phraseStart if it is there, and otherwise the rarest term.
-func (e *evaluator) locateMatch(scored *evaluation) {
-	var start, end uint32
-	for _, term := range e.ranked {
-		occurrences := &scored.occurrences[term.index]
-		if occurrences.BodyFrequency == 0 {
-			continue
-		}
-		if end == 0 {
-			start, end = e.loadLayout(&scored.candidate).GetPositionRange(scored.bestChunk)
-		}
-		position := scored.phraseStart
-		if len(e.phrases) == 0 || position < start || position >= end {
-			index := occurrences.Positions.FindIndex(0, start)
-			if index == occurrences.Positions.Count {
-				continue
-			}
-			position = occurrences.Positions.Get(index)
-		}
-		if position < end {
-			scored.match = bodyMatch{true, scored.bestChunk, position}
-			return
-		}
-	}
+	next.score = next.titleScore + next.bodyScore + next.prefixes.score
 }

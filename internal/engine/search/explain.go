@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"sort"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -33,17 +34,29 @@ type FieldExplanation struct {
 	Terms []TermExplanation
 }
 
-// addPrefixes adds the weight of each prefix in the whole field that counter has analyzed.
-func (f *FieldExplanation) addPrefixes(counter *termCounter) {
-	for _, prefix := range counter.query.prefixes.scored {
-		part := TermExplanation{Term: prefix.text + "*", IDF: 1}
-		for _, id := range counter.field.Terms {
-			if prefix.matchesTerm(counter.analyzer.GetTerm(id)) {
-				part.Frequency, part.Score = part.Frequency+1, f.Boost
-			}
+func (f *FieldExplanation) addTerm(part TermExplanation) {
+	f.Terms, f.Score = append(f.Terms, part), f.Score+part.Score
+}
+
+// addPrefix adds the best completion of prefix in the only document of s. Its chunk may be another than e.Chunk.
+func (e *Explanation) addPrefix(prefix queryPrefix, s *segment.Segment, weight *termWeight) {
+	title := TermExplanation{Term: prefix.text + "*", IDF: 1}
+	chunk := title
+	var cursor segment.Cursor
+	var layout segment.Layout
+	layout.Reset(s, 0)
+	titleLength, _ := s.GetLengths(0)
+	for location := range prefix.listCompletions(s) {
+		cursor.Reset(s, location)
+		cursor.Seek(0)
+		titleWeight := weight.computeTitleWeight(cursor.GetPosting(), titleLength)
+		if best, chunkWeight := weight.findBestChunk(&layout, cursor.GetPositions()); titleWeight+chunkWeight > title.Score+chunk.Score {
+			title.Frequency, title.Score = cursor.GetPosting().TitleFrequency, titleWeight
+			chunk.Frequency, chunk.Score = best.Frequency, chunkWeight
 		}
-		f.Terms, f.Score = append(f.Terms, part), f.Score+part.Score
 	}
+	e.Title.addTerm(title)
+	e.Chunk.addTerm(chunk)
 }
 
 // TermExplanation is the contribution of one term to a field.
@@ -59,7 +72,8 @@ type TermExplanation struct {
 func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Statistics) (*Explanation, error) {
 	builder, index := segment.NewBuilder(q.scheme), NewIndex()
 	builder.Add(segment.Document{Title: title, Body: body, TextTimestamp: 1})
-	index.Add(builder.Finish(), []Ordinal{0})
+	source := builder.Finish()
+	index.Add(source, []Ordinal{0})
 	hits, err := index.GetView().NewLookup(q).Search(ctx, Options{Statistics: statistics, Limit: 1})
 	if err != nil {
 		return nil, err
@@ -72,27 +86,29 @@ func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Stat
 	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme), frequencies: make([]uint32, q.scoredCount)}
 	titles := fieldStatistics{scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
 	counter.analyzeField(title)
-	result.Title = titles.explainField(&counter, counter.field.Terms)
-	result.Title.addPrefixes(&counter)
+	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})
 
 	chunks := fieldStatistics{scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies}
 	counter.analyzeField(body)
 	field := &counter.field
-	var bestTerms []analysis.TermID
+	var bestChunk analysis.Chunk
 	bestScore := -1.0
 	for i, chunk := range field.Chunks {
-		terms, score := field.Terms[chunk.StartToken:chunk.EndToken], 0.0
-		counter.countTerms(terms)
+		score := 0.0
+		counter.countTerms(chunk)
 		for _, term := range counter.presentTerms {
-			score += chunks.computeScore(term, counter.frequencies[term], len(terms))
+			score += chunks.computeScore(term, counter.frequencies[term], chunk.EndToken-chunk.StartToken)
 		}
 		if score > bestScore {
-			bestScore, bestTerms = score, terms
+			bestScore, bestChunk = score, chunk
 			result.ChunkIndex, result.ChunkStart, result.ChunkEnd = i, field.Starts[chunk.StartToken], field.Ends[chunk.EndToken-1]
 		}
 	}
-	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestTerms), len(field.Chunks)
-	result.Chunk.addPrefixes(&counter)
+	result.Chunk, result.ChunkCount = chunks.explainField(&counter, bestChunk), len(field.Chunks)
+	prefixWeight := newPrefixWeight(scorer, &statistics)
+	for _, prefix := range q.prefixes[:q.scoredPrefixCount] {
+		result.addPrefix(prefix, source, &prefixWeight)
+	}
 	return result, nil
 }
 
@@ -101,8 +117,8 @@ type termCounter struct {
 	query    *Query
 	analyzer *analysis.Analyzer
 	field    analysis.Field
-	// queryTerms lists, for each TermID, the scored terms that it is an occurrence of.
-	queryTerms [][]int
+	// queryTerms has, for each TermID, the index of its scored term or -1.
+	queryTerms []int
 	// frequencies has an element for each scored term, which is 0 unless presentTerms lists it.
 	frequencies  []uint32
 	presentTerms []int
@@ -111,25 +127,36 @@ type termCounter struct {
 func (c *termCounter) analyzeField(text []byte) {
 	c.analyzer.AnalyzeField(text, &c.field)
 	for id := len(c.queryTerms); id < c.analyzer.GetTermCount(); id++ {
-		var indexes []int
-		if index, found := c.query.termIndexes[string(c.analyzer.GetTerm(analysis.TermID(id)))]; found && index < c.query.scoredCount {
-			indexes = append(indexes, index)
+		index, found := c.query.termIndexes[string(c.analyzer.GetTerm(analysis.TermID(id)))]
+		if !found || index >= c.query.scoredCount {
+			index = -1
 		}
-		c.queryTerms = append(c.queryTerms, indexes)
+		c.queryTerms = append(c.queryTerms, index)
 	}
 }
 
 // countTerms sets frequencies and presentTerms, in a time that does not depend on the query's length.
-func (c *termCounter) countTerms(terms []analysis.TermID) {
+func (c *termCounter) countTerms(chunk analysis.Chunk) {
 	for _, index := range c.presentTerms {
 		c.frequencies[index] = 0
 	}
 	c.presentTerms = c.presentTerms[:0]
-	for _, id := range terms {
-		for _, index := range c.queryTerms[id] {
-			if c.frequencies[index]++; c.frequencies[index] == 1 {
-				c.presentTerms = append(c.presentTerms, index)
-			}
+	for _, id := range c.field.Terms[chunk.StartToken:chunk.EndToken] {
+		c.countTerm(id)
+	}
+	variants := c.field.Variants
+	findVariant := func(token int) int {
+		return sort.Search(len(variants), func(i int) bool { return int(variants[i].TokenIndex) >= token })
+	}
+	for _, variant := range variants[findVariant(chunk.StartToken):findVariant(chunk.EndToken)] {
+		c.countTerm(variant.Term)
+	}
+}
+
+func (c *termCounter) countTerm(id analysis.TermID) {
+	if index := c.queryTerms[id]; index >= 0 {
+		if c.frequencies[index]++; c.frequencies[index] == 1 {
+			c.presentTerms = append(c.presentTerms, index)
 		}
 	}
 }
@@ -150,18 +177,19 @@ func (f *fieldStatistics) computeScore(term int, frequency uint32, length int) f
 	return weight.computeWeight(frequency, uint32(length))
 }
 
-func (f *fieldStatistics) explainField(counter *termCounter, terms []analysis.TermID) FieldExplanation {
+func (f *fieldStatistics) explainField(counter *termCounter, chunk analysis.Chunk) FieldExplanation {
 	result := FieldExplanation{
-		Boost: f.boost, Length: len(terms), UnitCount: f.unitCount, AverageLength: float64(f.tokenCount) / float64(max(f.unitCount, 1)),
+		Boost: f.boost, Length: chunk.EndToken - chunk.StartToken, UnitCount: f.unitCount,
+		AverageLength: float64(f.tokenCount) / float64(max(f.unitCount, 1)),
 	}
-	counter.countTerms(terms)
+	counter.countTerms(chunk)
 	for term, frequency := range counter.frequencies {
 		part := TermExplanation{
 			Term: string(counter.query.terms[term].text), Frequency: frequency, DocumentFrequency: f.documentFrequencies[term],
 			IDF:   newFieldWeight(f.scorer, 1, f.unitCount, f.tokenCount, f.documentFrequencies[term]).factor,
-			Score: f.computeScore(term, frequency, len(terms)),
+			Score: f.computeScore(term, frequency, result.Length),
 		}
-		result.Terms, result.Score = append(result.Terms, part), result.Score+part.Score
+		result.addTerm(part)
 	}
 	return result
 }

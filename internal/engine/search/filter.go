@@ -26,15 +26,51 @@ func (f *documentFilter) reset(options Options) {
 	*f = documentFilter{options: options, maskBuffer: f.maskBuffer, timestamps: f.timestamps, ordinals: f.ordinals}
 }
 
-// selectPlausible removes the documents that are outside the mask.
-func (f *documentFilter) selectPlausible(source *snapshot, documents []boundedDocument) []boundedDocument {
-	if f.unmaskedCount += len(documents); f.mask == nil && f.options.MaskAccepted != nil && f.unmaskedCount > f.nextRequestCount {
+// getMask returns nil, or the mask of ordinals if it pays for documentCount more documents.
+func (f *documentFilter) getMask(documentCount int) []uint64 {
+	if f.unmaskedCount += documentCount; f.mask == nil && f.options.MaskAccepted != nil && f.unmaskedCount > f.nextRequestCount {
 		f.nextRequestCount = 2 * f.unmaskedCount
 		if f.mask = f.options.MaskAccepted(writesPerPendingDocument*f.unmaskedCount, f.maskBuffer); f.mask != nil {
 			f.maskBuffer = f.mask
 		}
 	}
-	if mask := f.mask; mask != nil {
+	return f.mask
+}
+
+// removeImplausible removes the documents that are dead or outside the mask.
+func (f *documentFilter) removeImplausible(source *snapshot, documents documentSet) {
+	for _, document := range source.deleted {
+		documents.removeDocument(document)
+	}
+	if mask := f.getMask(documents.countDocuments()); mask != nil {
+		for document := range documents.listDocuments {
+			var isInMask uint64
+			if ordinal := source.ordinals[document]; int(ordinal/64) < len(mask) {
+				isInMask = mask[ordinal/64] >> (ordinal % 64) & 1
+			}
+			documents[document/64] &^= (isInMask ^ 1) << (document % 64)
+		}
+	}
+}
+
+// announceDocuments precedes the calls of isAccepted for documents.
+func (f *documentFilter) announceDocuments(source *snapshot, documents []uint32) {
+	if f.options.Prefetch != nil {
+		f.ordinals = f.ordinals[:0]
+		for _, document := range documents {
+			f.ordinals = append(f.ordinals, source.ordinals[document])
+		}
+		f.options.Prefetch(f.ordinals)
+	}
+}
+
+func (f *documentFilter) isAccepted(source *snapshot, document uint32) bool {
+	return f.options.Accept == nil || f.options.Accept(source.ordinals[document], source.segment.GetTextTimestamp(int(document)))
+}
+
+// selectPlausible removes the documents that are outside the mask.
+func (f *documentFilter) selectPlausible(source *snapshot, documents []boundedDocument) []boundedDocument {
+	if mask := f.getMask(len(documents)); mask != nil {
 		// The first loop's cache misses overlap, which they would not across the stores of the second.
 		f.ordinals = slices.Grow(f.ordinals[:0], len(documents))[:len(documents)]
 		count, ordinals := 0, f.ordinals

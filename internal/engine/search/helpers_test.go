@@ -42,14 +42,19 @@ func generateScheme(t testing.TB, random *rand.Rand) *analysis.Scheme {
 		fmt.Sprintf(`{"type":"window","size":%d,"overlap":%d}`, size, random.IntN(size)), `{"type":"window","size":10,"overlap":2}`)
 	scorer := selectOne(random, `"type":"tfidf"`, `"type":"bm25"`,
 		fmt.Sprintf(`"type":"bm25","k1":%g,"b":%g`, selectOne(random, 0, 0.5, 1000), selectOne(random, 0, 0.3, 1)))
-	return mustParseScheme(t, fmt.Sprintf(`{"analyzer":{"tokenizer":%q,"filters":[%s]},"chunker":%s,"scorer":{%s,"title_boost":%g}}`,
+	scheme := mustParseScheme(t, fmt.Sprintf(`{"analyzer":{"tokenizer":%q,"filters":[%s]},"chunker":%s,"scorer":{%s,"title_boost":%g}}`,
 		selectOne(random, "simple", "whitespace", "unicode"), strings.Join(filters, ","), chunker, scorer, selectOne(random, 0, 0.1, 1, 2, 1000)))
+	if random.IntN(3) == 0 {
+		scheme.Analyzer = mustParseScheme(t, selectOne(random, analysis.Presets[1:]...).SchemeJSON).Analyzer
+	}
+	return scheme
 }
 
 // vocabulary is ordered by descending frequency, and has words for every filter.
 var vocabulary = []string{
 	"the", "vpn", "of", "reset", "token", "Resetting", "a", "tokens", "café", "東京都", "getUserName", "user_name", "error",
-	"internationalization", "internationalize", "internationally", "v1.2", "don't", "京都", "—", strings.Repeat("long", 70),
+	"internationalization", "internationalize", "internationally", "v1.2", "don't", "京都", "—", "get_user_name", "userName", "C++",
+	strings.Repeat("long", 70),
 }
 
 func generateWord(random *rand.Rand) string {
@@ -76,14 +81,23 @@ func generateQuery(random *rand.Rand) string {
 	items := make([]string, 1+random.IntN(selectOne(random, 1, 2, 4, 25)))
 	for i := range items {
 		items[i] = generateWord(random)
+		if random.IntN(8) == 0 {
+			items[i] += selectOne(random, "-", "_", "@") + generateWord(random)
+		}
 		if random.IntN(2*len(items)+4) == 0 {
-			items[i] = `"` + items[i] + " " + generateText(random, 2) + selectOne(random, `"`, `"`, `"`, "")
+			items[i] = selectOne(random, `"`, "“") + items[i] + " " + generateText(random, 2) + selectOne(random, `"`, `"`, "”", "")
 		}
 		if word := []rune(items[i]); random.IntN(3*len(items)+2) == 0 {
 			items[i] = string(word[:random.IntN(len(word)+1)]) + "*"
 		}
+		if random.IntN(12) == 0 {
+			items[i] = "title:" + items[i]
+		}
 		if i > 0 && random.IntN(2*len(items)+2) == 0 {
-			items[i] = "-" + items[i]
+			items[i] = selectOne(random, "-", "-", "-", "--") + items[i]
+		}
+		if i > 0 && random.IntN(5) == 0 {
+			items[i] = "OR " + items[i]
 		}
 	}
 	return strings.Join(items, " ")

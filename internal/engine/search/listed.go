@@ -19,6 +19,9 @@ const (
 func (l *Lookup) estimatePostingCount() (total int) {
 	for i, source := range l.view.sources {
 		sum, rarestRequired := 0, math.MaxInt
+		if l.query.matchesAll || l.query.scoredPrefixCount > 0 {
+			sum = source.GetDocumentCount()
+		}
 		for index, location := range l.getLocations(i)[:l.query.scoredCount] {
 			count := 0
 			if location != segment.NoTerm {
@@ -70,19 +73,15 @@ func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
 	return uint64(index)<<32 | uint64(document), int(document) < len(s.ordinals) && s.ordinals[document] == ordinal && s.isLive(document)
 }
 
-// searchListed makes the competitive documents at addresses pending.
-func (s *searcher) searchListed(addresses []uint64) error {
-	for len(addresses) > 0 {
-		index := int(addresses[0] >> 32)
+// probeListed makes the competitive documents at addresses, which are in s.source, pending.
+func (s *searcher) probeListed(addresses []uint64) error {
+	s.assignRoles(probedRole)
+	s.sumRoles()
+	for part := range slices.Chunk(addresses, windowSize) {
 		s.bounded = s.bounded[:0]
-		for ; len(addresses) > 0 && int(addresses[0]>>32) == index && len(s.bounded) < windowSize; addresses = addresses[1:] {
-			s.bounded = append(s.bounded, boundedDocument{document: uint32(addresses[0])})
+		for _, address := range part {
+			s.bounded = append(s.bounded, boundedDocument{document: uint32(address)})
 		}
-		if !s.prepareSegment(index) || !s.loadImpacts() {
-			continue
-		}
-		s.assignRoles(probedRole)
-		s.sumRoles()
 		if err := s.probeDocuments(s.getThreshold(), len(s.bounded)); err != nil {
 			return err
 		}

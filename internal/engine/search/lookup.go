@@ -1,6 +1,7 @@
 package search
 
 import (
+	"context"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -12,15 +13,47 @@ type Lookup struct {
 	// Prefetches, if set before the first use, requests the terms' pages from the disk concurrently.
 	// That only costs system calls if they are in memory.
 	Prefetches bool
+	// Checkpoint, if set, is called between units of work, which seldom take a millisecond. It may block, to
+	// share a core among searches. Its error ends every further use of the Lookup.
+	Checkpoint func() error
 
 	view  *View
 	query *Query
 	// locations has an element for each segment and term, segment by segment. It is nil until first use.
 	locations []segment.Term
+
+	ctx             context.Context
+	checkpointError error
+	work            int // since the last checkpoint, in postings
 }
 
 // NewLookup prepares q for the documents of v.
-func (v *View) NewLookup(q *Query) *Lookup { return &Lookup{view: v, query: q} }
+func (v *View) NewLookup(q *Query) *Lookup {
+	return &Lookup{view: v, query: q, ctx: context.Background()}
+}
+
+// Work is counted in decoded postings.
+const workPerCheckpoint, workPerTerm = 1 << 16, 32
+
+// passCheckpoint returns an error if the search must end.
+func (l *Lookup) passCheckpoint() error {
+	l.work = 0
+	if l.checkpointError == nil {
+		l.checkpointError = l.ctx.Err()
+	}
+	if l.checkpointError == nil && l.Checkpoint != nil {
+		l.checkpointError = l.Checkpoint()
+	}
+	return l.checkpointError
+}
+
+// addWork counts the reading of a term's postingCount postings, and passes a checkpoint if one is due.
+func (l *Lookup) addWork(postingCount int) error {
+	if l.work += workPerTerm + postingCount; l.work < workPerCheckpoint {
+		return l.checkpointError
+	}
+	return l.passCheckpoint()
+}
 
 var termFinderPool = sync.Pool{New: func() any { return new(segment.TermFinder) }}
 

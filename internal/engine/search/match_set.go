@@ -1,170 +1,168 @@
 package search
 
 import (
-	"iter"
-	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// documentSet is a bitmap of the documents of one segment.
-type documentSet []uint64
-
-func (d documentSet) addDocument(document uint32) { d[document/64] |= 1 << (document % 64) }
-
-func (d documentSet) listDocuments(yield func(uint32) bool) { d.listInterleaved(1)(yield) }
-
-// listInterleaved yields the documents in passCount passes, each over every passCount-th word.
-func (d documentSet) listInterleaved(passCount int) iter.Seq[uint32] {
-	return func(yield func(uint32) bool) {
-		for pass := range passCount {
-			for i := pass; i < len(d); i += passCount {
-				for word := d[i]; word != 0; word &= word - 1 {
-					if !yield(uint32(64*i + bits.TrailingZeros64(word))) {
-						return
-					}
-				}
-			}
-		}
-	}
-}
-
-func resetSlice[Slice ~[]T, T any](values Slice, length int) Slice {
-	return append(values[:0], make(Slice, length)...)
-}
-
-// prefixMatch describes the occurrences of the scored prefixes in one document.
-type prefixMatch struct {
-	// titleCount and bodyCount count distinct prefixes.
-	titleCount, bodyCount uint16
-	// bodyTerm is a term of the body with one of them, if bodyCount is not 0.
-	bodyTerm segment.Term
-}
-
-// matchSet computes the documents of a segment that have the terms and prefixes that a query needs.
-// Its cost is one pass over their postings, and its memory does not depend on their number.
+// matchSet applies clauses to all documents of a segment, one posting list at a time. Its memory depends
+// only on the number of documents.
 type matchSet struct {
-	documents      documentSet
-	prefixMatches  []prefixMatch // by document; empty without scored prefixes
-	titles, bodies documentSet
-	cursor         segment.Cursor
+	documents documentSet
+
+	// unmatched are the documents without the alternatives so far, and candidates those that may have the current one.
+	unmatched, candidates documentSet
+	postings              []uint32
+	wordCounts            []uint16 // by document
 }
 
-// compute fills m for the segment of s. Phrases, excluded terms and deletes are not applied.
-func (m *matchSet) compute(s *searcher) error {
-	prefixes, documentCount := &s.query.prefixes, s.source.segment.GetDocumentCount()
-	wordCount := (documentCount + 63) / 64
-	m.documents, m.prefixMatches = resetSlice(m.documents, wordCount), m.prefixMatches[:0]
-	for i, term := range s.probeOrder {
-		if err := s.ctx.Err(); err != nil {
-			return err
-		}
-		if i == 0 || !s.isConjunctive {
-			addPostings(m.documents, &term.cursor)
-		} else if term.isRequired {
-			m.intersectPostings(&term.cursor, s.probeOrder[0].cursor.GetPostingCount())
-		}
-	}
-	if len(prefixes.scored) > 0 {
-		m.prefixMatches = resetSlice(m.prefixMatches, documentCount)
-	}
-	isConjunctive := s.isConjunctive
-	for _, prefix := range prefixes.scored {
-		if isConjunctive && !slices.ContainsFunc(m.documents, func(word uint64) bool { return word != 0 }) {
-			return nil
-		}
-		if err := m.scanPrefix(s, prefix, m.prefixMatches); err != nil {
-			return err
-		}
-		for i := range m.documents {
-			if word := m.titles[i] | m.bodies[i]; !isConjunctive {
-				m.documents[i] |= word
-			} else if prefixes.isRequired {
-				m.documents[i] &= word
-			}
-		}
-		isConjunctive = isConjunctive || prefixes.isRequired
-		for document := range m.titles.listDocuments {
-			m.prefixMatches[document].titleCount++
-		}
-		for document := range m.bodies.listDocuments {
-			m.prefixMatches[document].bodyCount++
-		}
-	}
-	for _, prefix := range prefixes.excluded {
-		if err := m.scanPrefix(s, prefix, nil); err != nil {
-			return err
-		}
-		for i := range m.documents {
-			m.documents[i] &^= m.titles[i] | m.bodies[i]
-		}
-	}
-	return nil
-}
-
-func addPostings(documents documentSet, cursor *segment.Cursor) {
-	for block := range cursor.GetBlockCount() {
-		for _, document := range cursor.LoadDocuments(block) {
-			documents.addDocument(document)
-		}
-	}
-}
-
-// intersectPostings removes the documents without a posting from m, which has maxCount at most.
-func (m *matchSet) intersectPostings(cursor *segment.Cursor, maxCount int) {
-	m.bodies = resetSlice(m.bodies, len(m.documents))
-	if maxCount*postingsPerSeek >= cursor.GetPostingCount() {
-		addPostings(m.bodies, cursor)
-	} else {
-		for document := range m.documents.listDocuments {
-			if cursor.Seek(document) == document {
-				m.bodies.addDocument(document)
-			}
-		}
-	}
-	for i, word := range m.bodies {
-		m.documents[i] &= word
-	}
-}
-
-// scanPrefix sets m.titles and m.bodies to the documents with prefix there, and bodyTerm in matches
-// unless that is nil.
-func (m *matchSet) scanPrefix(s *searcher, prefix queryPrefix, matches []prefixMatch) error {
-	m.titles, m.bodies = resetSlice(m.titles, len(m.documents)), resetSlice(m.bodies, len(m.documents))
-	source := s.source.segment
-	if prefix.stem != "" && !strings.HasPrefix(prefix.stem, prefix.text) {
-		for term, location := range source.FindTermsWithPrefix([]byte(prefix.stem)) {
-			if string(term) == prefix.stem {
-				m.scanTerm(source, location, matches)
-			}
+// applyRequiredTerms leaves the documents with every required term in s.matches.
+func (s *searcher) applyRequiredTerms() error {
+	for _, term := range s.probeOrder {
+		if !term.isRequired || s.matches.documents.isEmpty() {
 			break
 		}
-	}
-	for _, location := range source.FindTermsWithPrefix([]byte(prefix.text)) {
-		if err := s.ctx.Err(); err != nil {
+		s.matches.intersectPostings(s.matches.documents, &term.cursor)
+		if err := s.lookup.passCheckpoint(); err != nil {
 			return err
 		}
-		m.scanTerm(source, location, matches)
 	}
 	return nil
 }
 
-func (m *matchSet) scanTerm(source *segment.Segment, location segment.Term, matches []prefixMatch) {
-	m.cursor.Reset(source, location)
-	for block := range m.cursor.GetBlockCount() {
-		postings := m.cursor.LoadPostings(block)
-		for i, document := range postings.Documents {
-			posting := postings.Get(i)
-			if posting.TitleFrequency > 0 {
-				m.titles.addDocument(document)
-			}
-			if posting.BodyFrequency > 0 {
-				if m.bodies.addDocument(document); matches != nil {
-					matches[document].bodyTerm = location
-				}
-			}
+// applyClauses leaves the documents in s.matches that satisfy the selected clauses. It must follow applyRequiredTerms.
+func (s *searcher) applyClauses(isSelected func(*clause) bool) error {
+	m := &s.matches
+	for i := range s.query.clauses {
+		c := &s.query.clauses[i]
+		if c.isImplied && len(c.alternatives) == 1 && !c.hasPrefix() || !isSelected(c) {
+			continue
 		}
+		if err := s.findUnmatched(c); err != nil {
+			return err
+		}
+		if c.isExcluded {
+			m.documents, m.unmatched = m.unmatched, m.documents
+		} else {
+			m.documents.removeAll(m.unmatched)
+		}
+	}
+	return nil
+}
+
+// applyMinWordCount leaves the documents with Query.minWordCount words in s.matches.
+func (s *searcher) applyMinWordCount() error {
+	m, q := &s.matches, s.query
+	if q.minWordCount == 0 {
+		return nil
+	}
+	m.wordCounts = resetSlice(m.wordCounts, s.source.segment.GetDocumentCount())
+	for i := range q.words {
+		if err := s.findUnmatched(&q.words[i]); err != nil {
+			return err
+		}
+		m.candidates.copyFrom(m.documents)
+		m.candidates.removeAll(m.unmatched)
+		for document := range m.candidates.listDocuments {
+			m.wordCounts[document]++
+		}
+	}
+	for document := range m.documents.listDocuments {
+		if int(m.wordCounts[document]) < q.minWordCount {
+			m.documents.removeDocument(document)
+		}
+	}
+	return nil
+}
+
+// findUnmatched sets s.matches.unmatched to the documents of s.matches without any alternative of c.
+func (s *searcher) findUnmatched(c *clause) error {
+	m := &s.matches
+	m.unmatched.copyFrom(m.documents)
+	for i := 0; i < len(c.alternatives) && !m.unmatched.isEmpty(); i++ {
+		if err := s.removeMatched(&c.alternatives[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeMatched removes the documents that contain alternative from s.matches.unmatched.
+func (s *searcher) removeMatched(alternative *sequence) error {
+	if slices.ContainsFunc(alternative.tokens, func(token sequenceToken) bool { return !s.terms[token.term].isInSegment }) {
+		return nil
+	}
+	m := &s.matches
+	m.candidates.copyFrom(m.unmatched)
+	for _, token := range alternative.tokens {
+		if term := &s.terms[token.term]; !term.isRequired {
+			m.intersectPostings(m.candidates, &term.cursor)
+		}
+		if err := s.lookup.passCheckpoint(); err != nil || m.candidates.isEmpty() {
+			return err
+		}
+	}
+	if alternative.hasPrefix() {
+		return s.removeCompleted(alternative)
+	}
+	if !alternative.isConstrained() {
+		m.unmatched.removeAll(m.candidates)
+		return nil
+	}
+	m.postings = slices.AppendSeq(m.postings[:0], m.candidates.listDocuments)
+	return s.removeVerified(alternative, m.postings)
+}
+
+// removeCompleted is removeMatched for the candidates of an alternative with a prefix.
+func (s *searcher) removeCompleted(alternative *sequence) error {
+	m, q := &s.matches, s.query
+	cursor, candidateCount := &s.terms[q.completionTerm].cursor, m.candidates.countDocuments()
+	location := &s.lookup.getLocations(int(s.sourceIndex))[q.completionTerm]
+	defer func() { *location = segment.NoTerm }()
+	for *location = range q.prefixes[alternative.prefix].listCompletions(s.source.segment) {
+		cursor.Reset(s.source.segment, *location)
+		m.postings = m.candidates.appendPostings(m.postings[:0], cursor, candidateCount)
+		if err := s.removeVerified(alternative, m.postings); err != nil {
+			return err
+		}
+		if err := s.lookup.addWork(cursor.GetPostingCount()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// removeVerified is removeMatched for increasing documents that have all terms of alternative.
+func (s *searcher) removeVerified(alternative *sequence, documents []uint32) error {
+	m, e := &s.matches, &s.evaluator
+	if !alternative.isConstrained() {
+		for _, document := range documents {
+			m.unmatched.removeDocument(document)
+		}
+		return nil
+	}
+	for batch := range slices.Chunk(documents, e.getBatchSize()) {
+		s.startUnboundedBatch(batch)
+		matched, err := e.findSequence(alternative, e.remaining)
+		if err != nil {
+			return err
+		}
+		for _, next := range matched {
+			m.unmatched.removeDocument(next.document)
+		}
+	}
+	return nil
+}
+
+// intersectPostings removes the documents without a posting of cursor's term from documents.
+func (m *matchSet) intersectPostings(documents documentSet, cursor *segment.Cursor) {
+	if cursor.IntersectDense(documents) {
+		return
+	}
+	m.postings = documents.appendPostings(m.postings[:0], cursor, documents.countDocuments())
+	clear(documents)
+	for _, document := range m.postings {
+		documents.addDocument(document)
 	}
 }

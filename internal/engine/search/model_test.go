@@ -202,9 +202,12 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 	for range queryCount {
 		text, matchAny, modulus := generateQuery(random), random.IntN(2) == 0, selectOne[uint64](random, 1, 1, 2, 30)
 		query, description := ParseQuery(s.scheme, text, matchAny), fmt.Sprintf("query=%q, matchAny=%t", text, matchAny)
+		minWordCount := selectOne(random, 0, 0, 0, 1, 2, 5)
+		query.RequireWords(minWordCount)
 		isRejected := func(hit reference.Hit) bool { return byID[hit.ID].timestamp%modulus != 0 }
 		exhaustive := slices.DeleteFunc(convertHits(searchView(t, fresh, query, Options{Limit: len(documents) + 1})), isRejected)
-		if err := reference.CompareHits(slices.DeleteFunc(referenceIndex.Search(text, matchAny), isRejected), exhaustive, len(documents)); err != nil {
+		expectedHits := slices.DeleteFunc(referenceIndex.SearchWithMinWords(text, matchAny, minWordCount), isRejected)
+		if err := reference.CompareHits(expectedHits, exhaustive, len(documents)); err != nil {
 			t.Fatalf("%s: %v", description, err)
 		}
 		expectedStatistics, err := fresh.NewLookup(query).CollectStatistics()
@@ -240,7 +243,8 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 				t.Fatalf("%s, page=%d, MinScore=%g: hits=%v, expected %v", description, page, bounded.MinScore, actual, expected)
 			}
 			last := hits[len(hits)-1]
-			checkSnippet(t, query, last, s.documents[last.Ordinal].Body)
+			checkSnippet(t, testQuery{query, text, matchAny}, last, s.documents[last.Ordinal].Body)
+			checkTitleHighlights(t, testQuery{query, text, matchAny}, s.documents[last.Ordinal].Title)
 			exhaustive, options.After, hitCount = exhaustive[len(hits):], &After{Score: last.Score, ID: last.ID}, hitCount+len(hits)
 		}
 	}

@@ -10,7 +10,9 @@ const (
 	// lacks, and each later one is bandGrowth times larger.
 	bandGrowth  = 2
 	minBandSize = 8
-	bucketCount = 64
+	// minPrefixBandSize is higher, because prefixes are scored by a pass over their completions for each band.
+	minPrefixBandSize = 256
+	bucketCount       = 64
 	// Pending documents are evaluated each time that the scanned documents have grown by scanGrowth,
 	// or when there are maxPendingCount.
 	scanGrowth      = 4
@@ -20,14 +22,14 @@ const (
 // pendingDocument is a document that may enter the page.
 type pendingDocument struct {
 	sourceIndex, document uint32
-	bound                 float64 // of its score
+	bound                 float64 // of its score, less searcher.prefixBound
 }
 
 // evaluatePendingIfDue follows the scan of scannedCount more documents. Each evaluation raises the
 // threshold for the rest of the scan, but most documents that enter the page early are displaced later.
 func (s *searcher) evaluatePendingIfDue(scannedCount int) error {
 	s.scannedCount += scannedCount
-	if len(s.pending) < maxPendingCount && (len(s.pending) < 2*s.collector.limit || s.scannedCount < s.nextEvaluationCount) {
+	if s.prefixBound > 0 || len(s.pending) < maxPendingCount && (len(s.pending) < 2*s.collector.limit || s.scannedCount < s.nextEvaluationCount) {
 		return nil
 	}
 	s.nextEvaluationCount = scanGrowth * s.scannedCount
@@ -41,10 +43,13 @@ func (s *searcher) evaluatePendingIfDue(scannedCount int) error {
 // bound, and each band in document order.
 func (s *searcher) evaluatePending() error {
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
-		minBound, threshold := selectBound(s.pending, bandSize), s.collector.threshold
+		if s.prefixBound > 0 {
+			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
+		}
+		minBound, threshold := selectBound(s.pending, bandSize), s.getMinTermScore()
 		band, rest := s.band[:0], s.pending[:0]
 		for _, next := range s.pending {
-			if next.bound >= minBound {
+			if next.bound >= max(minBound, threshold) {
 				band = append(band, next)
 			} else if next.bound >= threshold {
 				rest = append(rest, next)
@@ -64,6 +69,11 @@ func (s *searcher) evaluatePending() error {
 }
 
 func (s *searcher) evaluateBand() error {
+	if s.prefixBound > 0 && len(s.band) > 0 {
+		if err := s.scoreBandPrefixes(); err != nil {
+			return err
+		}
+	}
 	for batch := range slices.Chunk(s.band, s.evaluator.getBatchSize()) {
 		if err := s.evaluateBatch(batch); err != nil {
 			return err
@@ -74,16 +84,21 @@ func (s *searcher) evaluateBand() error {
 
 func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 	e, threshold := &s.evaluator, s.collector.threshold
-	e.startBatch(slices.DeleteFunc(batch, func(next pendingDocument) bool { return next.bound < threshold }))
+	e.startBatch(slices.DeleteFunc(batch, func(next pendingDocument) bool { return next.bound < s.getMinTermScore() }))
+	s.setPrefixScores()
+	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.score+next.remainingBound < threshold })
 	filtersFirst := s.filter.isSelective()
 	if filtersFirst {
 		e.remaining = s.filter.selectAccepted(e.remaining)
 	}
-	if err := e.selectPhraseMatches(); err != nil {
+	if err := e.selectByClauses(false); err != nil {
 		return err
 	}
 	if e.computeScores(threshold); !filtersFirst {
 		e.remaining = s.filter.selectAccepted(e.remaining)
+	}
+	if err := e.selectByClauses(true); err != nil {
+		return err
 	}
 	for _, next := range e.remaining {
 		if s.collector.isCompetitive(&next.candidate) {
@@ -91,7 +106,26 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 			s.collector.addCandidate(&next.candidate)
 		}
 	}
-	return s.ctx.Err()
+	return s.lookup.passCheckpoint()
+}
+
+// setPrefixScores starts the scores of a new batch with s.prefixes.sums.
+func (s *searcher) setPrefixScores() {
+	if s.query.scoredPrefixCount > 0 {
+		for _, next := range s.evaluator.remaining {
+			next.prefixes = s.prefixes.sums.getScore(next.document)
+			next.score = next.prefixes.score
+		}
+	}
+}
+
+// startUnboundedBatch starts a batch with increasing documents of s.source.
+func (s *searcher) startUnboundedBatch(documents []uint32) {
+	s.band = s.band[:0]
+	for _, document := range documents {
+		s.band = append(s.band, pendingDocument{s.sourceIndex, document, math.Inf(1)})
+	}
+	s.evaluator.startBatch(s.band)
 }
 
 // selectBound returns a bound that count or somewhat more of documents reach, or all if there are few.

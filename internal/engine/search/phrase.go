@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// stepsPerCancellationCheck bounds the work between two checks of the context. A repetitive phrase
-	// in a repetitive document takes up to the product of their lengths.
-	stepsPerCancellationCheck = 1 << 16
+	// stepsPerCheckpoint bounds the work between two checkpoints. A repetitive phrase in a repetitive
+	// document takes up to the product of their lengths.
+	stepsPerCheckpoint = 1 << 14
 	// The rarest tokens of a phrase reject most documents, so the others are read only if these match.
 	leadingTokenCount = 2
 )
@@ -22,67 +22,77 @@ type phraseCursor struct {
 	offset    uint32
 }
 
-// orderPhrases fills e.phrases. A rarer term has a higher factor.
-func (e *evaluator) orderPhrases() {
-	e.phrases = e.phrases[:0]
-	for _, tokens := range e.lookup.query.phrases {
-		e.phrases = append(e.phrases, slices.SortedStableFunc(slices.Values(tokens), func(left, right phraseToken) int {
-			return cmp.Compare(e.terms[right.term].chunk.factor, e.terms[left.term].chunk.factor)
-		}))
-	}
-}
-
-// selectPhraseMatches leaves the documents that contain every required phrase and no excluded one.
-func (e *evaluator) selectPhraseMatches() error {
-	for _, required := range e.phrases {
-		if len(required) > leadingTokenCount {
-			if err := e.selectByPhrase(required[:leadingTokenCount], true); err != nil {
-				return err
-			}
+// selectByClauses leaves the documents that satisfy the clauses without a prefix. Required clauses with
+// several alternatives are checked if isScored, when their terms are loaded anyway, and the others if not.
+func (e *evaluator) selectByClauses(isScored bool) error {
+	for i := range e.lookup.query.clauses {
+		c := &e.lookup.query.clauses[i]
+		if c.isImplied || isScored != (!c.isExcluded && len(c.alternatives) > 1) || c.hasPrefix() {
+			continue
 		}
-		if err := e.selectByPhrase(required, true); err != nil {
-			return err
-		}
-	}
-	for _, excluded := range e.lookup.query.exclusions {
-		if err := e.selectByPhrase(excluded, false); err != nil {
+		if err := e.selectByClause(c); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// selectByPhrase leaves the documents that contain tokens if isRequired, and the others if not.
-func (e *evaluator) selectByPhrase(tokens phrase, isRequired bool) error {
-	if len(e.remaining) == 0 {
-		return nil
-	}
-	for _, token := range tokens {
-		e.loadTerm(&e.terms[token.term])
-	}
-	kept := e.remaining[:0]
+func (e *evaluator) selectByClause(c *clause) error {
+	e.undecided = append(e.undecided[:0], e.remaining...)
 	for _, next := range e.remaining {
-		start, found, err := e.findPhrase(tokens, next)
+		next.hasAlternative = false
+	}
+	for i := 0; i < len(c.alternatives) && len(e.undecided) > 0; i++ {
+		matched, err := e.findSequence(&c.alternatives[i], e.undecided)
 		if err != nil {
 			return err
 		}
-		if found && isRequired {
-			next.phraseStart = start
+		for _, next := range matched {
+			next.hasAlternative = true
 		}
-		if found == isRequired {
-			kept = append(kept, next)
-		}
+		e.undecided = slices.DeleteFunc(e.undecided, func(next *evaluation) bool { return next.hasAlternative })
 	}
-	e.remaining = kept
+	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.hasAlternative == c.isExcluded })
 	return nil
 }
 
-// findPhrase looks for tokens within the title or within the body of a document. It returns the first
-// position at which the phrase starts, or 0 for a single token.
-func (e *evaluator) findPhrase(tokens phrase, document *evaluation) (start uint32, found bool, err error) {
-	if len(tokens) == 1 {
-		return 0, document.occurrences[tokens[0].term].Positions.Count != 0, nil
+// orderTokens returns the tokens of s from the rarest to the most frequent. Query.completionTerm replaces its prefix.
+func (e *evaluator) orderTokens(s *sequence) []sequenceToken {
+	if e.tokens = append(e.tokens[:0], s.tokens...); s.hasPrefix() {
+		e.tokens = append(e.tokens, sequenceToken{e.lookup.query.completionTerm, s.lastOffset})
 	}
+	slices.SortStableFunc(e.tokens, func(left, right sequenceToken) int {
+		return cmp.Compare(e.terms[right.term].chunk.factor, e.terms[left.term].chunk.factor)
+	})
+	return e.tokens
+}
+
+// findSequence returns those of documents that contain s. The result is valid until the next call.
+func (e *evaluator) findSequence(s *sequence, documents []*evaluation) ([]*evaluation, error) {
+	tokens := e.orderTokens(s)
+	e.matched = append(e.matched[:0], documents...)
+	for checkedCount := 0; checkedCount < len(tokens) && len(e.matched) > 0; {
+		checkedCount = min(max(4*checkedCount, leadingTokenCount), len(tokens))
+		for _, token := range tokens[:checkedCount] {
+			e.loadTerm(&e.terms[token.term], e.matched)
+			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool {
+				posting := next.occurrences[token.term].Posting
+				return posting.TitleFrequency == 0 && (s.isTitleOnly || posting.BodyFrequency == 0)
+			})
+		}
+		if checkedCount > 1 {
+			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool {
+				start, found := e.findPhrase(tokens[:checkedCount], next, 0)
+				return !found || s.isTitleOnly && start >= e.loadLayout(&next.candidate).BodyStart
+			})
+		}
+	}
+	return e.matched, e.lookup.passCheckpoint()
+}
+
+// findPhrase returns the first position, from start on, at which tokens occur within the title or within the
+// body of a document. Their terms must be loaded. It finds nothing once a checkpoint has failed.
+func (e *evaluator) findPhrase(tokens []sequenceToken, document *evaluation, start uint32) (_ uint32, found bool) {
 	cursors, lastOffset := e.phraseCursors[:0], uint32(0)
 	for _, token := range tokens {
 		cursors = append(cursors, phraseCursor{positions: &document.occurrences[token.term].Positions, offset: token.offset})
@@ -90,26 +100,24 @@ func (e *evaluator) findPhrase(tokens phrase, document *evaluation) (start uint3
 	}
 	e.phraseCursors = cursors
 	// cursors[:next] have a position for a phrase at start.
-	for next, stepCount := 0, 1; ; stepCount++ {
-		if stepCount%stepsPerCancellationCheck == 0 && e.ctx.Err() != nil {
-			return 0, false, e.ctx.Err()
-		}
+	for next, stepCount := 0, 1; stepCount%stepsPerCheckpoint != 0 || e.lookup.passCheckpoint() == nil; stepCount++ {
 		earliest, exists := cursors[next].seekStart(start)
 		switch {
 		case !exists:
-			return 0, false, nil
+			return 0, false
 		case earliest != start && next > 0:
 			start, next = earliest, 0
 		case next+1 < len(cursors):
 			start, next = earliest, next+1
 		default:
 			bodyStart := e.loadLayout(&document.candidate).BodyStart
-			if start >= bodyStart || start+lastOffset < bodyStart {
-				return start, true, nil
+			if earliest >= bodyStart || earliest+lastOffset < bodyStart {
+				return earliest, true
 			}
 			start, next = bodyStart, 0
 		}
 	}
+	return 0, false
 }
 
 // seekStart returns the lowest start of a phrase, from start on, for which the token has a position.

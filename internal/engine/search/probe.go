@@ -1,6 +1,10 @@
 package search
 
-import "github.com/genswitch/genswitch/internal/engine/segment"
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
 
 // minPrefetchedProbes is the number of documents from which a list of titles is prefetched.
 const minPrefetchedProbes = 4
@@ -13,6 +17,9 @@ const minSpreadPerBlock = 4
 // scannedCount documents.
 func (s *searcher) probeDocuments(threshold, scannedCount int) error {
 	documents, minBound := s.bounded, threshold-s.probedBound
+	if s.usesMatchSet {
+		documents = slices.DeleteFunc(documents, func(next boundedDocument) bool { return s.matches.documents.getBit(next.document) == 0 })
+	}
 	for _, isDense := range [...]bool{true, false} {
 		for _, term := range s.probeOrder {
 			if len(documents) == 0 {

@@ -1,10 +1,12 @@
 package search
 
 import (
+	"bytes"
+	"encoding/binary"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
-	"unicode"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -12,117 +14,258 @@ import (
 // Query is a parsed query. It is safe for concurrent use.
 type Query struct {
 	scheme *analysis.Scheme
-	// terms are distinct. The first scoredCount are scored, and are the terms of Statistics; the
-	// others occur only in exclusions.
+	// terms are distinct. The first scoredCount are scored, and are the terms of Statistics. The others
+	// occur only in exclusions, or are completionTerm.
 	terms       []queryTerm
 	termIndexes map[string]int
 	scoredCount int
-	phrases     []phrase // required, of several tokens each
-	exclusions  []phrase
-	prefixes    prefixSet
+	// prefixes are distinct, and the first scoredPrefixCount are scored.
+	prefixes          []queryPrefix
+	prefixIndexes     map[queryPrefix]int
+	scoredPrefixCount int
+	// completionTerm is the element of terms that stands for one completion of a prefix at a time.
+	completionTerm int
 
-	analyzerPool   *sync.Pool // of *textAnalyzer
-	sourcePrefixes [][]byte   // see buildSourcePrefixes
+	matchesAll bool
+	// A match satisfies all of clauses, and minWordCount of words, the bare words of the operator "or".
+	clauses, words []clause
+	minWordCount   int
+
+	highlighter  highlighter
+	analyzerPool *sync.Pool // of *textAnalyzer
 }
 
 type queryTerm struct {
 	text       []byte
-	isRequired bool
+	isRequired bool // every match contains the term
+	// isStandalone means that each occurrence of the term is a match of some sequence.
+	isStandalone bool
 }
 
-// phrase is a non-empty sequence of tokens.
-type phrase []phraseToken
+// queryPrefix is the last token of a word with a trailing '*'. Its completions are the terms that start
+// with text, and the term stem, which the token is if the word is complete.
+type queryPrefix struct {
+	text string
+	stem string // empty if a filter removes the token
+}
 
-type phraseToken struct {
+func (p queryPrefix) matchesTerm(term []byte) bool {
+	return bytes.HasPrefix(term, []byte(p.text)) || string(term) == p.stem
+}
+
+// clause is satisfied by a document that contains any of alternatives or, if isExcluded, none.
+type clause struct {
+	alternatives           []sequence
+	isExcluded, isStopWord bool
+	// isImplied means that the clause holds for each document that has all required terms and some scored
+	// term or prefix. Ranking proposes no other documents.
+	isImplied bool
+}
+
+// noPrefix is the prefix of a sequence of complete tokens.
+const noPrefix = -1
+
+// sequence is tokens at fixed distances, within the title or within the body. It may end with a prefix.
+type sequence struct {
+	tokens      []sequenceToken
+	prefix      int    // index in Query.prefixes, or noPrefix
+	lastOffset  uint32 // of the prefix, or else of the last token
+	isTitleOnly bool
+}
+
+type sequenceToken struct {
 	term   int    // index in Query.terms
-	offset uint32 // positions after the first token
+	offset uint32 // positions after the start of the sequence
 }
 
-// queryItem is a bare word or the text between quotes.
-type queryItem struct {
-	text                 string
-	isQuoted, isExcluded bool
+func (s sequence) hasPrefix() bool { return s.prefix != noPrefix }
+
+// isPhrase reports whether matching s takes positions.
+func (s sequence) isPhrase() bool { return len(s.tokens) > 1 || len(s.tokens) == 1 && s.hasPrefix() }
+
+// isConstrained reports whether a document can have the terms of s without containing s.
+func (s sequence) isConstrained() bool { return s.isTitleOnly || s.isPhrase() }
+
+func (c *clause) hasPrefix() bool { return slices.ContainsFunc(c.alternatives, sequence.hasPrefix) }
+
+// analyzedGroup is an item, or several that OR joins.
+type analyzedGroup struct {
+	items []queryItem
+	texts []analysis.QueryText // parallel to items
 }
 
-// ParseQuery parses text, which is never a syntax error. Every token of a bare word is required
-// unless matchAny is set; a quoted phrase is always required; a leading '-' excludes a word or phrase;
-// a trailing '*' makes a word a prefix.
+func (g analyzedGroup) isExcluded() bool { return g.items[0].isExcluded }
+
+func (g analyzedGroup) isStopWord() bool {
+	return len(g.items) == 1 && g.texts[0].IsOptional && g.items[0] == queryItem{text: g.items[0].text}
+}
+
+// analyzeGroups omits the groups without a term.
+func analyzeGroups(scheme *analysis.Scheme, text string) (groups []analyzedGroup) {
+	for _, items := range groupItems(splitItems(text)) {
+		group, alternativeCount := analyzedGroup{items, make([]analysis.QueryText, len(items))}, 0
+		for i, item := range items {
+			group.texts[i] = scheme.AnalyzeQuery(item.text, item.isPrefix)
+			alternativeCount += len(group.texts[i].Alternatives)
+		}
+		if alternativeCount > 0 {
+			groups = append(groups, group)
+		}
+	}
+	return groups
+}
+
+// ParseQuery parses text, which is never a syntax error; docs/api.md has the syntax. matchAny selects the operator "or".
 func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
-	q := &Query{scheme: scheme, termIndexes: map[string]int{}, analyzerPool: getAnalyzerPool(scheme)}
-	a := q.analyzerPool.Get().(*textAnalyzer)
-	defer a.release()
-	items := q.addPrefixes(splitItems(text), matchAny)
-	for _, item := range items {
-		if item.isExcluded {
-			continue
-		}
-		tokens := q.addTokens(a, item.text, item.isQuoted || !matchAny)
-		if item.isQuoted && len(tokens) > 1 {
-			q.phrases = append(q.phrases, tokens)
+	q := &Query{
+		scheme: scheme, termIndexes: map[string]int{}, prefixIndexes: map[queryPrefix]int{},
+		matchesAll: strings.TrimSpace(text) == MatchAllQuery, analyzerPool: getAnalyzerPool(scheme.WithoutHTML().Analyzer),
+	}
+	groups := analyzeGroups(scheme, text)
+	if !matchAny && slices.ContainsFunc(groups, func(g analyzedGroup) bool { return !g.isExcluded() && !g.isStopWord() }) {
+		groups = slices.DeleteFunc(groups, analyzedGroup.isStopWord)
+	}
+	for _, group := range groups {
+		switch {
+		case group.isExcluded():
+		case matchAny && !slices.ContainsFunc(group.items, func(item queryItem) bool { return item.isQuoted }):
+			q.words = append(q.words, q.buildClause(group, true))
+		default:
+			q.clauses = append(q.clauses, q.buildClause(group, false))
 		}
 	}
-	q.scoredCount = len(q.terms)
-	q.sourcePrefixes = q.buildSourcePrefixes()
-	for _, item := range items {
-		if !item.isExcluded {
-			continue
-		}
-		if tokens := q.addTokens(a, item.text, false); len(tokens) > 0 {
-			q.exclusions = append(q.exclusions, tokens)
+	q.clauses, q.words = removeDuplicates(q.clauses), removeDuplicates(q.words)
+	q.scoredCount, q.scoredPrefixCount = len(q.terms), len(q.prefixes)
+	q.prepareHighlighter()
+	requiredCount := len(q.clauses)
+	var exclusions []clause
+	for _, group := range groups {
+		if group.isExcluded() {
+			exclusions = append(exclusions, q.buildClause(group, false))
 		}
 	}
+	q.clauses = append(q.clauses, removeDuplicates(exclusions)...)
+	if len(q.prefixes) > 0 {
+		q.completionTerm = q.addTerm("")
+	}
+	if len(q.words) > 0 && requiredCount == 0 {
+		var anyWord clause
+		for _, word := range q.words {
+			anyWord.alternatives = append(anyWord.alternatives, word.alternatives...)
+		}
+		q.clauses = slices.Insert(q.clauses, 0, anyWord)
+	}
+	q.classifyClauses(requiredCount+min(len(q.words), 1) == 1)
 	return q
 }
 
-// splitItems cuts text at whitespace and quotes. A quote opens a phrase wherever it stands, and an
-// unclosed phrase ends with text.
-func splitItems(text string) []queryItem {
-	var items []queryItem
-	for {
-		text = strings.TrimLeftFunc(text, unicode.IsSpace)
-		if text == "" {
-			return items
-		}
-		var item queryItem
-		text, item.isExcluded = strings.CutPrefix(text, "-")
-		text, item.isQuoted = strings.CutPrefix(text, `"`)
-		if item.isQuoted {
-			item.text, text, _ = strings.Cut(text, `"`)
-		} else if end := strings.IndexFunc(text, func(r rune) bool { return r == '"' || unicode.IsSpace(r) }); end >= 0 {
-			item.text, text = text[:end], text[end:]
-		} else {
-			item.text, text = text, ""
-		}
-		items = append(items, item)
+// RequireWords makes a match of the operator "or" contain minWordCount of the distinct bare words, or all if there
+// are fewer. Stop words count only if there are no others. It must precede every other use of q.
+func (q *Query) RequireWords(minWordCount int) {
+	if slices.ContainsFunc(q.words, func(word clause) bool { return !word.isStopWord }) {
+		q.words = slices.DeleteFunc(q.words, func(word clause) bool { return word.isStopWord })
 	}
+	q.minWordCount = min(minWordCount, len(q.words))
 }
 
-// addTokens analyzes text, adds its terms to q, and returns its tokens.
-func (q *Query) addTokens(a *textAnalyzer, text string, isRequired bool) phrase {
-	a.analyzer.AnalyzeField([]byte(text), &a.field)
-	result := make(phrase, len(a.field.Terms))
-	for i, id := range a.field.Terms {
-		result[i] = phraseToken{q.addTerm(a.analyzer.GetTerm(id), isRequired), a.field.Positions[i] - a.field.Positions[0]}
+// buildClause adds the terms of group to q. If splitsWords, each token of a word is an alternative of its own.
+func (q *Query) buildClause(group analyzedGroup, splitsWords bool) clause {
+	result := clause{isExcluded: group.isExcluded(), isStopWord: group.isStopWord()}
+	for i, item := range group.items {
+		for rank, analyzed := range group.texts[i].Alternatives {
+			for ; splitsWords && rank == 0 && len(analyzed.Terms) > 1; analyzed.Terms = analyzed.Terms[1:] {
+				result.alternatives = append(result.alternatives, q.buildSequence(analysis.Sequence{Terms: analyzed.Terms[:1]}, item))
+			}
+			result.alternatives = append(result.alternatives, q.buildSequence(analyzed, item))
+		}
+	}
+	return result
+}
+
+func (q *Query) buildSequence(analyzed analysis.Sequence, item queryItem) sequence {
+	terms := analyzed.Terms
+	first, last := terms[0], terms[len(terms)-1]
+	result := sequence{prefix: noPrefix, lastOffset: last.Offset - first.Offset, isTitleOnly: item.isTitleOnly}
+	if analyzed.Prefix != "" {
+		result.prefix, terms = q.addPrefix(queryPrefix{analyzed.Prefix, last.Text}), terms[:len(terms)-1]
+	}
+	for _, term := range terms {
+		result.tokens = append(result.tokens, sequenceToken{q.addTerm(term.Text), term.Offset - first.Offset})
 	}
 	return result
 }
 
 // addTerm returns the index of term in q.terms.
-func (q *Query) addTerm(term []byte, isRequired bool) int {
-	index, exists := q.termIndexes[string(term)]
+func (q *Query) addTerm(term string) int {
+	index, exists := q.termIndexes[term]
 	if !exists {
 		index = len(q.terms)
-		q.termIndexes[string(term)] = index
-		q.terms = append(q.terms, queryTerm{text: slices.Clone(term)})
-	}
-	if isRequired {
-		q.terms[index].isRequired = true
+		q.termIndexes[term], q.terms = index, append(q.terms, queryTerm{text: []byte(term)})
 	}
 	return index
 }
 
-// isScoredTerm reports whether an occurrence of term adds to a score.
-func (q *Query) isScoredTerm(term []byte) bool {
-	index, exists := q.termIndexes[string(term)]
-	return exists && index < q.scoredCount || q.prefixes.matchesTerm(term)
+// addPrefix returns the index of prefix in q.prefixes.
+func (q *Query) addPrefix(prefix queryPrefix) int {
+	index, exists := q.prefixIndexes[prefix]
+	if !exists {
+		index = len(q.prefixes)
+		q.prefixIndexes[prefix], q.prefixes = index, append(q.prefixes, prefix)
+	}
+	return index
+}
+
+func removeDuplicates(clauses []clause) []clause {
+	if len(clauses) < 2 {
+		return clauses
+	}
+	isSeen, key := map[string]bool{}, make([]byte, 0, 64)
+	return slices.DeleteFunc(clauses, func(c clause) bool {
+		key = strconv.AppendBool(key[:0], c.isExcluded)
+		for _, s := range c.alternatives {
+			key = appendVarints(strconv.AppendBool(key, s.isTitleOnly), s.prefix, int(s.lastOffset), len(s.tokens))
+			for _, token := range s.tokens {
+				key = appendVarints(key, token.term, int(token.offset))
+			}
+		}
+		isDuplicate := isSeen[string(key)]
+		isSeen[string(key)] = true
+		return isDuplicate
+	})
+}
+
+func appendVarints(buffer []byte, values ...int) []byte {
+	for _, value := range values {
+		buffer = binary.AppendVarint(buffer, int64(value))
+	}
+	return buffer
+}
+
+// classifyClauses sets isRequired and isImplied. hasOneClause means that all scored terms are in q.clauses[0].
+func (q *Query) classifyClauses(hasOneClause bool) {
+	for i := range q.clauses {
+		c := &q.clauses[i]
+		if c.isExcluded {
+			continue
+		}
+		if len(c.alternatives) == 1 {
+			for _, token := range c.alternatives[0].tokens {
+				q.terms[token.term].isRequired = true
+			}
+		}
+		c.isImplied = (hasOneClause || len(c.alternatives) == 1 && !c.hasPrefix()) && !slices.ContainsFunc(c.alternatives, sequence.isConstrained)
+	}
+}
+
+// CanMatch returns false only if no document matches q among those that statistics count.
+func (q *Query) CanMatch(statistics Statistics) bool {
+	hasAnyTerm := q.matchesAll || q.scoredPrefixCount > 0
+	for i, term := range q.terms[:q.scoredCount] {
+		isPresent := statistics.TitleFrequencies[i]+statistics.ChunkFrequencies[i] > 0
+		if term.isRequired && !isPresent {
+			return false
+		}
+		hasAnyTerm = hasAnyTerm || isPresent
+	}
+	return hasAnyTerm
 }

@@ -40,6 +40,8 @@ type Options struct {
 	// MaskAccepted, if set, may return such a superset as a bitmap of ordinals, built in buffer with
 	// about maxWriteCount writes at most. Documents outside it are dropped before any term is probed.
 	MaskAccepted func(maxWriteCount int, buffer []uint64) []uint64
+	// VisitMatch, if set, is called by CountMatches for each match that it counts.
+	VisitMatch func(Ordinal)
 }
 
 // Hit is a matching document.
@@ -51,13 +53,6 @@ type Hit struct {
 	// starts. Both are 0 if only the title matches.
 	ChunkStart, ChunkEnd uint32
 	SortKey              []byte // from Options.GetSortKey
-}
-
-func compareHits(left, right Hit) int {
-	if left.Score != right.Score {
-		return cmp.Compare(right.Score, left.Score)
-	}
-	return cmp.Compare(left.ID, right.ID)
 }
 
 // maxPooledTerms limits the size of the searchers that are kept for reuse.
@@ -84,7 +79,6 @@ type termScorer struct {
 
 // searcher holds the state and the buffers of one search.
 type searcher struct {
-	ctx        context.Context
 	lookup     *Lookup
 	query      *Query
 	filter     documentFilter
@@ -97,11 +91,18 @@ type searcher struct {
 	components []component
 
 	saturations segment.FieldSaturations
+	prefixes    prefixScorer
+	// prefixBound bounds what prefixes add to the bound of a pending document.
+	prefixBound  float64
+	matches      matchSet
+	usesMatchSet bool     // in ranking
+	batch        []uint32 // documents of a listing
 
 	// The segment that the cursors read.
 	source        *snapshot
 	sourceIndex   uint32
 	probeOrder    []*termScorer // scored terms in the segment: required ones by frequency, then the others by rank
+	listed        []uint64      // if any, the addresses outside which no document is accepted
 	isConjunctive bool          // probeOrder[0] is required
 
 	// The segment that is being scanned.
@@ -124,60 +125,107 @@ var searcherPool = sync.Pool{New: func() any { return &searcher{bounded: make([]
 // Search returns the best options.Limit accepted documents after options.After, by descending score
 // and then by ID. A damaged segment causes a *segment.CorruptionError.
 func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err error) {
-	q := l.query
-	if err := q.checkStatistics(&options.Statistics); err != nil || q.scoredCount+len(q.prefixes.scored) == 0 || options.Limit <= 0 {
-		return nil, err
-	}
-	if !q.prefixes.isEmpty() || options.GetSortKey != nil {
-		return l.searchExhaustively(ctx, options)
-	}
-	s := searcherPool.Get().(*searcher)
-	s.prepareQuery(ctx, l, &options)
-	err = l.readSegments(func() error {
-		if err := s.scanView(options.ListAccepted); err != nil {
-			return err
+	err = l.runSearcher(ctx, &options, func(s *searcher) (err error) {
+		switch {
+		case options.Limit <= 0:
+		case s.collector.ordersByKey:
+			err = s.visitSegments(s.sortSegment)
+		default:
+			err = cmp.Or(s.visitSegments(s.rankSegment), s.evaluatePending())
 		}
-		if err := s.evaluatePending(); err != nil {
-			return err
+		if err == nil {
+			hits, err = s.buildHits(), l.checkpointError
 		}
-		hits = s.buildHits()
-		return nil
+		return err
 	})
+	return hits, err
+}
+
+// runSearcher calls run, unless the query has nothing to find, while the view's segments are readable.
+func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*searcher) error) error {
+	q := l.query
+	if err := q.checkStatistics(&options.Statistics); err != nil || q.scoredCount+q.scoredPrefixCount == 0 && !q.matchesAll {
+		return err
+	}
+	l.ctx = ctx
+	s := searcherPool.Get().(*searcher)
+	s.prepareQuery(l, options)
+	err := l.readSegments(func() error { return run(s) })
 	// After an error the buffers may hold partial sums, so s is not reused.
 	if err == nil {
 		s.release()
 	}
-	return hits, err
+	return err
 }
 
-// scanView leaves the last of the competitive documents pending.
-func (s *searcher) scanView(listAccepted func(int) ([]Ordinal, bool)) error {
-	if addresses, isComplete := s.lookup.locateListed(listAccepted); isComplete {
-		return s.searchListed(addresses)
-	}
+// visitSegments prepares each segment that can hold an accepted match, and calls visit.
+func (s *searcher) visitSegments(visit func() error) error {
+	addresses, isListed := s.lookup.locateListed(s.filter.options.ListAccepted)
 	for i := range s.lookup.view.segments {
-		if s.prepareSegment(i) && s.loadImpacts() {
-			if err := s.searchSegment(); err != nil {
-				return err
-			}
+		count, _ := slices.BinarySearch(addresses, uint64(i+1)<<32)
+		if s.listed, addresses = addresses[:count], addresses[count:]; isListed && count == 0 || !s.prepareSegment(i) {
+			continue
+		}
+		if err := visit(); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *searcher) prepareQuery(ctx context.Context, l *Lookup, options *Options) {
+// computeMatches sets s.matches to the documents of s.source that have the required terms and words, and
+// satisfy the selected clauses.
+func (s *searcher) computeMatches(isSelected func(*clause) bool) error {
+	documents, documentCount := &s.matches.documents, s.source.segment.GetDocumentCount()
+	if len(s.listed) == 0 {
+		documents.resetFull(documentCount)
+	} else {
+		documents.resetEmpty(documentCount)
+	}
+	for _, address := range s.listed {
+		documents.addDocument(uint32(address))
+	}
+	return cmp.Or(s.applyRequiredTerms(), s.applyClauses(isSelected), s.applyMinWordCount())
+}
+
+// rankSegment offers the competitive documents of s.source to the collector, or leaves them pending.
+func (s *searcher) rankSegment() (err error) {
+	hasTerms := len(s.probeOrder) > 0 && s.loadImpacts()
+	if !hasTerms && (s.isConjunctive || s.prefixBound < s.collector.threshold) {
+		return nil
+	}
+	if s.usesMatchSet {
+		err = s.computeMatches(func(c *clause) bool { return !c.isImplied && c.hasPrefix() })
+	}
+	switch {
+	case err != nil || !hasTerms:
+	case len(s.listed) > 0:
+		err = s.probeListed(s.listed)
+	default:
+		err = s.searchSegment()
+	}
+	if err != nil || s.prefixBound == 0 {
+		return err
+	}
+	if err := s.evaluatePending(); err != nil || s.isConjunctive {
+		return err
+	}
+	return s.searchPrefixesAlone()
+}
+
+func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 	q := l.query
-	s.ctx, s.lookup, s.query, s.scannedCount, s.nextEvaluationCount = ctx, l, q, 0, 0
+	s.lookup, s.query, s.scannedCount, s.nextEvaluationCount = l, q, 0, 0
 	if options.MinScore > 0 {
 		s.nextEvaluationCount = maxScanCount
 	}
 	s.filter.reset(*options)
-	s.collector.reset(options.Limit, options.After, options.MinScore)
+	s.collector.reset(options, options.GetSortKey != nil || q.matchesAll)
 	s.terms, s.ranked = slices.Grow(s.terms[:0], len(q.terms))[:len(q.terms)], s.ranked[:0]
 	scorer, statistics := &q.scheme.Scorer, &options.Statistics
 	for i := range s.terms {
 		term := &s.terms[i]
-		term.queryTerm, term.index = &q.terms[i], i
+		term.queryTerm, term.index, term.termWeight = &q.terms[i], i, termWeight{}
 		if i < q.scoredCount {
 			term.title = newFieldWeight(scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies[i])
 			term.chunk = newFieldWeight(scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies[i])
@@ -185,11 +233,11 @@ func (s *searcher) prepareQuery(ctx context.Context, l *Lookup, options *Options
 		}
 	}
 	slices.SortStableFunc(s.ranked, func(left, right *termScorer) int { return cmp.Compare(right.chunk.factor, left.chunk.factor) })
-	s.saturations = segment.NewFieldSaturations(segment.NewSaturation(scorer), segment.Counts{
-		Documents: statistics.DocumentCount, TitleTokens: statistics.TitleTokenCount, Chunks: statistics.ChunkCount, ChunkTokens: statistics.ChunkTokenCount,
-	})
 	s.orderComponents(statistics)
-	s.evaluator.reset(ctx, l, s.terms, s.ranked)
+	s.prefixes.weight = newPrefixWeight(scorer, statistics)
+	s.saturations = segment.FieldSaturations{Title: s.prefixes.weight.title.Saturation, Chunk: s.prefixes.weight.chunk.Saturation}
+	s.prefixBound, s.usesMatchSet = float64(q.scoredPrefixCount)*s.prefixes.getMaxScore(), len(q.prefixes)+q.minWordCount > 0
+	s.evaluator.reset(l, s.terms, s.ranked)
 }
 
 // release returns s to the pool without any reference to the query or the view.
@@ -204,9 +252,9 @@ func (s *searcher) release() {
 		s.terms[i].finder.Release()
 	}
 	s.evaluator.release()
-	s.collector.reset(0, nil, 0)
+	s.collector.reset(&Options{}, false)
 	s.filter.reset(Options{})
-	s.ctx, s.lookup, s.query, s.source = nil, nil, nil, nil
+	s.listed, s.lookup, s.query, s.source = nil, nil, nil, nil
 	searcherPool.Put(s)
 }
 
@@ -238,7 +286,7 @@ func (s *searcher) prepareSegment(segmentIndex int) bool {
 			s.probeOrder = append(s.probeOrder, term)
 		}
 	}
-	return len(s.probeOrder) > 0
+	return len(s.probeOrder) > 0 || s.query.scoredPrefixCount > 0 || s.query.matchesAll
 }
 
 func (s *searcher) buildHits() []Hit {
@@ -249,16 +297,19 @@ func (s *searcher) buildHits() []Hit {
 		}
 		s.prefetcher.LoadAll()
 	}
+	slices.SortFunc(candidates, func(left, right candidate) int { return s.collector.compareCandidates(&left, &right) })
 	hits := make([]Hit, len(candidates))
 	for i := range candidates {
 		hits[i] = s.buildHit(&candidates[i])
 	}
-	slices.SortFunc(hits, compareHits)
 	return hits
 }
 
 func (s *searcher) buildHit(best *candidate) Hit {
-	hit := Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score}
+	hit := Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score, SortKey: best.sortKey}
+	if !best.match.isFound && s.query.scoredPrefixCount > 0 {
+		s.locateCompletion(best)
+	}
 	if best.match.isFound {
 		hit.ChunkStart, hit.ChunkEnd = s.evaluator.loadLayout(best).GetByteRange(best.match.chunk, best.match.position)
 	}

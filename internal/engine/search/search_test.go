@@ -66,7 +66,7 @@ func TestQuerySyntax(t *testing.T) {
 }
 
 func FuzzQuery(f *testing.F) {
-	for _, text := range []string{`reset "vpn token" -android`, `--a -"b"c"`, "-\u00a0\" -", `vpn*"the`, "東京 \xff"} {
+	for _, text := range []string{`reset "vpn token" -android`, `--a -"b"c"`, "-\u00a0\" -", `vpn*"the`, "東京 \xff", "title:«vpn» OR -1 reset-v*"} {
 		f.Add(text, false)
 		f.Add(text, true)
 	}
@@ -77,7 +77,7 @@ func FuzzQuery(f *testing.F) {
 		hits := searchView(t, view, query, Options{Limit: 3})
 		requireNoError(t, reference.CompareHits(referenceIndex.Search(text, matchAny), convertHits(hits), 3))
 		for _, hit := range hits {
-			checkSnippet(t, query, hit, exampleDocuments[hit.Ordinal].Body)
+			checkSnippet(t, testQuery{query, text, matchAny}, hit, exampleDocuments[hit.Ordinal].Body)
 		}
 	})
 }

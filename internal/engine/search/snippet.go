@@ -13,6 +13,8 @@ const (
 	// maxContextSearch is the distance over which analyzed text grows to end at whitespace, so that
 	// the tokens inside it equal those of the whole body.
 	maxContextSearch = 300
+	// maxPhraseMargin is the text beside a snippet in which the rest of a phrase is checked.
+	maxPhraseMargin = 100
 )
 
 // byteRange is a half-open range of a body.
@@ -27,7 +29,7 @@ func (h *Hit) GetExcerptRange() (start, end int) {
 
 // BuildSnippet returns about 200 bytes of the body around a match in the best chunk of hit, or the
 // start of the body if only the title matches. excerpt is the body from excerptStart on, and covers
-// hit.GetExcerptRange. highlights are the increasing, disjoint byte ranges of the query's terms in snippet.
+// hit.GetExcerptRange. highlights are the increasing, disjoint byte ranges of what q matches in snippet.
 func (q *Query) BuildSnippet(hit Hit, excerpt []byte, excerptStart int) (snippet string, highlights [][2]int) {
 	if q.scheme.Analyzer.StripHTML {
 		hit, excerpt = extractVisibleText(hit, excerpt)
@@ -39,31 +41,17 @@ func (q *Query) BuildSnippet(hit Hit, excerpt []byte, excerptStart int) (snippet
 	}
 	a := q.analyzerPool.Get().(*textAnalyzer)
 	defer a.release()
-	analyzed := expandToWhitespace(excerpt, byteRange{target.start - leadingBytes, target.end + snippetBytes - leadingBytes})
-	matches := a.findMatches(q, excerpt, analyzed)
+	margin := min(int(q.highlighter.maxOffset)*maxWordSearch, maxPhraseMargin)
+	findMatches := func(part byteRange) []byteRange {
+		return a.findMatches(q, excerpt, expandToWhitespace(excerpt, byteRange{part.start - margin, part.end + margin}), false)
+	}
+	analyzed := byteRange{target.start - leadingBytes, target.end + snippetBytes - leadingBytes}
+	matches := findMatches(analyzed)
 	cut := selectSnippet(excerpt, selectMatch(matches, target, excerpt))
 	if cut.start < analyzed.start || cut.end > analyzed.end {
-		matches = a.findMatches(q, excerpt, expandToWhitespace(excerpt, cut))
+		matches = findMatches(cut)
 	}
 	return string(excerpt[cut.start:cut.end]), buildHighlights(matches, cut)
-}
-
-// findMatches returns the tokens of scored terms in the given part of body, by increasing start.
-func (a *textAnalyzer) findMatches(q *Query, body []byte, part byteRange) []byteRange {
-	text := body[part.start:part.end]
-	if q.sourcePrefixes != nil {
-		text = a.selectWords(text, q.sourcePrefixes)
-	}
-	a.analyzer.AnalyzeField(text, &a.field)
-	a.matches = a.matches[:0]
-	for i, term := range a.field.Terms {
-		if q.isScoredTerm(a.analyzer.GetTerm(term)) {
-			start := part.start + int(a.field.Starts[i])
-			end := min(part.start+int(a.field.Ends[i]), alignToRune(body, start+maxMatchBytes))
-			a.matches = append(a.matches, byteRange{start, end})
-		}
-	}
-	return a.matches
 }
 
 // selectMatch returns the longest match that starts in target, since long words tend to be rare.

@@ -10,26 +10,49 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
-// checkSnippet requires a short part of body whose highlights are tokens of the query's terms, and
-// at least one highlight if body has such a token.
-func checkSnippet(t testing.TB, query *Query, hit Hit, body string) {
+// testQuery is a Query with the arguments that it was parsed from.
+type testQuery struct {
+	*Query
+	text     string
+	matchAny bool
+}
+
+func parseTestQuery(scheme *analysis.Scheme, text string, matchAny bool) testQuery {
+	return testQuery{ParseQuery(scheme, text, matchAny), text, matchAny}
+}
+
+// findExpectedMatches returns what the reference highlights in a title or body, by increasing start.
+func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches []byteRange) {
+	for _, token := range reference.FindMatchedTokens(q.scheme, q.text, q.matchAny, field, isTitle) {
+		matches = append(matches, byteRange{token.Start, min(token.End, alignToRune([]byte(field), token.Start+maxMatchBytes))})
+	}
+	slices.SortFunc(matches, func(left, right byteRange) int { return left.start - right.start })
+	return matches
+}
+
+func checkTitleHighlights(t testing.TB, query testQuery, title string) {
+	t.Helper()
+	expected := buildHighlights(query.findExpectedMatches(title, true), byteRange{0, len(title)})
+	if actual := query.HighlightTitle([]byte(title)); !slices.Equal(actual, expected) {
+		t.Fatalf("query=%q, title=%q: highlights=%v, expected %v", query.text, title, actual, expected)
+	}
+}
+
+// checkSnippet requires a short part of body whose highlights are those of the reference, and
+// at least one highlight if body has a match.
+func checkSnippet(t testing.TB, query testQuery, hit Hit, body string) {
 	t.Helper()
 	excerptStart, excerptEnd := hit.GetExcerptRange()
 	snippet, highlights := query.BuildSnippet(hit, []byte(body[excerptStart:min(excerptEnd, len(body))]), excerptStart)
 	checkHighlights(t, query, hit, body, snippet, highlights)
 }
 
-func checkHighlights(t testing.TB, query *Query, hit Hit, body, snippet string, highlights [][2]int) {
+func checkHighlights(t testing.TB, query testQuery, hit Hit, body, snippet string, highlights [][2]int) {
 	t.Helper()
 	if !strings.Contains(body, snippet) || !utf8.ValidString(snippet) || len(snippet) > maxMatchBytes+utf8.UTFMax {
 		t.Fatalf("snippet=%q, expected a short part of body=%q", snippet, body)
 	}
-	var matches []byteRange
-	for _, token := range query.scheme.Analyze([]byte(body)) {
-		if query.isScoredTerm([]byte(token.Term)) {
-			matches = append(matches, byteRange{token.Start, min(token.End, alignToRune([]byte(body), token.Start+maxMatchBytes))})
-		}
-	}
+	matches := query.findExpectedMatches(body, false)
 	if len(matches) == 0 && strings.HasPrefix(body, snippet) && len(highlights) == 0 {
 		return
 	}
@@ -39,7 +62,8 @@ func checkHighlights(t testing.TB, query *Query, hit Hit, body, snippet string, 
 			return
 		}
 	}
-	t.Fatalf("hit=%+v, snippet=%q, highlights=%v, expected a non-empty run of %v in body=%q", hit, snippet, highlights, matches, body)
+	t.Fatalf("query=%q, hit=%+v, snippet=%q, highlights=%v, expected a non-empty run of %v in body=%q",
+		query.text, hit, snippet, highlights, matches, body)
 }
 
 func TestSnippetShowsMatchInBestChunk(t *testing.T) {
@@ -62,9 +86,9 @@ func TestSnippetShowsMatchInBestChunk(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			scheme := mustParseScheme(t, test.scheme)
-			query := ParseQuery(scheme, test.query, false)
+			query := parseTestQuery(scheme, test.query, false)
 			view := buildIndex(scheme, reference.Document{ID: "d", Title: test.title, Body: test.body}).GetView()
-			hit := searchView(t, view, query, Options{Limit: 1})[0]
+			hit := searchView(t, view, query.Query, Options{Limit: 1})[0]
 			checkSnippet(t, query, hit, test.body)
 			snippet, ranges := query.BuildSnippet(hit, []byte(test.body), 0)
 			var highlights []string

@@ -48,6 +48,9 @@ func (l *Lookup) CollectStatistics() (Statistics, error) {
 		for index := range q.scoredCount {
 			counts := counter.countLivePostings(l, index)
 			statistics.TitleFrequencies[index], statistics.ChunkFrequencies[index] = counts.Titles, counts.Chunks
+			if err := l.passCheckpoint(); err != nil {
+				return err
+			}
 		}
 		return nil
 	})

@@ -16,14 +16,31 @@ type fieldWeight struct {
 	segment.Saturation
 }
 
+// maxExactCount is the highest count to which a float64 can add a half.
+const maxExactCount = 1<<52 - 1
+
 // newFieldWeight accepts any statistics, including ones that contradict each other.
 func newFieldWeight(scorer *analysis.ScorerConfig, boost float64, unitCount, tokenCount, documentFrequency uint64) fieldWeight {
-	n, df := float64(max(unitCount, documentFrequency)), float64(documentFrequency)
+	n, df := float64(min(max(unitCount, documentFrequency), maxExactCount)), float64(min(documentFrequency, maxExactCount))
 	saturation := segment.NewSaturation(scorer).ScaleToAverage(unitCount, tokenCount)
 	if !saturation.IsBM25 {
-		return fieldWeight{boost * (1 + math.Log((n+1)/(df+1))), saturation}
+		return fieldWeight{boost * (1 + computeLogRatio(n+1, df+1)), saturation}
 	}
-	return fieldWeight{boost * math.Log1p((n-df+0.5)/(df+0.5)), saturation}
+	return fieldWeight{boost * computeLogRatio(n+1, df+0.5), saturation}
+}
+
+// computeLogRatio returns ln(numerator/denominator) for positive arguments. Unlike the logarithms of package
+// math, it has the same bits on every architecture, which cursors rely on.
+func computeLogRatio(numerator, denominator float64) float64 {
+	_, exponent := math.Frexp(numerator / denominator / math.Sqrt2)
+	denominator = math.Ldexp(denominator, exponent)
+	// The ratio is now within a factor of sqrt(2) of 1, and its logarithm is 2*artanh(x) with |x| < 0.172.
+	x := (numerator - denominator) / (numerator + denominator)
+	square, series := float64(x*x), 0.0
+	for divisor := 23.0; divisor > 0; divisor -= 2 {
+		series = float64(series*square) + 2/divisor
+	}
+	return float64(float64(exponent)*math.Ln2) + float64(x*series)
 }
 
 // computeWeight returns the exact weight. Both arguments must be positive.
@@ -38,6 +55,25 @@ func (w *fieldWeight) computeWeight(frequency, length uint32) float64 {
 // termWeight computes the weights of one term.
 type termWeight struct {
 	title, chunk fieldWeight
+}
+
+// newPrefixWeight returns the weight of a completion, whose inverse document frequency is 1.
+func newPrefixWeight(scorer *analysis.ScorerConfig, statistics *Statistics) termWeight {
+	saturation := segment.NewSaturation(scorer)
+	return termWeight{
+		title: fieldWeight{scorer.TitleBoost, saturation.ScaleToAverage(statistics.DocumentCount, statistics.TitleTokenCount)},
+		chunk: fieldWeight{1, saturation.ScaleToAverage(statistics.ChunkCount, statistics.ChunkTokenCount)},
+	}
+}
+
+// findBestChunk returns the first chunk in which a term with the given positions has its highest weight.
+func (w *termWeight) findBestChunk(layout *segment.Layout, positions *segment.Positions) (best segment.ChunkFrequency, bestWeight float64) {
+	for _, chunk := range layout.ComputeChunkFrequencies(positions) {
+		if weight := w.chunk.computeWeight(chunk.Frequency, chunk.Length); weight > bestWeight {
+			best, bestWeight = chunk, weight
+		}
+	}
+	return best, bestWeight
 }
 
 // computeTitleWeight returns the posting's exact weight in the title.

@@ -38,7 +38,7 @@ func (s *searcher) loadImpacts() bool {
 	for _, term := range s.probeOrder {
 		totalBound += term.chunk.factor + term.title.factor*float64(min(term.cursor.GetTitleCount(), 1))
 	}
-	if totalBound < s.collector.threshold {
+	if totalBound < s.getMinTermScore() {
 		return false
 	}
 	totalBound = 0
@@ -59,15 +59,18 @@ func (s *searcher) loadImpacts() bool {
 func (t *termScorer) getTitleBound() int { return segment.MaxImpact * int(t.titleStep) }
 func (t *termScorer) getChunkBound() int { return segment.MaxImpact * int(t.chunkStep) }
 
-// getThreshold returns the collector's threshold in the units of s.source.
-func (s *searcher) getThreshold() int { return int(min(s.collector.threshold/s.unit, math.MaxInt32)) }
+// getMinTermScore returns what the terms must add to the score of a competitive document.
+func (s *searcher) getMinTermScore() float64 { return max(s.collector.threshold-s.prefixBound, 0) }
+
+// getThreshold returns getMinTermScore in the units of s.source.
+func (s *searcher) getThreshold() int { return int(min(s.getMinTermScore()/s.unit, math.MaxInt32)) }
 
 // searchSegment makes the competitive documents of s.source pending.
 func (s *searcher) searchSegment() error {
 	documentCount := uint32(s.source.segment.GetDocumentCount())
 	for next := uint32(0); next < documentCount; {
 		threshold, start := s.getThreshold(), next
-		if err := s.ctx.Err(); err != nil || s.totalBound < threshold {
+		if err := s.lookup.passCheckpoint(); err != nil || s.totalBound < threshold {
 			return err
 		}
 		// Probes wait for memory once for many documents, but a low threshold should rise soon.

@@ -53,6 +53,17 @@ func (p *Positions) FindIndex(index int, target uint32) int {
 	return index
 }
 
+// NoPosition is above every position.
+const NoPosition = math.MaxUint32
+
+// FindPosition returns the first position that is at least target, or NoPosition.
+func (p *Positions) FindPosition(target uint32) uint32 {
+	if index := p.FindIndex(0, target); index < p.Count {
+		return p.Get(index)
+	}
+	return NoPosition
+}
+
 func (p *Positions) unpack(buffer []uint32) []uint32 {
 	_ = p.array.data[p.Count>>3] // A damaged count must fail before it is allocated.
 	buffer = resize(buffer, p.Count)

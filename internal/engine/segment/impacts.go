@@ -3,6 +3,7 @@ package segment
 import (
 	"encoding/binary"
 	"math"
+	"math/bits"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -35,7 +36,7 @@ func NewSaturation(scorer *analysis.ScorerConfig) Saturation {
 	if scorer.Type != analysis.ScorerBM25 {
 		return Saturation{}
 	}
-	return Saturation{true, scorer.K1 * (1 - scorer.B), scorer.K1 * scorer.B}
+	return Saturation{true, float64(scorer.K1 * (1 - scorer.B)), scorer.K1 * scorer.B}
 }
 
 // ScaleToAverage returns s for unitCount titles or chunks of tokenCount tokens in all.
@@ -190,4 +191,32 @@ func computeScale(levelCount float32, maxBits uint32) float32 {
 		return 0
 	}
 	return levelCount / math.Float32frombits(maxBits)
+}
+
+// getDenseImpacts returns a dense term's chunk impact in each document, and nil for any other term.
+func (c *Cursor) getDenseImpacts() []byte {
+	if documentCount := c.segment.documents.count; isDense(c.postingCount, documentCount) {
+		return c.impacts[len(c.impacts)-documentCount:]
+	}
+	return nil
+}
+
+// HasPosting reports whether document contains the term. It may move c.
+func (c *Cursor) HasPosting(document uint32) bool {
+	if impacts := c.getDenseImpacts(); impacts != nil {
+		return impacts[document] != 0
+	}
+	return c.Seek(document) == document
+}
+
+// IntersectDense reports whether the term is dense, and then removes the documents without it from a bitmap.
+func (c *Cursor) IntersectDense(documents []uint64) bool {
+	impacts := c.getDenseImpacts()
+	for i := 0; impacts != nil && i < len(documents); i++ {
+		for word := documents[i]; word != 0; word &= word - 1 {
+			offset := bits.TrailingZeros64(word)
+			documents[i] &^= (uint64(impacts[64*i+offset]) - 1) >> 63 << offset
+		}
+	}
+	return impacts != nil
 }

@@ -1,6 +1,10 @@
 package segment
 
-import "github.com/genswitch/genswitch/internal/engine/analysis"
+import (
+	"sort"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
 
 // checkpointInterval is the number of body positions between two stored byte offsets. It bounds the
 // text that a snippet has to analyze.
@@ -161,6 +165,14 @@ func (l *Layout) GetPositionRange(chunk uint32) (start, end uint32) {
 	}
 	offset := chunk * l.table.chunkStride
 	return l.BodyStart + offset, l.BodyStart + min(offset+l.maxChunkLength, l.regularLength)
+}
+
+// FindChunk returns the first chunk that contains a position of a token of the body.
+func (l *Layout) FindChunk(position uint32) uint32 {
+	return uint32(sort.Search(l.chunkCount-1, func(chunk int) bool {
+		_, end := l.GetPositionRange(uint32(chunk))
+		return position < end
+	}))
 }
 
 // GetByteRange returns a range of the body, inside the chunk and about checkpointInterval positions

@@ -5,6 +5,11 @@ import (
 	"iter"
 )
 
+// FindTerm returns the location of term, or NoTerm.
+func (s *Segment) FindTerm(term []byte) Term {
+	return s.dictionary.findTerm(term, s.dictionary.searchPrefixes(term))
+}
+
 // FindTermsWithPrefix yields, in order, the terms that start with prefix. Each is valid until the next.
 func (s *Segment) FindTermsWithPrefix(prefix []byte) iter.Seq2[[]byte, Term] {
 	return func(yield func([]byte, Term) bool) {

@@ -221,6 +221,11 @@ func TestRouteRules(t *testing.T) {
 
 // newReferenceAnswer returns the right answer under schemeJSON if documents 0 to 3 are at version 1.
 func newReferenceAnswer(t *testing.T, call Call, schemeJSON string, changes ...func(*Search)) Record {
+	return newAnswerForWords(t, call, schemeJSON, func(index DocumentIndex) string { return GetMarker(index, 1) }, changes...)
+}
+
+// newAnswerForWords is newReferenceAnswer for a query with one word for each document.
+func newAnswerForWords(t *testing.T, call Call, schemeJSON string, getWord func(DocumentIndex) string, changes ...func(*Search)) Record {
 	scheme, err := analysis.ParseScheme([]byte(schemeJSON))
 	if err != nil {
 		t.Fatal(err)
@@ -230,7 +235,7 @@ func newReferenceAnswer(t *testing.T, call Call, schemeJSON string, changes ...f
 	for index := range DocumentIndex(4) {
 		text := GetDocumentText(testSource, index, 1)
 		documents = append(documents, reference.Document{ID: text.ID, Title: text.Title, Body: text.Body})
-		markers = append(markers, GetMarker(index, 1))
+		markers = append(markers, getWord(index))
 	}
 	search := &Search{Call: call, User: testUser, Query: strings.Join(markers, " "), MatchAny: true, Limit: 10, Compare: true, Generation: "g1"}
 	for _, hit := range reference.NewIndex(scheme, documents).Search(search.Query, true) {
@@ -255,15 +260,8 @@ func TestReferenceRule(t *testing.T) {
 	correct := newReferenceAnswer(t, call, analysis.InitialSchemeJSON)
 	incomplete := newReferenceAnswer(t, call, analysis.InitialSchemeJSON, func(s *Search) { s.Hits = s.Hits[1:] })
 	revocation := Change{Op: client.OpSetACL, Document: correct.Search.Hits[0].Document, ACL: newACL(2, "user:v")}
-	// A prefix in the body scores 1, so the hits are in the order of their IDs.
-	newPrefixAnswer := func(hitCount DocumentIndex) Record {
-		search := &Search{Call: call, User: testUser, MatchAny: true, Limit: 10, Compare: true, Generation: "g1"}
-		for index := range DocumentIndex(4) {
-			if search.Query += GetMarkerPrefix(index) + " "; index < hitCount {
-				search.Hits = append(search.Hits, Hit{Document: index, Version: 1, Score: 1, TitleHash: getContent(index, 1).TitleHash})
-			}
-		}
-		return Record{Search: search}
+	newPrefixAnswer := func(hitCount int) Record {
+		return newAnswerForWords(t, call, analysis.InitialSchemeJSON, GetMarkerPrefix, func(s *Search) { s.Hits = s.Hits[:hitCount] })
 	}
 	moveToSecondPage := func(s *Search) {
 		s.FirstPage = &FirstPage{Start: 5 * time.Second, Documents: []DocumentIndex{s.Hits[0].Document}}

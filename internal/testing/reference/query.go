@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"fmt"
 	"regexp"
 	"slices"
 	"strings"
@@ -8,61 +9,114 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
-// itemPattern matches one query item: an optional minus sign, then a phrase or a word.
-// The class of a word excludes the quote and the runes of unicode.IsSpace.
-var itemPattern = regexp.MustCompile(`(-?)(?:"([^"]*)"?|([^"\t-\r\x{85}\p{Z}]+))`)
+const (
+	quoteClass = `"“”„‟«»＂「」『』〝〞〟`
+	// wordRune excludes the quotes and the runes of unicode.IsSpace.
+	wordRune = `[^` + quoteClass + `\t-\r\x{85}\p{Z}]`
+)
 
-// A phrase matches where its terms occur at the same position differences.
-type phrase []analysis.Token
+// itemPattern matches one query item: a word whose hyphen is no operator, or else an optional minus
+// sign and field, and then a phrase or a word.
+var itemPattern = regexp.MustCompile(
+	`(-[-\p{Nd}]` + wordRune + `*)|(-?)(title:)?(?:[` + quoteClass + `]([^` + quoteClass + `]*).?|(` + wordRune + `+))`)
 
-// A prefix matches the terms that start with text, and the term stem.
-type prefix struct{ text, stem string }
-
-type query struct {
-	// prefixes is distinct.
-	prefixes, excludedPrefixes []prefix
-	bareTerms                  []string
-	phrases                    []phrase
-	exclusions                 []phrase
-	// scoredTerms holds the distinct terms of bareTerms and phrases, in query order.
-	scoredTerms []string
+// A sequence matches where its terms occur at the same position differences.
+type sequence struct {
+	analysis.Sequence
+	isTitleOnly bool
 }
 
-func parseQuery(scheme *analysis.Scheme, text string) query {
-	var q query
-	isScored := map[string]bool{}
-	for _, item := range itemPattern.FindAllStringSubmatch(text, -1) {
-		sign, quoted, word := item[1], item[2], item[3]
-		stripped := strings.TrimRight(word, "*")
-		tokens := scheme.WithoutHTML().Analyze([]byte(quoted + stripped))
-		if parts, found := scheme.AnalyzePrefixWord([]byte(stripped)); found && stripped != word {
-			last := prefix{parts.Prefix, parts.Stem}
-			if sign == "" {
-				if tokens = parts.LeadingTokens; !slices.Contains(q.prefixes, last) {
-					q.prefixes = append(q.prefixes, last)
-				}
-			} else if len(parts.LeadingTokens) == 0 {
-				tokens, q.excludedPrefixes = nil, append(q.excludedPrefixes, last)
+// A group is an item or several that OR joins. It matches where any of its sequences does.
+type group struct {
+	sequences                         []sequence
+	isExcluded, hasPhrase, isStopWord bool
+}
+
+type query struct {
+	matchesAll                bool
+	required, words, excluded []group
+	// scoredTerms and scoredPrefixes are distinct. Each prefix is a sequence of one term.
+	scoredTerms    []string
+	scoredPrefixes []analysis.Sequence
+}
+
+func parseGroups(scheme *analysis.Scheme, text string, matchAny bool) (groups []group) {
+	items := itemPattern.FindAllStringSubmatch(text, -1)
+	isExcluded := func(item []string) bool { return item[2] != "" }
+	isQuoted := func(item []string) bool { return item[1]+item[5] == "" }
+	for first, last := 0, 0; first < len(items); first = last + 1 {
+		members := [][]string{items[first]}
+		for last = first; last+2 < len(items) && items[last+1][0] == "OR" && !isExcluded(items[last]) && !isExcluded(items[last+2]); last += 2 {
+			members = append(members, items[last+2])
+		}
+		g := group{isExcluded: isExcluded(items[first]), hasPhrase: slices.ContainsFunc(members, isQuoted)}
+		for _, item := range members {
+			word, isTitleOnly := item[1]+item[5], item[3] != ""
+			isPrefix := strings.HasSuffix(word, "*")
+			analyzed := scheme.AnalyzeQuery(item[4]+strings.TrimRight(word, "*"), isPrefix)
+			g.isStopWord = analyzed.IsOptional && len(members) == 1 && !g.isExcluded && !g.hasPhrase && !isPrefix && !isTitleOnly
+			alternatives := analyzed.Alternatives
+			if matchAny && !g.isExcluded && !g.hasPhrase && len(alternatives) > 0 {
+				alternatives = append(splitSequence(alternatives[0]), alternatives[1:]...)
+			}
+			for _, alternative := range alternatives {
+				g.sequences = append(g.sequences, sequence{alternative, isTitleOnly})
 			}
 		}
+		if len(g.sequences) > 0 {
+			groups = append(groups, g)
+		}
+	}
+	return groups
+}
+
+// splitSequence returns a sequence for each term of whole.
+func splitSequence(whole analysis.Sequence) (parts []analysis.Sequence) {
+	for _, term := range whole.Terms {
+		parts = append(parts, analysis.Sequence{Terms: []analysis.QueryTerm{{Text: term.Text}}})
+	}
+	parts[len(parts)-1].Prefix = whole.Prefix
+	return parts
+}
+
+func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
+	q, groups := query{matchesAll: strings.TrimSpace(text) == "*"}, parseGroups(scheme, text, matchAny)
+	hasOtherItem := slices.ContainsFunc(groups, func(g group) bool { return !g.isExcluded && !g.isStopWord })
+	isSeen := map[string]bool{}
+	isNew := func(value any) bool {
+		key := fmt.Sprintf("%#v", value)
+		defer func() { isSeen[key] = true }()
+		return !isSeen[key]
+	}
+	for _, g := range groups {
 		switch {
-		case len(tokens) == 0 || item[0] == "-":
-			continue
-		case sign != "":
-			q.exclusions = append(q.exclusions, tokens)
-			continue
-		case word == "":
-			q.phrases = append(q.phrases, tokens)
+		case g.isExcluded:
+			q.excluded = append(q.excluded, g)
+		case !matchAny && g.isStopWord && hasOtherItem:
+		case !matchAny || g.hasPhrase:
+			q.required = append(q.required, g)
+		case isNew(g.sequences):
+			q.words = append(q.words, g)
 		}
-		for _, token := range tokens {
-			if word != "" {
-				q.bareTerms = append(q.bareTerms, token.Term)
-			}
-			if !isScored[token.Term] {
-				isScored[token.Term] = true
-				q.scoredTerms = append(q.scoredTerms, token.Term)
+	}
+	for _, s := range q.listSequences() {
+		for _, part := range splitSequence(s.Sequence) {
+			switch {
+			case !isNew(part):
+			case part.Prefix != "":
+				q.scoredPrefixes = append(q.scoredPrefixes, part)
+			default:
+				q.scoredTerms = append(q.scoredTerms, part.Terms[0].Text)
 			}
 		}
 	}
 	return q
+}
+
+// listSequences returns the sequences that are not excluded.
+func (q query) listSequences() (sequences []sequence) {
+	for _, g := range slices.Concat(q.required, q.words) {
+		sequences = append(sequences, g.sequences...)
+	}
+	return sequences
 }

@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-	"strings"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -34,9 +33,6 @@ type analyzedDocument struct {
 	title                         passage
 	chunks                        []passage
 }
-
-// termPositions maps each term of a title or body to its positions, in increasing order.
-type termPositions map[string][]int
 
 // A passage is a unit of scoring: a title or a chunk.
 type passage struct {
@@ -77,57 +73,75 @@ func NewIndex(scheme *analysis.Scheme, documents []Document) *Index {
 // Search returns every match, by descending score and then by ID. matchAny selects the operator "or".
 // The caller applies permissions, filters and the limit.
 func (x *Index) Search(queryText string, matchAny bool) []Hit {
-	q := parseQuery(x.scheme, queryText)
+	return x.SearchWithMinWords(queryText, matchAny, 0)
+}
+
+// SearchWithMinWords is Search for the documents with at least minWordCount of the words of the operator "or".
+func (x *Index) SearchWithMinWords(queryText string, matchAny bool, minWordCount int) []Hit {
+	q := parseQuery(x.scheme, queryText, matchAny)
 	var hits []Hit
-	for _, document := range x.documents {
-		if !document.matchesQuery(q, matchAny) {
-			continue
-		}
-		chunkScore := 0.0
-		for _, chunk := range document.chunks {
-			chunkScore = max(chunkScore, x.scorePassage(q, chunk, x.chunks))
-		}
-		titleScore := x.scorePassage(q, document.title, x.titles)
-		for _, p := range q.prefixes {
-			if document.titlePositions.containsPrefix(p) {
-				titleScore++
+	for i := range x.documents {
+		if document := &x.documents[i]; document.matchesQuery(q, minWordCount) {
+			score := x.scoreTerms(document, q.scoredTerms, true)
+			for _, prefix := range q.scoredPrefixes {
+				score += x.scorePrefix(document, prefix)
 			}
-			if document.bodyPositions.containsPrefix(p) {
-				chunkScore++
-			}
+			hits = append(hits, Hit{ID: document.id, Score: score})
 		}
-		hits = append(hits, Hit{ID: document.id, Score: x.scheme.Scorer.TitleBoost*titleScore + chunkScore})
 	}
 	slices.SortFunc(hits, compareRanks)
 	return hits
+}
+
+func (x *Index) scoreTerms(document *analyzedDocument, terms []string, usesIDF bool) float64 {
+	chunkScore := 0.0
+	for _, chunk := range document.chunks {
+		chunkScore = max(chunkScore, x.scorePassage(terms, usesIDF, chunk, x.chunks))
+	}
+	return x.scheme.Scorer.TitleBoost*x.scorePassage(terms, usesIDF, document.title, x.titles) + chunkScore
+}
+
+// scorePrefix returns the score of the best term that prefix matches, without its inverse document frequency.
+func (x *Index) scorePrefix(document *analyzedDocument, prefix analysis.Sequence) (score float64) {
+	for _, positions := range []termPositions{document.titlePositions, document.bodyPositions} {
+		for term := range positions {
+			if matchesTerm(prefix, 0, term) {
+				score = max(score, x.scoreTerms(document, []string{term}, false))
+			}
+		}
+	}
+	return score
 }
 
 func compareRanks(a, b Hit) int {
 	return cmp.Or(cmp.Compare(b.Score, a.Score), cmp.Compare(a.ID, b.ID))
 }
 
-func (x *Index) scorePassage(q query, p passage, s statistics) float64 {
+func (x *Index) scorePassage(terms []string, usesIDF bool, p passage, s statistics) float64 {
 	scorer, n, length := x.scheme.Scorer, float64(s.passageCount), float64(p.tokenCount)
 	averageLength := float64(s.tokenCount) / n
 	sum := 0.0
-	for _, term := range q.scoredTerms {
+	for _, term := range terms {
 		tf := float64(p.termFrequencies[term])
 		if tf == 0 {
 			continue
 		}
 		df := float64(s.documentFrequencies[term])
+		idf, saturation := 1+math.Log((n+1)/(df+1)), math.Sqrt(tf/length)
 		if scorer.Type == analysis.ScorerBM25 {
-			sum += math.Log(1+(n-df+0.5)/(df+0.5)) * tf / (tf + scorer.K1*(1-scorer.B+scorer.B*length/averageLength))
-		} else {
-			sum += (1 + math.Log((n+1)/(df+1))) * math.Sqrt(tf/length)
+			idf, saturation = math.Log(1+(n-df+0.5)/(df+0.5)), tf/(tf+scorer.K1*(1-scorer.B+scorer.B*length/averageLength))
 		}
+		if !usesIDF {
+			idf = 1
+		}
+		sum += idf * saturation
 	}
 	return sum
 }
 
 func (s *statistics) addPassage(tokens []analysis.Token) passage {
 	p := passage{tokenCount: len(tokens), termFrequencies: map[string]int{}}
-	for _, token := range tokens {
+	for _, token := range flattenTokens(tokens) {
 		p.termFrequencies[token.Term]++
 	}
 	for term := range p.termFrequencies {
@@ -136,59 +150,4 @@ func (s *statistics) addPassage(tokens []analysis.Token) passage {
 	s.passageCount++
 	s.tokenCount += len(tokens)
 	return p
-}
-
-func (d analyzedDocument) matchesQuery(q query, matchAny bool) bool {
-	switch {
-	case len(q.scoredTerms)+len(q.prefixes) == 0 || slices.ContainsFunc(q.excludedPrefixes, d.containsPrefix):
-		return false
-	case !containsAll(q.phrases, d.containsPhrase) || slices.ContainsFunc(q.exclusions, d.containsPhrase):
-		return false
-	case matchAny:
-		return len(q.phrases) > 0 || slices.ContainsFunc(q.bareTerms, d.containsTerm) || slices.ContainsFunc(q.prefixes, d.containsPrefix)
-	default:
-		return containsAll(q.bareTerms, d.containsTerm) && containsAll(q.prefixes, d.containsPrefix)
-	}
-}
-
-func containsAll[T any](values []T, contains func(T) bool) bool {
-	return !slices.ContainsFunc(values, func(value T) bool { return !contains(value) })
-}
-
-func (d analyzedDocument) containsTerm(term string) bool {
-	return len(d.titlePositions[term]) > 0 || len(d.bodyPositions[term]) > 0
-}
-
-func (d analyzedDocument) containsPhrase(p phrase) bool {
-	return d.titlePositions.containsPhrase(p) || d.bodyPositions.containsPhrase(p)
-}
-
-func collectPositions(tokens []analysis.Token) termPositions {
-	positions := termPositions{}
-	for _, token := range tokens {
-		positions[token.Term] = append(positions[token.Term], token.Position)
-	}
-	return positions
-}
-
-func (positions termPositions) containsPhrase(p phrase) bool {
-	return slices.ContainsFunc(positions[p[0].Term], func(firstPosition int) bool {
-		return containsAll(p, func(token analysis.Token) bool {
-			_, found := slices.BinarySearch(positions[token.Term], firstPosition+token.Position-p[0].Position)
-			return found
-		})
-	})
-}
-
-func (d analyzedDocument) containsPrefix(p prefix) bool {
-	return d.titlePositions.containsPrefix(p) || d.bodyPositions.containsPrefix(p)
-}
-
-func (positions termPositions) containsPrefix(p prefix) bool {
-	for term := range positions {
-		if strings.HasPrefix(term, p.text) || term == p.stem {
-			return true
-		}
-	}
-	return false
 }

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -51,13 +50,14 @@ func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Option
 	}
 }
 
-func TestPrefixMatchesAndScores(t *testing.T) {
-	scheme := mustParseScheme(t, `{"analyzer":{"tokenizer":"simple","filters":["lowercase","stop_english","stem_english"]},"scorer":{"type":"bm25","title_boost":2}}`)
-	view := buildIndex(scheme, reference.Document{ID: "a", Title: "Printer", Body: "printing theme"},
+func TestPrefixHasTheScoreOfItsBestCompletion(t *testing.T) {
+	scheme := mustParseScheme(t,
+		`{"analyzer":{"tokenizer":"simple","filters":["lowercase","stop_english","stem_english"]},"scorer":{"type":"tfidf","title_boost":2}}`)
+	view := buildIndex(scheme, reference.Document{ID: "a", Title: "Printer", Body: "printing theme printer x"},
 		reference.Document{ID: "b", Body: "The principal"}, reference.Document{ID: "c", Title: "prints"}).GetView()
 	for text, expected := range map[string]string{
-		"PRIN*": "[{a 3} {c 2} {b 1}]", "printing*": "[{c 2} {a 1}]", "the*": "[{a 1}]", "prin* the*": "[{a 4}]",
-		"prin** -print*": "[{b 1}]", "*": "[]", "-prin*": "[]", `"prin*"`: "[]", "x*": "[]",
+		"PRIN*": "[{a 2.5} {c 2} {b 1}]", "printing*": "[{c 2} {a 0.5}]", "the*": "[{a 0.5}]", "prin* the*": "[{a 3}]",
+		"prin** -print*": "[{b 1}]", "*": "[{a 0} {b 0} {c 0}]", "-prin*": "[]", `"prin*"`: "[]", "y*": "[]",
 	} {
 		if actual := fmt.Sprint(convertHits(searchView(t, view, ParseQuery(scheme, text, false), Options{Limit: 10}))); actual != expected {
 			t.Errorf("query=%q: hits=%s, expected %s", text, actual, expected)
@@ -116,53 +116,12 @@ func TestRandomHTMLMatchesReference(t *testing.T) {
 			}
 			for _, hit := range hits {
 				snippet, highlights := query.BuildSnippet(hit, []byte(pages[hit.Ordinal].Body), 0)
-				checkHighlights(t, ParseQuery(scheme.WithoutHTML(), text, matchAny), hit, visibleDocuments[hit.Ordinal].Body, snippet, highlights)
+				checkHighlights(t, parseTestQuery(scheme.WithoutHTML(), text, matchAny), hit, visibleDocuments[hit.Ordinal].Body, snippet, highlights)
 				hitCount++
 			}
 		}
 	}
 	if hitCount < 100 {
 		t.Errorf("hitCount=%d, expected at least 100", hitCount)
-	}
-}
-
-func BenchmarkExhaustiveSearch(b *testing.B) {
-	scheme := mustParseScheme(b, analysis.InitialSchemeJSON)
-	for _, documentCount := range []int{1000, 100_000} {
-		words, documents := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 2, 500_000), make([]reference.Document, documentCount)
-		for i := range documents {
-			var body []byte
-			for range 60 {
-				rank := words.Uint64()
-				body = fmt.Appendf(body, "%c%d ", 'a'+rank%20, rank)
-			}
-			documents[i] = reference.Document{ID: fmt.Sprint("d", i), Body: string(body)}
-		}
-		view := buildIndex(scheme, documents...).GetView()
-		var key [4]byte
-		// Each document precedes all earlier ones, which is the worst order.
-		getSortKey := func(ordinal Ordinal) []byte {
-			key = [4]byte{^byte(ordinal >> 24), ^byte(ordinal >> 16), ^byte(ordinal >> 8), ^byte(ordinal)}
-			return key[:]
-		}
-		for _, mode := range []string{"top:a0", "top:a*", "top:a12*", "top:b1 a*", "sort:a0", "count:a0"} {
-			b.Run(fmt.Sprintf("documents=%d/%s", documentCount, mode), func(b *testing.B) {
-				kind, text, _ := strings.Cut(mode, ":")
-				lookup := view.NewLookup(ParseQuery(scheme, text, false))
-				statistics, err := lookup.CollectStatistics()
-				options := Options{Statistics: statistics, Limit: 11}
-				if kind == "sort" {
-					options.GetSortKey = getSortKey
-				}
-				for err == nil && b.Loop() {
-					if kind == "count" {
-						_, err = lookup.CountMatches(b.Context(), options)
-					} else {
-						_, err = lookup.Search(b.Context(), options)
-					}
-				}
-				requireNoError(b, err)
-			})
-		}
 	}
 }

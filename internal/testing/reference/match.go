@@ -1,0 +1,111 @@
+package reference
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+// termPositions maps each term of a title or body to its positions, in increasing order.
+type termPositions map[string][]int
+
+// flattenTokens returns tokens with each variant as a token of its own.
+func flattenTokens(tokens []analysis.Token) (flat []analysis.Token) {
+	for _, token := range tokens {
+		flat = append(flat, token)
+		for _, variant := range token.Variants {
+			flat = append(flat, analysis.Token{Term: variant.Term, Start: variant.Start, End: variant.End, Position: token.Position})
+		}
+	}
+	return flat
+}
+
+func collectPositions(tokens []analysis.Token) termPositions {
+	positions := termPositions{}
+	for _, token := range flattenTokens(tokens) {
+		positions[token.Term] = append(positions[token.Term], token.Position)
+	}
+	return positions
+}
+
+// matchesTerm reports whether term can stand at the given index of s.Terms.
+func matchesTerm(s analysis.Sequence, index int, term string) bool {
+	return term == s.Terms[index].Text || index == len(s.Terms)-1 && s.Prefix != "" && strings.HasPrefix(term, s.Prefix)
+}
+
+// findStarts returns the positions at which s starts, in any order.
+func (positions termPositions) findStarts(s analysis.Sequence) (starts []int) {
+	last := len(s.Terms) - 1
+	ends := positions[s.Terms[last].Text]
+	if s.Prefix != "" {
+		ends = nil
+		for term := range positions {
+			if matchesTerm(s, last, term) {
+				ends = append(ends, positions[term]...)
+			}
+		}
+	}
+	for _, end := range ends {
+		start := end - int(s.Terms[last].Offset)
+		if containsAll(s.Terms[:last], func(term analysis.QueryTerm) bool {
+			_, found := slices.BinarySearch(positions[term.Text], start+int(term.Offset))
+			return found
+		}) {
+			starts = append(starts, start)
+		}
+	}
+	return starts
+}
+
+func containsAll[T any](values []T, contains func(T) bool) bool {
+	return !slices.ContainsFunc(values, func(value T) bool { return !contains(value) })
+}
+
+func (d *analyzedDocument) containsGroup(g group) bool {
+	return slices.ContainsFunc(g.sequences, func(s sequence) bool {
+		return len(d.titlePositions.findStarts(s.Sequence)) > 0 || !s.isTitleOnly && len(d.bodyPositions.findStarts(s.Sequence)) > 0
+	})
+}
+
+func (d *analyzedDocument) matchesQuery(q query, minWordCount int) bool {
+	if q.matchesAll {
+		return true
+	}
+	if len(q.required) == 0 && !slices.ContainsFunc(q.words, d.containsGroup) {
+		return false
+	}
+	return containsAll(q.required, d.containsGroup) && !slices.ContainsFunc(q.excluded, d.containsGroup) &&
+		(minWordCount == 0 || d.containsWords(q.words, minWordCount))
+}
+
+func (d *analyzedDocument) containsWords(words []group, minWordCount int) bool {
+	if others := slices.DeleteFunc(slices.Clone(words), func(word group) bool { return word.isStopWord }); len(others) > 0 {
+		words = others
+	}
+	missingCount := len(slices.DeleteFunc(slices.Clone(words), d.containsGroup))
+	return missingCount == 0 || len(words)-missingCount >= minWordCount
+}
+
+// FindMatchedTokens returns the tokens and variants of a title or body that a query highlights, by position.
+func FindMatchedTokens(scheme *analysis.Scheme, queryText string, matchAny bool, field string, isTitle bool) []analysis.Token {
+	tokens := scheme.Analyze([]byte(field))
+	type termInSequence struct {
+		sequence analysis.Sequence
+		index    int
+	}
+	positions, expected := collectPositions(tokens), map[int][]termInSequence{}
+	for _, s := range parseQuery(scheme, queryText, matchAny).listSequences() {
+		if s.isTitleOnly && !isTitle {
+			continue
+		}
+		for _, start := range positions.findStarts(s.Sequence) {
+			for index, term := range s.Terms {
+				expected[start+int(term.Offset)] = append(expected[start+int(term.Offset)], termInSequence{s.Sequence, index})
+			}
+		}
+	}
+	return slices.DeleteFunc(flattenTokens(tokens), func(token analysis.Token) bool {
+		return !slices.ContainsFunc(expected[token.Position], func(t termInSequence) bool { return matchesTerm(t.sequence, t.index, token.Term) })
+	})
+}
