@@ -189,7 +189,7 @@ func (b *Batch) raiseRepairCount(id registerID, history *pb.RegisterHistory, tim
 		}
 	}
 	if history.PastWrites = encodePastWrites(valid); survivor.version != 0 {
-		history.PrecedesRepair, resetTimestamp = true, timestamp-1
+		history.PrecedesRepair, resetTimestamp = !survivor.isRemoval, timestamp-1
 	}
 	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: count, Timestamp: uint64(resetTimestamp)},
 		errors.Join(b.writeReset(id, count, resetTimestamp), b.rewriteRegister(id, survivor, history, timestamp))
