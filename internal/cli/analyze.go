@@ -130,6 +130,18 @@ func formatAnalyses(text string, columns []analysisColumn) table {
 	}
 }
 
+// formatToken returns the term of token, followed by its variants in brackets.
+func formatToken(token analysis.Token) string {
+	if len(token.Variants) == 0 {
+		return token.Term
+	}
+	terms := make([]string, len(token.Variants))
+	for i, variant := range token.Variants {
+		terms[i] = variant.Term
+	}
+	return fmt.Sprintf("%s %v", token.Term, terms)
+}
+
 // takeOverlappingTokens moves the first run of overlapping tokens from each list in remaining to
 // terms, and returns its byte range. start is math.MaxInt if all lists are empty.
 func takeOverlappingTokens(remaining [][]analysis.Token, terms [][]string) (start, end int) {
@@ -143,7 +155,7 @@ func takeOverlappingTokens(remaining [][]analysis.Token, terms [][]string) (star
 		previousEnd = end
 		for i, tokens := range remaining {
 			for ; len(tokens) > 0 && (tokens[0].Start < end || tokens[0].Start == start); tokens = tokens[1:] {
-				end, terms[i] = max(end, tokens[0].End), append(terms[i], tokens[0].Term)
+				end, terms[i] = max(end, tokens[0].End), append(terms[i], formatToken(tokens[0]))
 			}
 			remaining[i] = tokens
 		}

@@ -23,8 +23,8 @@ func TestSchemeFormsAreEquivalent(t *testing.T) {
 	for _, text := range []string{
 		printed,
 		"\ufeff" + strings.ReplaceAll(printed, "\n", "\r\n"),
-		"\ufeff" + strings.ReplaceAll(analysis.BenchmarkSchemeJSON, "{", "{\n\t"),
-		"# A comment\npreset: multilingual\nanalyzer: {tokenizer: unicode, filters: [split_identifiers, lowercase, fold_accents, cjk_bigrams, stem_english]}",
+		"\ufeff" + strings.ReplaceAll(string(expected.EncodeJSON()), "{", "{\n\t"),
+		"# A comment\npreset: multilingual\nanalyzer: {filters: [identifier_parts, fold_unicode, keep_unstemmed, stem_english]}",
 	} {
 		if actual, err := loadScheme("-", strings.NewReader(text)); err != nil || !bytes.Equal(actual.EncodeJSON(), expected.EncodeJSON()) {
 			t.Errorf("scheme is %+v with error %v for:\n%s", actual, err, text)
@@ -59,7 +59,7 @@ func TestAnalyzeAlignsSchemes(t *testing.T) {
 	for line := range strings.Lines(output) {
 		rows = append(rows, strings.Join(strings.Fields(line), " "))
 	}
-	expected := []string{"TEXT simple technical", "* Resetting resetting reset", "* vpnToken vpntoken vpn token", "vpn vpn vpn", "tokens: 3, chunks: 1 tokens: 4, chunks: 1"}
+	expected := []string{"TEXT simple technical", "* Resetting resetting reset [resetting]", "* vpnToken vpntoken vpntoken [vpn token]", "vpn vpn vpn", "tokens: 3, chunks: 1 tokens: 3, chunks: 1"}
 	if !slices.Equal(rows, expected) {
 		t.Errorf("rows are %q, expected %q", rows, expected)
 	}
@@ -67,7 +67,7 @@ func TestAnalyzeAlignsSchemes(t *testing.T) {
 
 func TestRebuildReattachesAndRespectsGate(t *testing.T) {
 	generation := func(state string) string {
-		return fmt.Sprintf(`{"name": "g7", "state": %q, "scheme": %s}`, state, analysis.BenchmarkSchemeJSON)
+		return fmt.Sprintf(`{"name": "g7", "state": %q, "scheme": %s}`, state, analysis.Presets[2].SchemeJSON)
 	}
 	for _, test := range []struct {
 		name, state, gate, flags string

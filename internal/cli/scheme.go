@@ -103,7 +103,7 @@ func findPreset(name any) ([]byte, error) {
 	return nil, fmt.Errorf("no preset is named %q; the presets are %s", fmt.Sprint(name), strings.Join(names, ", "))
 }
 
-// convertScheme turns YAML, which includes JSON, into JSON. With the key "preset", each section that
+// convertScheme turns YAML, which includes JSON, into JSON. With the key "preset", each field that
 // text has replaces that of the preset.
 func convertScheme(text []byte) ([]byte, error) {
 	var compact bytes.Buffer
@@ -126,6 +126,22 @@ func convertScheme(text []byte) ([]byte, error) {
 		}
 		delete(sections, "preset")
 	}
-	maps.Copy(merged, sections)
+	for name, section := range sections {
+		merged[name] = mergeSection(merged[name], section)
+	}
 	return json.Marshal(merged)
+}
+
+// mergeSection returns presetSection with the fields of section. A new type discards the parameters of the preset's type.
+func mergeSection(presetSection, section any) any {
+	merged, hasPreset := presetSection.(map[string]any)
+	fields, isObject := section.(map[string]any)
+	if !hasPreset || !isObject && section != nil {
+		return section
+	}
+	if newType, found := fields["type"].(string); found && newType != merged["type"] {
+		maps.DeleteFunc(merged, func(name string, _ any) bool { return name != "title_boost" })
+	}
+	maps.Copy(merged, fields)
+	return merged
 }

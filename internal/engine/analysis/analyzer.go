@@ -59,8 +59,16 @@ type Analyzer struct {
 type expansionEntry struct {
 	term                 TermID
 	start, end, position uint8
-	isTerminator         bool
+	kind                 entryKind
 }
+
+type entryKind uint8
+
+const (
+	entryToken entryKind = iota
+	entryVariant
+	entryTerminator
+)
 
 type scratchBuffers struct {
 	window               []byte
@@ -127,6 +135,7 @@ func (a *Analyzer) GetTokens(field *Field) []Token {
 
 func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
 	field.setTokenCount(0)
+	field.Variants = field.Variants[:0]
 	position := uint32(0)
 	for start := 0; start < len(text); {
 		end := a.cutter.findSeparator(text, start+windowBytes)
@@ -180,45 +189,62 @@ func (a *Analyzer) appendPiece(piece []byte, value, offset, position uint32, fie
 		return 1
 	}
 	for index := value - expansionFlag; ; index++ {
-		entry := a.expansions[index]
-		if entry.isTerminator {
+		switch entry := a.expansions[index]; entry.kind {
+		case entryToken:
+			field.appendToken(entry.term, position+uint32(entry.position), offset+uint32(entry.start), offset+uint32(entry.end))
+		case entryVariant:
+			field.appendVariant(entry.term, offset+uint32(entry.start), offset+uint32(entry.end))
+		case entryTerminator:
 			return uint32(entry.position)
 		}
-		field.appendToken(entry.term, position+uint32(entry.position), offset+uint32(entry.start), offset+uint32(entry.end))
 	}
 }
 
 // analyzePiece is appendPiece for a piece that is not cached.
-func (a *Analyzer) analyzePiece(piece []byte, offset, position uint32, field *Field) uint32 {
+func (a *Analyzer) analyzePiece(piece []byte, offset, position uint32, field *Field) (positionCount uint32) {
 	p := &a.scratch.pipeline
 	p.tokenizeText(a.tokenize, piece)
 	p.applyFilters(a.filters)
-	isCacheable := len(piece) <= maxCachedPieceBytes && len(p.tokens) <= math.MaxUint8 && len(a.expansions) < maxExpansionCount
-	firstEntry := len(a.expansions)
+	firstToken, firstVariant := len(field.Terms), len(field.Variants)
+	isRemoved, variantStart := false, 0
 	for i, t := range p.tokens {
 		if i%prefetchCount == 0 && len(p.tokens)-i > 2 {
 			a.vocabulary.prefetchTerms(p, p.tokens[i:min(i+prefetchCount, len(p.tokens))])
 		}
 		term := p.getTerm(t)
-		if len(term) == 0 {
+		if t.kind == kindToken {
+			positionCount, isRemoved, variantStart = positionCount+1, len(term) == 0, len(field.Variants)
+		}
+		if isRemoved || len(term) == 0 {
 			continue
 		}
-		id := a.vocabulary.resolveTerm(term, t.combinedClasses)
-		field.appendToken(id, position+uint32(i), offset+t.start, offset+t.end)
-		if !isCacheable {
-			continue
+		id := a.vocabulary.resolveTerm(term, t)
+		if t.kind == kindToken {
+			field.appendToken(id, position+positionCount-1, offset+t.start, offset+t.end)
+		} else if id != field.Terms[len(field.Terms)-1] &&
+			!slices.ContainsFunc(field.Variants[variantStart:], func(v FieldVariant) bool { return v.Term == id }) {
+			field.appendVariant(id, offset+t.start, offset+t.end)
 		}
-		if len(p.tokens) == 1 && int(t.end-t.start) == len(piece) {
-			a.pieces.addKey(piece, uint32(id))
-			return 1
+	}
+	if len(piece) > maxCachedPieceBytes || positionCount > math.MaxUint8 || len(a.expansions) >= maxExpansionCount {
+		return positionCount
+	}
+	variants := field.Variants[firstVariant:]
+	if positionCount == 1 && !isRemoved && len(variants) == 0 && int(field.Ends[firstToken]-field.Starts[firstToken]) == len(piece) {
+		a.pieces.addKey(piece, uint32(field.Terms[firstToken]))
+		return 1
+	}
+	a.pieces.addKey(piece, expansionFlag+uint32(len(a.expansions)))
+	for i := firstToken; i < len(field.Terms); i++ {
+		start, end := uint8(field.Starts[i]-offset), uint8(field.Ends[i]-offset)
+		a.expansions = append(a.expansions, expansionEntry{field.Terms[i], start, end, uint8(field.Positions[i] - position), entryToken})
+		for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
+			start, end := uint8(variants[0].Start-offset), uint8(variants[0].End-offset)
+			a.expansions = append(a.expansions, expansionEntry{variants[0].Term, start, end, 0, entryVariant})
 		}
-		a.expansions = append(a.expansions, expansionEntry{term: id, start: uint8(t.start), end: uint8(t.end), position: uint8(i)})
 	}
-	if isCacheable {
-		a.expansions = append(a.expansions, expansionEntry{position: uint8(len(p.tokens)), isTerminator: true})
-		a.pieces.addKey(piece, expansionFlag+uint32(firstEntry))
-	}
-	return uint32(len(p.tokens))
+	a.expansions = append(a.expansions, expansionEntry{position: uint8(positionCount), kind: entryTerminator})
+	return positionCount
 }
 
 // appendWholePieces appends a token for each leading element of values that is a TermID, and returns their number.
@@ -244,6 +270,11 @@ func (f *Field) appendToken(term TermID, position, start, end uint32) {
 	f.Positions = append(f.Positions, position)
 	f.Starts = append(f.Starts, start)
 	f.Ends = append(f.Ends, end)
+}
+
+// appendVariant adds a variant to the last token.
+func (f *Field) appendVariant(term TermID, start, end uint32) {
+	f.Variants = append(f.Variants, FieldVariant{term, uint32(len(f.Terms) - 1), start, end})
 }
 
 func (f *Field) setTokenCount(count int) {

@@ -5,7 +5,7 @@ package analysis
 // token, and so does each part of a token that is not CJK.
 func formBigrams(p *pipeline) {
 	var run characterRun
-	for _, t := range p.takeTokens() {
+	for _, t := range p.takeTokensWithoutVariants() {
 		if t.combinedClasses&classCJK == 0 {
 			run.finishRun(p)
 			p.tokens = append(p.tokens, t)
@@ -53,7 +53,8 @@ type characterRun struct {
 
 func (r *characterRun) addCharacter(p *pipeline, next pendingToken) {
 	if r.characterCount > 0 {
-		pair := pendingToken{termRange{r.last.termStart, next.termEnd}, textRange{r.last.start, next.end}, r.last.combinedClasses | next.combinedClasses}
+		pair := r.last
+		pair.termEnd, pair.end, pair.combinedClasses = next.termEnd, next.end, r.last.combinedClasses|next.combinedClasses
 		p.tokens = append(p.tokens, pair)
 		if r.last.termEnd != next.termStart {
 			termStart := len(p.termBytes)

@@ -6,8 +6,10 @@ import (
 )
 
 const (
-	filterSplitIdentifiers = "split_identifiers"
-	filterStopEnglish      = "stop_english"
+	filterSplitIdentifiers    = "split_identifiers"
+	filterStopEnglish         = "stop_english"
+	filterOptionalStopEnglish = "optional_stop_english"
+	filterIdentifierParts     = "identifier_parts"
 )
 
 // A filter transforms p.tokens. Only tokens that touch in the text may affect each other: Analyzer depends on it.
@@ -21,11 +23,15 @@ var filters = buildFilterTable()
 
 func buildFilterTable() map[string]filter {
 	table := map[string]filter{
-		"lowercase":            {apply: lowercaseTokens},
-		"fold_accents":         {apply: foldAccents},
-		filterSplitIdentifiers: {apply: splitIdentifiers},
-		"cjk_bigrams":          {apply: formBigrams},
-		filterStopEnglish:      {apply: removeEnglishStopWords},
+		"lowercase":               {apply: lowercaseTokens},
+		"fold_accents":            {apply: foldAccents},
+		filterSplitIdentifiers:    {apply: splitIdentifiers},
+		"cjk_bigrams":             {apply: formBigrams},
+		filterStopEnglish:         {apply: removeEnglishStopWords},
+		"fold_unicode":            {apply: foldUnicode},
+		filterIdentifierParts:     {apply: addIdentifierParts},
+		"keep_unstemmed":          {apply: keepUnstemmed},
+		filterOptionalStopEnglish: {apply: func(*pipeline) {}}, // AnalyzeQuery implements it.
 	}
 	for language, stem := range stemmers {
 		table["stem_"+language] = filter{apply: func(p *pipeline) { stemTokens(p, stem) }, isStemmer: true}
@@ -63,14 +69,22 @@ func lowercaseRune(r rune) rune {
 	return unicode.ToLower(r)
 }
 
-// removeEnglishStopWords removes the 33 words of Lucene's default English list.
 func removeEnglishStopWords(p *pipeline) {
 	for i, t := range p.tokens {
-		switch string(p.getTerm(t)) {
-		case "a", "an", "and", "are", "as", "at", "be", "but", "by", "for", "if", "in", "into", "is", "it", "no", "not",
-			"of", "on", "or", "such", "that", "the", "their", "then", "there", "these", "they", "this", "to", "was",
-			"will", "with":
+		if isEnglishStopWord(p.getTerm(t)) {
 			p.replaceTerm(&p.tokens[i], len(p.termBytes))
 		}
+	}
+}
+
+// isEnglishStopWord reports whether term is one of the 33 words of Lucene's default English list.
+func isEnglishStopWord(term []byte) bool {
+	switch string(term) {
+	case "a", "an", "and", "are", "as", "at", "be", "but", "by", "for", "if", "in", "into", "is", "it", "no", "not",
+		"of", "on", "or", "such", "that", "the", "their", "then", "there", "these", "they", "this", "to", "was",
+		"will", "with":
+		return true
+	default:
+		return false
 	}
 }

@@ -48,45 +48,42 @@ func (v *VisibleText) Extract(source []byte) { v.ExtractPrefix(source, len(sourc
 // ExtractPrefix is Extract, but may stop once it has marginBytes of text from after sourceOffset.
 func (v *VisibleText) ExtractPrefix(source []byte, sourceOffset, marginBytes int) {
 	*v = VisibleText{Text: v.Text[:0], runs: v.runs[:0]}
-	if bytes.IndexByte(source, '<') < 0 {
-		// Most titles have no tag, and a tokenizer allocates 4 KiB.
-		v.appendText(source, 0)
-		return
-	}
-	tokenizer := html.NewTokenizer(bytes.NewReader(source))
-	templateDepth, isInHiddenRawText, requiredLength := 0, false, 0
-	for offset := 0; len(v.Text)-requiredLength < marginBytes; {
-		kind := tokenizer.Next()
-		start, end := offset, offset+len(tokenizer.Raw())
-		switch offset = end; kind {
-		case html.ErrorToken:
-			return
-		case html.TextToken:
-			if templateDepth == 0 && !isInHiddenRawText {
-				v.appendText(source[:end], start)
+	scanner := markupScanner{source: source}
+	templateDepth, requiredLength := 0, 0
+	for offset := 0; offset < len(source) && len(v.Text)-requiredLength < marginBytes; {
+		start, kind, element := offset, markupNone, atom.Atom(0)
+		if index := bytes.IndexByte(source[start:], '<'); index < 0 {
+			offset = len(source)
+		} else if offset += index; index == 0 {
+			kind, element, offset = scanner.scanMarkup(start)
+		}
+		switch {
+		case kind == markupStartTag && isHiddenRawText(element):
+			if scanner.hasEndTag(start + 1) {
+				offset = scanner.findEndTag(element, offset)
 			}
-		case html.StartTagToken, html.SelfClosingTagToken, html.EndTagToken:
-			name, _ := tokenizer.TagName()
-			switch element := atom.Lookup(name); element {
-			case atom.Script, atom.Style, atom.Noscript, atom.Iframe, atom.Noembed, atom.Noframes:
-				// The tokenizer returns the content of these elements as one text token.
-				isInHiddenRawText = kind != html.EndTagToken
-			case atom.Template:
-				if kind == html.EndTagToken {
-					templateDepth = max(templateDepth-1, 0)
-				} else {
-					templateDepth++
-				}
-			default:
-				if templateDepth == 0 {
-					v.addSeparator(getElementSeparator(element))
-				}
-			}
-		case html.CommentToken, html.DoctypeToken:
+		case kind == markupStartTag && element == atom.Template && scanner.hasEndTag(start+1):
+			templateDepth++
+		case kind == markupEndTag && element == atom.Template:
+			templateDepth = max(templateDepth-1, 0)
+		case templateDepth > 0 || kind == markupComment:
+		case kind == markupNone:
+			v.appendText(source[:offset], start)
+		default:
+			v.addSeparator(getElementSeparator(element))
 		}
 		if start <= sourceOffset {
 			requiredLength = len(v.Text)
 		}
+	}
+}
+
+func isHiddenRawText(element atom.Atom) bool {
+	switch element {
+	case atom.Script, atom.Style, atom.Noscript, atom.Iframe, atom.Noembed, atom.Noframes:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -112,10 +109,6 @@ func (v *VisibleText) addSeparator(next separator) {
 		next = paragraphSeparator
 	}
 	v.pending = max(v.pending, next)
-}
-
-func isHTMLSpace(character byte) bool {
-	return character <= ' ' && (character == ' ' || '\t' <= character && character <= '\r')
 }
 
 // appendText appends source from start on, with whitespace collapsed and character references decoded.
@@ -148,7 +141,7 @@ func (v *VisibleText) appendText(source []byte, start int) {
 // decodeReference decodes the character reference, or else the ampersand, at the start of source.
 func decodeReference(source []byte) (decoded []byte, sourceLength int) {
 	end := 1
-	for end < len(source) && (source[end] == '#' || '0' <= source[end] && source[end] <= '9' || 'a' <= source[end]|0x20 && source[end]|0x20 <= 'z') {
+	for end < len(source) && (source[end] == '#' || isASCIIDigit(source[end]) || isASCIILetter(source[end])) {
 		end++
 	}
 	if end < len(source) && source[end] == ';' {
@@ -158,6 +151,10 @@ func decodeReference(source []byte) (decoded []byte, sourceLength int) {
 	// The text after a reference without a semicolon, as in "&copy2024", is not part of it.
 	for len(decoded) > 1 && decoded[len(decoded)-1] == source[end-1] {
 		decoded, end = decoded[:len(decoded)-1], end-1
+	}
+	// Before a letter or an equals sign it is plain text, such as the parameter of a URL in "&region=eu".
+	if source[end-1] != ';' && end < len(source) && (isASCIILetter(source[end]) || source[end] == '=' || source[end] == '_') {
+		return source[:end], end
 	}
 	return decoded, end
 }
@@ -218,6 +215,12 @@ func (m *sourceMapper) mapRange(start, end uint32) (sourceStart, sourceEnd uint3
 	return sourceStart, sourceEnd
 }
 
+// mapLaterRange is mapRange without advancing m.
+func (m *sourceMapper) mapLaterRange(start, end uint32) (sourceStart, sourceEnd uint32) {
+	advanced := *m
+	return advanced.mapRange(start, end)
+}
+
 // analyzeHTML is Analyze for a scheme with strip_html.
 func (s *Scheme) analyzeHTML(source []byte) []Token {
 	var visible VisibleText
@@ -226,6 +229,10 @@ func (s *Scheme) analyzeHTML(source []byte) []Token {
 	for i, token := range tokens {
 		start, end := mapper.mapRange(uint32(token.Start), uint32(token.End))
 		tokens[i].Start, tokens[i].End = int(start), int(end)
+		for j, variant := range token.Variants {
+			start, end := mapper.mapLaterRange(uint32(variant.Start), uint32(variant.End))
+			token.Variants[j].Start, token.Variants[j].End = int(start), int(end)
+		}
 	}
 	return tokens
 }
@@ -234,9 +241,12 @@ func (s *Scheme) analyzeHTML(source []byte) []Token {
 func (a *Analyzer) analyzeHTML(source []byte, field *Field) {
 	a.visible.Extract(source)
 	a.analyzePlainText(a.visible.Text, field)
-	mapper := sourceMapper{a.visible.runs}
+	mapper, variants := sourceMapper{a.visible.runs}, field.Variants
 	for i, start := range field.Starts {
 		field.Starts[i], field.Ends[i] = mapper.mapRange(start, field.Ends[i])
+		for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
+			variants[0].Start, variants[0].End = mapper.mapLaterRange(variants[0].Start, variants[0].End)
+		}
 	}
 	if len(source) > maxRetainedHTMLBytes {
 		a.visible = VisibleText{}

@@ -27,7 +27,7 @@ func TestExtractVisibleText(t *testing.T) {
 		`<template>a<template>b</template>c</template>d<noscript>e</noscript>`:     "d",
 		"un<b>believ</b>able <td>a</td><td>b</td><img alt=c>d":                     "unbelievable a b d",
 		"caf&eacute; &lt;b&gt; &#x6771;&#20140; &copy2024 R&D &unknown; &amp;amp;": "café <b> 東京 ©2024 R&D &unknown; &amp;",
-		"  1 < 2 \r\n and\r\n\r\nso on <a href=":                                   "1 < 2 and\n\nso on",
+		"  1 < 2 \r\n and\r\n\r\nso on <a href=":                                   "1 < 2 and\n\nso on <a href=",
 	} {
 		var visible VisibleText
 		if visible.Extract([]byte(source)); string(visible.Text) != expected {

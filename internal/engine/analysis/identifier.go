@@ -1,26 +1,70 @@
 package analysis
 
-import "unicode/utf8"
+import (
+	"bytes"
+	"unicode/utf8"
+)
+
+// Tokens past these limits are hashes or encoded data, whose parts mean nothing.
+const (
+	maxPartCount            = 32
+	maxHexadecimalPartCount = 3
+	minHashBytes            = 7
+)
 
 // splitIdentifiers replaces each token by its parts. A token with no letter or number is removed.
 func splitIdentifiers(p *pipeline) {
-	for _, t := range p.takeTokens() {
-		if category := t.combinedClasses & classCategories; category == classLower || category == classCaseless || category == classDigit {
+	for _, t := range p.takeTokensWithoutVariants() {
+		if hasOnePart(t.combinedClasses) {
 			p.tokens = append(p.tokens, t)
 			continue
 		}
-		term, tokenCount := p.getTerm(t), len(p.tokens)
-		for start := 0; start < len(term); {
-			class, size := decodeRuneClass(term[start:])
-			if class&classAlphanumeric != 0 {
-				size, class = measurePart(term[start:], class, size)
-				p.tokens = append(p.tokens, p.sliceToken(t, start, start+size, class))
-			}
-			start += size
-		}
-		if len(p.tokens) == tokenCount {
+		tokenCount := len(p.tokens)
+		if p.appendParts(t); len(p.tokens) == tokenCount {
 			p.tokens = append(p.tokens, p.sliceToken(t, 0, 0, 0))
 		}
+	}
+}
+
+// addIdentifierParts gives each token of several parts these, and each pair of adjacent ones, as variants.
+func addIdentifierParts(p *pipeline) {
+	for _, t := range p.takeTokens() {
+		if p.tokens = append(p.tokens, t); t.kind != kindToken || hasOnePart(t.combinedClasses) {
+			continue
+		}
+		first := len(p.tokens)
+		t.kind = kindPart
+		p.appendParts(t)
+		parts, term := p.tokens[first:], p.getTerm(t)
+		isHash := len(parts) > maxHexadecimalPartCount && len(term) >= minHashBytes && len(bytes.TrimLeft(term, "0123456789abcdefABCDEF")) == 0
+		if len(parts) < 2 || len(parts) > maxPartCount || isHash {
+			p.tokens = p.tokens[:first]
+			continue
+		}
+		for i := 1; i < len(parts) && len(parts) > 2; i++ {
+			pair, next := parts[i-1], parts[i]
+			pair.termEnd, pair.end, pair.kind = next.termEnd, next.end, kindPartPair
+			pair.combinedClasses = combineClasses(p.getTerm(pair))
+			p.tokens = append(p.tokens, pair)
+		}
+	}
+}
+
+func hasOnePart(combinedClasses runeClass) bool {
+	category := combinedClasses & classCategories
+	return category == classLower || category == classCaseless || category == classDigit
+}
+
+// appendParts appends the identifier parts of t to p.tokens.
+func (p *pipeline) appendParts(t pendingToken) {
+	term := p.getTerm(t)
+	for start := 0; start < len(term); {
+		class, size := decodeRuneClass(term[start:])
+		if class&classAlphanumeric != 0 {
+			size, class = measurePart(term[start:], class, size)
+			p.tokens = append(p.tokens, p.sliceToken(t, start, start+size, class))
+		}
+		start += size
 	}
 }
 

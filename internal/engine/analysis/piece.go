@@ -40,6 +40,8 @@ func newPieceCutter(config AnalyzerConfig) *pieceCutter {
 	}
 	var extraLetters, letterJoiners, digitJoiners string
 	switch {
+	case config.Tokenizer == tokenizerWords:
+		extraLetters = `+#`
 	case config.Tokenizer != tokenizerUnicode:
 	case splitsFirst:
 		// The filter splits at every other joiner, so cutting there too gives the same tokens from fewer distinct pieces.

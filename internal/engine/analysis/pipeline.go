@@ -39,9 +39,17 @@ func (s *Scheme) Analyze(text []byte) []Token {
 	p.tokenizeText(tokenizers[s.Analyzer.Tokenizer], text)
 	p.applyFilters(getFilters(s.Analyzer.Filters))
 	tokens := make([]Token, 0, len(p.tokens))
-	for position, t := range p.tokens {
-		if term := cutTerm(p.getTerm(t)); len(term) > 0 {
-			tokens = append(tokens, Token{Term: string(term), Start: int(t.start), End: int(t.end), Position: position})
+	for position, group := range p.iteratePositions {
+		t := group[0]
+		token := Token{Term: string(cutTerm(p.getTerm(t))), Start: int(t.start), End: int(t.end), Position: position}
+		for _, t := range group[1:] {
+			term := string(cutTerm(p.getTerm(t)))
+			if term != "" && term != token.Term && !slices.ContainsFunc(token.Variants, func(v Variant) bool { return v.Term == term }) {
+				token.Variants = append(token.Variants, Variant{term, int(t.start), int(t.end)})
+			}
+		}
+		if token.Term != "" {
+			tokens = append(tokens, token)
 		}
 	}
 	return tokens
@@ -67,14 +75,28 @@ func cutClassifiedTerm(term []byte, classes runeClass) ([]byte, runeClass) {
 	return term, classes
 }
 
-// pendingToken is a token between filters. Its position is its index in pipeline.tokens: a removed token stays
-// there with an empty term, which is what leaves a position gap.
+// tokenKind tells tokens from variants, and variants by their origin.
+type tokenKind uint8
+
+const (
+	kindToken    tokenKind = iota
+	kindBigram             // The character of the token and the next one. A query uses it in place of both.
+	kindName               // The token and its symbols. A query uses it in place of the token.
+	kindJoined             // The token and those that follow it after invisible characters.
+	kindPart               // A part of an identifier.
+	kindPartPair           // Two adjacent parts. They record the order of the parts, which share one position.
+	kindUnstemmed
+)
+
+// pendingToken is a token or a variant between filters. In pipeline.tokens, each token is followed by its variants. A
+// removed token stays there with an empty term, which is what leaves a position gap.
 //
 // The ranges are embedded because the compiler keeps a struct in registers only up to four fields.
 type pendingToken struct {
 	termRange
 	textRange
 	combinedClasses runeClass // Union over the term's runes, so that a filter can skip a term without decoding it.
+	kind            tokenKind
 }
 
 // termRange is a range of pipeline.termBytes, and textRange one of the text.
@@ -93,6 +115,7 @@ type pipeline struct {
 	// exact when a filter splits a term whose length an earlier filter changed.
 	sourceOffsets []uint32
 
+	normalized         []byte // Scratch space of foldUnicode.
 	stemmerEnvironment snowballstem.Env
 }
 
@@ -129,13 +152,35 @@ func (p *pipeline) applyFilters(chain []filter) {
 
 // addToken appends the bytes from start to end of the text as a token.
 func (p *pipeline) addToken(start, end int, classes runeClass) {
-	p.tokens = append(p.tokens, pendingToken{termRange{uint32(start), uint32(end)}, textRange{uint32(start), uint32(end)}, classes})
+	p.addVariant(start, end, classes, kindToken)
+}
+
+// addVariant appends the bytes from start to end of the text as a variant of the last token.
+func (p *pipeline) addVariant(start, end int, classes runeClass, kind tokenKind) {
+	p.tokens = append(p.tokens, pendingToken{termRange{uint32(start), uint32(end)}, textRange{uint32(start), uint32(end)}, classes, kind})
+}
+
+// iteratePositions yields each position, and its token followed by its variants.
+func (p *pipeline) iteratePositions(yield func(position int, group []pendingToken) bool) {
+	for position, start, end := 0, 0, 1; start < len(p.tokens); position, start, end = position+1, end, end+1 {
+		for end < len(p.tokens) && p.tokens[end].kind != kindToken {
+			end++
+		}
+		if !yield(position, p.tokens[start:end]) {
+			return
+		}
+	}
 }
 
 // takeTokens empties p.tokens and returns its previous content, which is valid until the next call.
 func (p *pipeline) takeTokens() []pendingToken {
 	p.tokens, p.spareTokens = p.spareTokens[:0], p.tokens
 	return p.spareTokens
+}
+
+// takeTokensWithoutVariants is takeTokens for a filter that splits tokens, whose variants would have no position.
+func (p *pipeline) takeTokensWithoutVariants() []pendingToken {
+	return slices.DeleteFunc(p.takeTokens(), func(t pendingToken) bool { return t.kind != kindToken })
 }
 
 func (p *pipeline) getTerm(t pendingToken) []byte { return p.termBytes[t.termStart:t.termEnd] }
@@ -161,7 +206,7 @@ func (p *pipeline) sliceToken(t pendingToken, start, end int, classes runeClass)
 	}
 	return pendingToken{
 		termRange{t.termStart + uint32(start), t.termStart + uint32(end)},
-		textRange{p.getSourceOffset(t, start), p.getSourceOffset(t, end)}, classes,
+		textRange{p.getSourceOffset(t, start), p.getSourceOffset(t, end)}, classes, t.kind,
 	}
 }
 

@@ -21,13 +21,21 @@ const (
 	classSpace
 	classOther
 	classCJK
-	classLowercaseChanges // The lowercase filter changes the rune.
-	classFoldChanges      // The fold_accents filter changes the rune, or may combine it with the previous one.
+	classUnspaced           // A letter of a script whose words are not delimited by spaces, or of Hangul, which attaches particles.
+	classLowercaseChanges   // The lowercase filter changes the rune.
+	classFoldChanges        // The fold_accents filter changes the rune, or may combine it with the previous one.
+	classUnicodeFoldChanges // The same for the fold_unicode filter.
 
 	classLetter       = classUpper | classLower | classCaseless
 	classAlphanumeric = classLetter | classDigit
 	classCategories   = classOther<<1 - 1
 )
+
+// unspacedScripts have the line break class SA or ID of UAX #14, and are not CJK.
+var unspacedScripts = []*unicode.RangeTable{
+	unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.Tai_Le, unicode.New_Tai_Lue, unicode.Tai_Tham, unicode.Tai_Viet,
+	unicode.Bopomofo, unicode.Yi,
+}
 
 const classPageSize = 128
 
@@ -60,6 +68,9 @@ func computeClassPage(pageIndex rune) *[classPageSize]runeClass {
 func computeRuneClass(r rune) runeClass {
 	var class runeClass
 	switch {
+	case r >= 0x4e00 && r <= 0x9fff || r >= 0xac00 && r <= 0xd7a3:
+		// The common Han characters and the Hangul syllables fill 250 pages, and no filter changes them.
+		return classCaseless | classCJK | classUnspaced
 	case isMark(r):
 		class = classMark
 	case unicode.IsUpper(r) || unicode.IsTitle(r):
@@ -83,6 +94,12 @@ func computeRuneClass(r rune) runeClass {
 	if class&classAlphanumeric != 0 &&
 		(unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul) || r == 'ー' || r == 'ｰ' || r == '〆') {
 		class |= classCJK
+	}
+	if class&classCJK != 0 || class&classLetter != 0 && unicode.In(r, unspacedScripts...) {
+		class |= classUnspaced
+	}
+	if isMark(r) || isTrailingJamo(r) || getFoldedRune(r) != string(r) {
+		class |= classUnicodeFoldChanges
 	}
 	if lowercaseRune(r) != r {
 		class |= classLowercaseChanges

@@ -1,7 +1,7 @@
 // Package analysis turns text into tokens and chunks as a Scheme prescribes.
 //
 // Scheme.Analyze defines the result. Analyzer computes the same result for bulk indexing, by caching the output of
-// the same tokenizers and filters. Indexes store that result, so any change to it requires a rebuild.
+// the same tokenizers and filters. Indexes store that result, so any change to it must raise Scheme.GetAnalysisVersion.
 package analysis
 
 import (
@@ -141,6 +141,15 @@ func (s *Scheme) EncodeJSON() []byte {
 		panic(fmt.Sprintf("scheme %+v is not encodable: %v", *s, err))
 	}
 	return data
+}
+
+// GetAnalysisVersion counts the changes to what s makes of a text. Segments record it, and those of another version are
+// indexed again.
+func (s *Scheme) GetAnalysisVersion() uint16 {
+	if s.Analyzer.StripHTML {
+		return 1 // Version 0 dropped plain text that resembles markup.
+	}
+	return 0
 }
 
 // MarshalJSON returns the result of EncodeJSON.

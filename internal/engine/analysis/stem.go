@@ -52,13 +52,23 @@ var stemmers = map[string]stemmer{
 // isStemmable reports whether a term with the given combined classes may be a word of a Snowball language.
 func isStemmable(classes runeClass) bool { return classes&classLetter != 0 && classes&classCJK == 0 }
 
+// keepUnstemmed adds a copy of each term that a stemmer may change, as a variant that stemmers skip.
+func keepUnstemmed(p *pipeline) {
+	for _, t := range p.takeTokens() {
+		if p.tokens = append(p.tokens, t); isStemmable(t.combinedClasses) && t.kind != kindUnstemmed {
+			t.kind = kindUnstemmed
+			p.tokens = append(p.tokens, t)
+		}
+	}
+}
+
 // stemTokens replaces each term by its stem. It cuts the term first, because the stemmers take quadratic time.
 // A term that the stemmer would erase, such as "'s", is kept.
 func stemTokens(p *pipeline, stem stemmer) {
 	environment := &p.stemmerEnvironment
 	for i, t := range p.tokens {
 		term, classes := cutClassifiedTerm(p.getTerm(t), t.combinedClasses)
-		if !isStemmable(classes) {
+		if !isStemmable(classes) || t.kind == kindUnstemmed {
 			continue
 		}
 		environment.SetCurrent(string(term))

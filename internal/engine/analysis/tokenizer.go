@@ -8,6 +8,7 @@ const (
 	tokenizerSimple     = "simple"
 	tokenizerWhitespace = "whitespace"
 	tokenizerUnicode    = "unicode"
+	tokenizerWords      = "words"
 )
 
 // A tokenizer adds the tokens of p.termBytes[start:end], which is valid UTF-8, to p.
@@ -18,7 +19,8 @@ var tokenizers = map[string]tokenizer{
 		tokenizeRuns(p, start, end, classAlphanumeric|classMark, true)
 	},
 	tokenizerWhitespace: func(p *pipeline, start, end int) { tokenizeRuns(p, start, end, classSpace, false) },
-	tokenizerUnicode:    tokenizeWords,
+	tokenizerUnicode:    tokenizeUnicode,
+	tokenizerWords:      tokenizeWords,
 }
 
 // tokenizeRuns adds each maximal run of runes whose membership in classes equals isMember.
@@ -54,8 +56,8 @@ func startsWithIsolatedRune(text []byte) bool {
 	return r >= 0x4e00 && r <= 0x9fff || r >= 0x3041 && r <= 0x3096
 }
 
-// tokenizeWords is tokenizeSegments, without calling the segmenter inside a run of isolated runes.
-func tokenizeWords(p *pipeline, start, end int) {
+// tokenizeUnicode is tokenizeSegments, without calling the segmenter inside a run of isolated runes.
+func tokenizeUnicode(p *pipeline, start, end int) {
 	text := p.termBytes[:end]
 	for offset := start; offset < end; {
 		next := offset + isolatedRuneBytes
@@ -66,7 +68,7 @@ func tokenizeWords(p *pipeline, start, end int) {
 		if start < offset {
 			tokenizeSegments(p, start, offset)
 		}
-		p.addToken(offset, next, classCaseless|classCJK)
+		p.addToken(offset, next, classCaseless|classCJK|classUnspaced)
 		start, offset = next, next
 	}
 	if start < end {

@@ -20,7 +20,7 @@ func TestIsolatedRunesAreTokenizedAsTheSegmenterDoes(t *testing.T) {
 				text = append(text, neighbors[random.IntN(len(neighbors))]...)
 			}
 		}
-		actual.tokenizeText(tokenizeWords, text)
+		actual.tokenizeText(tokenizeUnicode, text)
 		expected.tokenizeText(tokenizeSegments, text)
 		if !slices.Equal(actual.tokens, expected.tokens) {
 			t.Fatalf("tokens of %+q = %v, expected %v", text, actual.tokens, expected.tokens)

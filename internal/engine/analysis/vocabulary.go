@@ -38,10 +38,10 @@ func (v *vocabulary) prefetchTerms(p *pipeline, tokens []pendingToken) {
 	v.termIDs.prefetchSlots(keys)
 }
 
-// resolveTerm returns the ID of the final form of term, whose runes have the given combined classes.
-func (v *vocabulary) resolveTerm(term []byte, classes runeClass) TermID {
-	term, classes = cutClassifiedTerm(term, classes)
-	if len(v.stemmers) == 0 || !isStemmable(classes) {
+// resolveTerm returns the ID of the final form of term, the term of t.
+func (v *vocabulary) resolveTerm(term []byte, t pendingToken) TermID {
+	term, classes := cutClassifiedTerm(term, t.combinedClasses)
+	if len(v.stemmers) == 0 || t.kind == kindUnstemmed || !isStemmable(classes) {
 		return v.internTerm(term)
 	}
 	if id := v.stemIDs.getValue(term); id != absentValue {

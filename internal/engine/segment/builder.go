@@ -3,6 +3,8 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"sort"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -79,6 +81,8 @@ func (b *Builder) Add(document Document) {
 		panic(fmt.Sprintf("segment: batch is too large: documentCount=%d, termCount=%d, positionCount=%d", number, len(b.states), positionCount))
 	}
 	maxChunkLength := b.writer.documents.addDocument(&document, &b.title, &b.body)
+	b.inlineVariants(&b.title)
+	b.inlineVariants(&b.body)
 	b.addTokens(&b.title, titleFlag)
 	occurrences := b.addTokens(&b.body, occurrence(bodyStart)<<positionShift)
 	b.documentEnds = append(b.documentEnds, len(b.occurrences))
@@ -86,8 +90,26 @@ func (b *Builder) Add(document Document) {
 		maxChunkLength = 0 // makes every peak 0
 	}
 	for _, chunk := range b.body.Chunks {
-		b.addChunk(b.body.Terms[chunk.StartToken:chunk.EndToken], occurrences[chunk.StartToken:chunk.EndToken], maxChunkLength)
+		start, end := getInlinedIndex(&b.body, chunk.StartToken), getInlinedIndex(&b.body, chunk.EndToken)
+		b.addChunk(b.body.Terms[start:end], occurrences[start:end], uint64(chunk.EndToken-chunk.StartToken), maxChunkLength)
 	}
+}
+
+// inlineVariants inserts each variant of field after its token in Terms and Positions.
+func (b *Builder) inlineVariants(field *analysis.Field) {
+	end := len(field.Terms)
+	field.Terms, field.Positions = resize(field.Terms, end+len(field.Variants)), resize(field.Positions, end+len(field.Variants))
+	for i, variant := range slices.Backward(field.Variants) {
+		start := int(variant.TokenIndex) + 1
+		copy(field.Terms[start+i+1:], field.Terms[start:end])
+		copy(field.Positions[start+i+1:], field.Positions[start:end])
+		field.Terms[start+i], field.Positions[start+i], end = variant.Term, field.Positions[start-1], start
+	}
+}
+
+// getInlinedIndex returns the index of a token after inlineVariants.
+func getInlinedIndex(field *analysis.Field, tokenIndex int) int {
+	return tokenIndex + sort.Search(len(field.Variants), func(i int) bool { return int(field.Variants[i].TokenIndex) >= tokenIndex })
 }
 
 // addNewTerms extends the tables by TermID while the text of the new terms is in the CPU cache.
@@ -124,10 +146,10 @@ func (b *Builder) addTokens(field *analysis.Field, base occurrence) []occurrence
 
 // addChunk counts the chunk for each of its terms, and raises the peak of each of its occurrences
 // to the term's frequency so far, scaled to a chunk of maxChunkLength tokens.
-func (b *Builder) addChunk(terms []analysis.TermID, occurrences []occurrence, maxChunkLength uint32) {
+func (b *Builder) addChunk(terms []analysis.TermID, occurrences []occurrence, length uint64, maxChunkLength uint32) {
 	const fractionBits = 16
 	b.chunkSerial++
-	serial, states, length := b.chunkSerial, b.states, uint64(len(terms))
+	serial, states := b.chunkSerial, b.states
 	scale := (uint64(maxChunkLength)<<fractionBits + length - 1) / length
 	occurrences = occurrences[:len(terms)]
 	for i, term := range terms {

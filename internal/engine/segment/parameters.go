@@ -2,6 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -12,20 +13,21 @@ const parametersSize = 16
 
 // schemeParameters are the values of the scheme that reading and merging a segment need.
 type schemeParameters struct {
-	chunkStride uint32     // positions between the starts of two chunks of a regular document
-	saturation  Saturation // for an average length of 1, with the precision of 32-bit floats
+	chunkStride     uint32     // positions between the starts of two chunks of a regular document
+	saturation      Saturation // for an average length of 1, with the precision of 32-bit floats
+	analysisVersion uint16
 }
 
 func newSchemeParameters(scheme *analysis.Scheme) schemeParameters {
 	saturation := NewSaturation(&scheme.Scorer)
 	saturation.Constant, saturation.Slope = float64(float32(saturation.Constant)), float64(float32(saturation.Slope))
-	return schemeParameters{uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap, 1)), saturation}
+	return schemeParameters{uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap, 1)), saturation, scheme.GetAnalysisVersion()}
 }
 
 func (p *schemeParameters) encodeParameters(data []byte) {
-	var scorer uint32
+	scorer := uint32(p.analysisVersion) << 16
 	if p.saturation.IsBM25 {
-		scorer = 1
+		scorer |= 1
 	}
 	fields := [...]uint32{p.chunkStride, scorer, math.Float32bits(float32(p.saturation.Constant)), math.Float32bits(float32(p.saturation.Slope))}
 	for i, field := range fields {
@@ -35,5 +37,16 @@ func (p *schemeParameters) encodeParameters(data []byte) {
 
 func decodeParameters(data []byte) schemeParameters {
 	getFloat := func(index int) float64 { return float64(math.Float32frombits(getUint32(data, index))) }
-	return schemeParameters{getUint32(data, 0), Saturation{getUint32(data, 1) != 0, getFloat(2), getFloat(3)}}
+	scorer := getUint32(data, 1)
+	return schemeParameters{getUint32(data, 0), Saturation{uint16(scorer) != 0, getFloat(2), getFloat(3)}, uint16(scorer >> 16)}
+}
+
+// CheckAnalysisVersion returns a *CorruptionError if an entry holds another analysis than this program gives for scheme.
+func CheckAnalysisVersion(entries []Entry, scheme *analysis.Scheme) error {
+	for _, entry := range entries {
+		if actual, expected := entry.Segment.documents.analysisVersion, scheme.GetAnalysisVersion(); actual != expected {
+			return &CorruptionError{Detail: fmt.Sprintf("analysis version=%d, expected %d", actual, expected)}
+		}
+	}
+	return nil
 }

@@ -96,6 +96,9 @@ func (g *Generation) openFiles() (files []openedFile, err error) {
 			continue
 		}
 		file, entries, err := segment.OpenFile(path)
+		if err == nil {
+			err = segment.CheckAnalysisVersion(entries, g.Scheme)
+		}
 		switch _, isCorrupt := errors.AsType[*segment.CorruptionError](err); {
 		case isCorrupt || errors.Is(err, syscall.EIO):
 			unusable[path] = err

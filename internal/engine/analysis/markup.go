@@ -1,0 +1,217 @@
+package analysis
+
+import (
+	"bytes"
+
+	"golang.org/x/net/html/atom"
+)
+
+const (
+	maxElementNameBytes = 64
+	// maxElementNameCount bounds markupScanner.lastEndTags.
+	maxElementNameCount = 4096
+)
+
+type markupKind int
+
+const (
+	// markupNone is text that only resembles markup.
+	markupNone markupKind = iota
+	markupComment
+	markupStartTag
+	markupEndTag
+)
+
+// markupScanner tells the markup of a source from a '<' in plain text. An HTML tokenizer cannot: to it, an address in
+// angle brackets is an element, and so is everything after "retries<max".
+type markupScanner struct {
+	source []byte
+	// lastEndTags maps a lowercase element name to the offset of its last end tag. It is built on first use.
+	lastEndTags map[string]int
+	// hasNoCommentEnd is set once a search for "-->" has failed, so that none is repeated.
+	hasNoCommentEnd bool
+	nameBuffer      [maxElementNameBytes]byte
+}
+
+// tagAttributes summarizes what follows the name of a tag.
+type tagAttributes struct {
+	isTerminated, isSelfClosing, hasQuotedValue bool
+	// hasPlainWord means that an attribute has no value and a name that HTML does not define.
+	hasPlainWord bool
+}
+
+// scanMarkup classifies the bytes from the '<' at start to end. Its time is linear in end-start, amortized.
+func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Atom, end int) {
+	if rest := s.source[start+1:]; len(rest) > 0 && (rest[0] == '!' || rest[0] == '?') {
+		kind, end = s.scanDeclaration(start)
+		return kind, 0, end
+	}
+	nameStart, kind := start+1, markupStartTag
+	if s.getByte(nameStart) == '/' {
+		nameStart, kind = nameStart+1, markupEndTag
+	}
+	name := s.readName(nameStart)
+	if len(name) == 0 {
+		return markupNone, 0, start + 1
+	}
+	element = atom.Lookup(name)
+	nameEnd := nameStart + len(name)
+	attributes, end := s.scanAttributes(nameEnd)
+	switch {
+	case !attributes.isTerminated || attributes.hasPlainWord && !attributes.hasQuotedValue:
+		return markupNone, 0, end
+	case kind == markupEndTag || attributes.isSelfClosing || attributes.hasQuotedValue && !attributes.hasPlainWord,
+		mayLackEndTag(element) && hasUniformCase(s.source[nameStart:nameEnd]), s.hasEndTag(nameStart):
+		return kind, element, end
+	default:
+		return markupNone, 0, end
+	}
+}
+
+// scanDeclaration scans a comment, a document type, a conditional section or a processing instruction.
+func (s *markupScanner) scanDeclaration(start int) (kind markupKind, end int) {
+	rest := s.source[start+2:]
+	if bytes.HasPrefix(s.source[start:], []byte("<!--")) {
+		if !s.hasNoCommentEnd {
+			if index := bytes.Index(rest, []byte("-->")); index >= 0 {
+				return markupComment, start + 2 + index + len("-->")
+			}
+		}
+		s.hasNoCommentEnd = true
+		return markupNone, start + 1
+	}
+	index := bytes.IndexAny(rest, "<>")
+	if index < 0 || rest[index] == '<' || !isASCIILetter(rest[0]) && rest[0] != '[' || bytes.HasPrefix(rest, []byte("[CDATA[")) {
+		return markupNone, start + 1
+	}
+	return markupComment, start + 2 + index + 1
+}
+
+// getByte returns 0 past the end of the source.
+func (s *markupScanner) getByte(offset int) byte {
+	if offset < len(s.source) {
+		return s.source[offset]
+	}
+	return 0
+}
+
+// readName returns the element name at offset in lower case, or nil if there is none. It is valid until the next call.
+func (s *markupScanner) readName(offset int) []byte {
+	for name := s.nameBuffer[:0]; len(name) < maxElementNameBytes; offset++ {
+		switch character := s.getByte(offset); {
+		case isASCIILetter(character):
+			name = append(name, character|0x20)
+		case len(name) == 0:
+			return nil
+		case isASCIIDigit(character) || character == '-' || character == '_' || character == ':' && isASCIILetter(s.getByte(offset+1)):
+			name = append(name, character)
+		case isHTMLSpace(character) || character == '>' || character == '/' && s.getByte(offset+1) == '>':
+			return name
+		default:
+			return nil
+		}
+	}
+	return nil
+}
+
+// scanAttributes stops after the tag's '>', or before a '<' that is not in a quoted value.
+func (s *markupScanner) scanAttributes(offset int) (attributes tagAttributes, end int) {
+	source := s.source
+	skipSpaces := func() {
+		for isHTMLSpace(s.getByte(offset)) {
+			offset++
+		}
+	}
+	isDelimiter := func(character byte) bool { return isHTMLSpace(character) || character == '<' || character == '>' }
+	for skipSpaces(); offset < len(source) && source[offset] != '<'; skipSpaces() {
+		if source[offset] == '>' {
+			attributes.isTerminated, attributes.isSelfClosing = true, source[offset-1] == '/'
+			return attributes, offset + 1
+		}
+		nameStart := offset
+		for offset++; offset < len(source) && !isDelimiter(source[offset]) && source[offset] != '=' && source[offset] != '/'; {
+			offset++
+		}
+		name := source[nameStart:offset]
+		if skipSpaces(); s.getByte(offset) != '=' {
+			attributes.hasPlainWord = attributes.hasPlainWord || !isAttributeName(name)
+			continue
+		}
+		offset++
+		skipSpaces()
+		if quote := s.getByte(offset); quote == '"' || quote == '\'' {
+			if index := bytes.IndexByte(source[offset+1:], quote); index >= 0 {
+				attributes.hasQuotedValue, offset = true, offset+index+2
+				continue
+			}
+		}
+		for offset < len(source) && !isDelimiter(source[offset]) {
+			offset++
+		}
+	}
+	return attributes, offset
+}
+
+// isAttributeName reports whether name, which has no value, is likelier an attribute than a word of a sentence.
+func isAttributeName(name []byte) bool {
+	name = bytes.ToLower(name)
+	// The atoms lack the obsolete attributes.
+	return atom.Lookup(name) != 0 || bytes.ContainsAny(name, "/-") || string(name) == "nowrap" || string(name) == "noshade"
+}
+
+// hasEndTag reports whether an end tag follows for the element whose name is at nameStart.
+func (s *markupScanner) hasEndTag(nameStart int) bool {
+	if s.lastEndTags == nil {
+		s.lastEndTags = map[string]int{}
+		for offset := len(s.source); len(s.lastEndTags) < maxElementNameCount; {
+			if offset = bytes.LastIndexByte(s.source[:offset], '<'); offset < 0 {
+				break
+			}
+			if s.getByte(offset+1) != '/' {
+				continue
+			}
+			if name := s.readName(offset + 2); s.lastEndTags[string(name)] == 0 {
+				s.lastEndTags[string(name)] = offset
+			}
+		}
+	}
+	return s.lastEndTags[string(s.readName(nameStart))] > nameStart
+}
+
+// findEndTag returns the offset of the first end tag of element from offset on, or the length of the source.
+func (s *markupScanner) findEndTag(element atom.Atom, offset int) int {
+	for ; ; offset += len("</") {
+		index := bytes.Index(s.source[offset:], []byte("</"))
+		if index < 0 {
+			return len(s.source)
+		}
+		if offset += index; string(s.readName(offset+len("</"))) == element.String() {
+			return offset
+		}
+	}
+}
+
+// mayLackEndTag reports whether element is void, has an optional end tag, or is often left open by cutting a page.
+func mayLackEndTag(element atom.Atom) bool {
+	switch element {
+	case atom.Area, atom.Base, atom.Br, atom.Col, atom.Embed, atom.Hr, atom.Img, atom.Input, atom.Link, atom.Meta, atom.Wbr,
+		atom.Html, atom.Head, atom.Body, atom.P, atom.Li, atom.Dd, atom.Dt, atom.Option, atom.Optgroup, atom.Rp, atom.Rt,
+		atom.Caption, atom.Colgroup, atom.Thead, atom.Tbody, atom.Tfoot, atom.Tr, atom.Td, atom.Th,
+		atom.A, atom.B, atom.Blockquote, atom.Center, atom.Div, atom.Dl, atom.Em, atom.Font, atom.I, atom.Ol, atom.Pre, atom.Span,
+		atom.Strong, atom.U, atom.Ul, atom.H1, atom.H2, atom.H3, atom.H4, atom.H5, atom.H6:
+		return true
+	default:
+		return false
+	}
+}
+
+// hasUniformCase tells element names from the type names of programs, as in List<Option>.
+func hasUniformCase(name []byte) bool { return len(name) < 3 || name[0]&0x20 == name[1]&0x20 }
+
+func isASCIILetter(character byte) bool { return (character|0x20)-'a' <= 'z'-'a' }
+
+func isASCIIDigit(character byte) bool { return character-'0' <= 9 }
+
+func isHTMLSpace(character byte) bool {
+	return character <= ' ' && (character == ' ' || '\t' <= character && character <= '\r')
+}

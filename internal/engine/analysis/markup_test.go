@@ -1,0 +1,47 @@
+package analysis
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
+	for _, text := range []string{
+		"From: Support <help@example.com>", "To: <a@example.com>, <b.smith@example.com>", "stops when retries<max and prints ERR-7731",
+		"if a<b and c>d", "x<y and z=1 or w>2", "see <https://example.com/a?b=1> or <www.example.com>", "List<String>, Map<K, V>, Vec<Option>",
+		"ssh <username>@<host-name>", "#include <stdio.h> <sys/types.h>", "paste the <script> tag, a <title> or a <textarea> here",
+		"an open <!-- comment", "<?php echo 1;", "cat <<EOF", "I <3 it </3", "run it </dev/null >log", "<no subject>", "<not set>", "<null>",
+		"https://example.com/?a=1&region=eu&copy=2&notes=3&para_id=4", "<Ctrl+C>", "a <= b <> c", "<!>", "<",
+	} {
+		for _, format := range []struct{ prefix, suffix string }{{"", ""}, {`<p class="x"><b>`, "</b></p>"}} {
+			var visible VisibleText
+			if visible.Extract([]byte(format.prefix + text + format.suffix)); string(visible.Text) != text {
+				t.Errorf("source=%q: text=%q", format.prefix+text+format.suffix, visible.Text)
+			}
+		}
+	}
+}
+
+func TestUnusualMarkupIsStripped(t *testing.T) {
+	for _, source := range []string{
+		`<?xml version="1.0"?><o:p>text</o:p>`, `<![if !supportLists]>text<![endif]>`, `<my-widget>text</my-widget>`,
+		`<TD NOWRAP WIDTH=10>text`, `<ac:image ac:width='3'/>text`, "<input\n disabled data-x>text", `<div itemscope foo title="a<b">text`,
+		`<SCRIPT>a</b>c</SCRIPT >text`, `<script src="a"/>text`, `<a href=/kb/17>text</a>`, `<!--[if mso]><p>a</p><![endif]-->text`,
+	} {
+		var visible VisibleText
+		if visible.Extract([]byte(source)); string(visible.Text) != "text" {
+			t.Errorf("source=%q: text=%q", source, visible.Text)
+		}
+	}
+}
+
+// With a scan from each '<' to the end, each of these sources would take hours.
+func TestUnterminatedMarkupIsScannedOnce(t *testing.T) {
+	for _, unit := range []string{"<!--", "<?a", `<a_x="`, `<a_x='_y="`, "<script>", "<a_"} {
+		source := strings.Repeat(strings.ReplaceAll(unit, "_", " "), 4<<20/len(unit)) + "end"
+		var visible VisibleText
+		if visible.Extract([]byte(source)); string(visible.Text) != source {
+			t.Errorf("unit=%q: the text has %d of %d bytes", unit, len(visible.Text), len(source))
+		}
+	}
+}

@@ -1,0 +1,115 @@
+package analysis
+
+import "unicode/utf8"
+
+const (
+	thaiSaraAa   = '\u0e32'
+	thaiSaraAm   = '\u0e33'
+	thaiNikhahit = '\u0e4d'
+	laoVowelAm   = '\u0eb3'
+)
+
+// tokenizeWords is the words tokenizer. It breaks wherever the simple tokenizer does and never depends on letter case,
+// so a word has the same tokens in a query as in any document in which the simple tokenizer finds it.
+func tokenizeWords(p *pipeline, start, end int) {
+	text := p.termBytes[:end]
+	for offset, joinedEnd := start, start; offset < end; {
+		size, classes := measureWord(text[offset:])
+		if size == 0 {
+			_, size = utf8.DecodeRune(text[offset:])
+			offset += size
+			continue
+		}
+		wordEnd := offset + size
+		p.addToken(offset, wordEnd, classes)
+		if classes&classUnspaced != 0 {
+			if nextSize, nextClasses := measureAttachedWord(text[wordEnd:]); nextClasses&classUnspaced != 0 {
+				p.addVariant(offset, wordEnd+nextSize, classes|nextClasses, kindBigram)
+			}
+		} else if symbolBytes := measureNameSymbols(text[offset:wordEnd], text[wordEnd:]); symbolBytes > 0 {
+			p.addVariant(offset, wordEnd+symbolBytes, combineClasses(text[offset:wordEnd+symbolBytes]), kindName)
+		} else if offset >= joinedEnd {
+			for joinedEnd = wordEnd; ; {
+				nextSize, nextClasses := measureAttachedWord(text[joinedEnd:])
+				if nextSize == 0 || nextClasses&classUnspaced != 0 {
+					break
+				}
+				joinedEnd, classes = joinedEnd+nextSize, classes|nextClasses
+			}
+			if joinedEnd > wordEnd {
+				p.addVariant(offset, joinedEnd, classes, kindJoined)
+			}
+		}
+		offset = wordEnd
+	}
+}
+
+// measureWord returns the byte count and the combined classes of the token that begins text, or 0 if none does: one
+// character of a script without spaces, or a run of other letters, marks and numbers.
+func measureWord(text []byte) (end int, classes runeClass) {
+	for previous := rune(0); end < len(text); {
+		r, size := utf8.DecodeRune(text[end:])
+		class := getRuneClass(r)
+		var isMember bool
+		switch {
+		case end == 0:
+			isMember = class&classAlphanumeric != 0 || class&classMark != 0 && !isEmojiModifier(r)
+		case class&classMark != 0:
+			isMember = true
+		case classes&classUnspaced != 0:
+			// The vowel AM is a letter that is equivalent to a mark and a letter.
+			isMember = isTrailingJamo(r) || r == thaiSaraAm || r == laoVowelAm || previous == thaiNikhahit && r == thaiSaraAa
+		default:
+			isMember = class&classAlphanumeric != 0 && class&classUnspaced == 0 && !isLetterApostrophe(r)
+		}
+		if !isMember {
+			break
+		}
+		end, classes, previous = end+size, classes|class, r
+	}
+	return end, classes
+}
+
+// measureAttachedWord is measureWord for a token that may follow invisible characters, which it includes.
+func measureAttachedWord(text []byte) (int, runeClass) {
+	var formatClasses runeClass
+	for offset := 0; offset < len(text); {
+		class, size := decodeRuneClass(text[offset:])
+		if class&classFormat != 0 {
+			offset, formatClasses = offset+size, formatClasses|class
+		} else if size, class = measureWord(text[offset:]); size > 0 && (offset > 0 || class&classUnspaced != 0) {
+			return offset + size, class | formatClasses
+		} else {
+			break
+		}
+	}
+	return 0, 0
+}
+
+// isEmojiModifier reports whether r is a presentation selector or the keycap, the marks that follow symbols.
+func isEmojiModifier(r rune) bool { return r == '\ufe0e' || r == '\ufe0f' || r == '\u20e3' }
+
+// isLetterApostrophe reports whether r is one of the apostrophes that Unicode lists as letters.
+func isLetterApostrophe(r rune) bool { return r == '\u02bb' || r == '\u02bc' }
+
+// measureNameSymbols returns the byte count of the symbols that begin rest and belong to the name word: two plus signs
+// after any letter (C++, Notepad++), or a plus or sharp sign that ends a name of one letter (A+, C#).
+func measureNameSymbols(word, rest []byte) int {
+	isPlus := func(r rune) bool { return r == '+' || r == '＋' }
+	first, firstSize := utf8.DecodeRune(rest)
+	if !isPlus(first) && first != '#' && first != '＃' && first != '♯' {
+		return 0
+	}
+	last, lastSize := utf8.DecodeLastRune(word)
+	second, secondSize := utf8.DecodeRune(rest[firstSize:])
+	switch class := getRuneClass(second); {
+	case getRuneClass(last)&(classUpper|classLower) == 0:
+		return 0
+	case isPlus(first) && isPlus(second):
+		return firstSize + secondSize
+	case lastSize == len(word) && (class&classLetter == 0 || class&classUnspaced != 0):
+		return firstSize
+	default:
+		return 0
+	}
+}

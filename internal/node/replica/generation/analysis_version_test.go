@@ -1,0 +1,32 @@
+package generation
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestFilesOfAnotherAnalysisVersionAreIndexedAgain(t *testing.T) {
+	f := newFixture(t)
+	f.buildSmallGeneration()
+	// The files have version 0, as those that release 0.1.0 wrote for any scheme.
+	for _, test := range []struct {
+		option        string
+		expectedCount int
+	}{{`"strip_html":false,`, 200}, {`"strip_html":true,`, 0}} {
+		f.generation.Close()
+		settings := newSettings(true)
+		settings.Scheme = []byte(strings.Replace(analysis.BenchmarkSchemeJSON, `"filters"`, test.option+`"filters"`, 1))
+		var err error
+		f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), settings)
+		storetest.Check(t, err)
+		if status := f.generation.GetStatus(); int(status.DocumentsDone) != test.expectedCount {
+			t.Fatalf("%s status = %v, expected %d indexed documents", test.option, status, test.expectedCount)
+		}
+	}
+	f.generation.SetSettings(newSettings(false))
+	f.requireIndexEqualsStore()
+}
