@@ -98,9 +98,10 @@ func (s *server) takeEntries() (entries []segment.Entry) {
 	return entries
 }
 
-// writeFile does not sync: the node does, while the worker starts its next file.
+// writeFile does not sync: the node does, while the worker starts its next file. It never opens an existing
+// file, because a restarted node may have given path to another writer before this worker is gone.
 func writeFile(path string, entries []segment.Entry) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}

@@ -19,6 +19,10 @@ const hugePageHeapBytes = 512 << 20
 // getExecutable names the running program, even if its file has since been replaced by an upgrade.
 func getExecutable() string { return "/proc/self/exe" }
 
+func newProcessAttributes() *syscall.SysProcAttr {
+	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+}
+
 // lowerPriority moves every thread to SCHED_IDLE or SCHED_BATCH. A new thread inherits its creator's policy, so
 // the second pass catches those that were created during the first.
 func lowerPriority(priority Priority) error {

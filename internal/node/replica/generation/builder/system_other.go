@@ -5,6 +5,7 @@ package builder
 import (
 	"io"
 	"os"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -14,6 +15,9 @@ func getExecutable() string {
 	path, _ := os.Executable()
 	return path
 }
+
+// newProcessAttributes has no parent-death signal to request: a worker ends at the end of its input.
+func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
 func lowerPriority(priority Priority) error {
 	if priority == LowPriority {

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"runtime/debug"
 	"time"
 
@@ -66,9 +67,10 @@ func RunIfWorker() {
 
 // Worker is a running worker process. It ends when it is stopped or its parent dies.
 type Worker struct {
-	process  *exec.Cmd
-	commands *bufio.Writer
-	replies  *frame.Reader
+	process     *exec.Cmd
+	commands    *bufio.Writer
+	replies     *frame.Reader
+	reapProcess context.CancelFunc
 }
 
 // StartWorker starts a worker process.
@@ -82,12 +84,29 @@ func StartWorker(priority Priority) (*Worker, error) {
 	process.Stderr = os.Stderr
 	input, inputErr := process.StdinPipe()
 	output, outputErr := process.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr, process.Start()); err != nil {
+	stopped, stop := context.WithCancel(context.Background())
+	if err := errors.Join(inputErr, outputErr, startChild(stopped, process)); err != nil {
+		stop()
 		return nil, fmt.Errorf("start a build worker: %w", err)
 	}
 	growPipe(input)
 	growPipe(output)
-	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), frame.NewReader(output)}, nil
+	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), frame.NewReader(output), stop}, nil
+}
+
+// startChild starts process, and reaps it once stopped has ended. Linux sends the parent-death signal when the thread
+// that started a process exits, so that thread is reserved until then.
+func startChild(stopped context.Context, process *exec.Cmd) error {
+	process.SysProcAttr = newProcessAttributes()
+	started := make(chan error)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		started <- process.Start()
+		<-stopped.Done()
+		_ = process.Wait() // The error is the signal.
+	}()
+	return <-started
 }
 
 // BuildFile writes a segment file, without syncing it, of the texts that produce passes to addText,
@@ -155,5 +174,5 @@ func (w *Worker) killProcess() { _ = w.process.Process.Kill() } // It fails only
 // Stop kills the worker. It does not wait, because a starved process is slow to exit.
 func (w *Worker) Stop() {
 	w.killProcess()
-	go func() { _ = w.process.Wait() }() // The error is the signal.
+	w.reapProcess()
 }
