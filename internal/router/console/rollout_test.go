@@ -104,7 +104,7 @@ func TestRolloutInBrowser(t *testing.T) {
 	_, err = api.RollBack(t.Context(), client.RollbackRequest{From: "g2"})
 	requireNoError(t, err)
 	b.clickElement("#dialog-confirm")
-	b.waitForText("#dialog-error", "if_epoch is 3")
+	b.waitForText("#dialog-error", "Someone else has changed the route")
 	b.clickElement("#dialog-cancel")
 	requireAnswerFrom("g1")
 

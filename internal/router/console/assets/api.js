@@ -3,22 +3,30 @@
 /**
  * @typedef {{generation: string, percent: number, orgs: string[]}} Rollout
  * @typedef {{active: string, previous: ?string, epoch: number, pending_partitions: number[], rollout?: Rollout,
- *   rollback_target?: string}} Route
+ *   rollback_target?: string, rolled_back?: boolean}} Route
  * @typedef {{name: string, passed: boolean, detail: string, measured: ?number, threshold: number, unit: string}} Check
  * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, eta_seconds: ?number}} Progress
  * @typedef {{analyzer: {tokenizer: string, filters: string[]}, chunker: {type: string, size?: number}, scorer: {type: string}}} Scheme
- * @typedef {{name: string, scheme: Scheme, state: string, paused: boolean, snapshot_position: string, lag_seconds: number,
+ * @typedef {{id: number, name: string, scheme: Scheme, state: string, paused: boolean, snapshot_position: string, lag_seconds: number,
  *   progress: Progress, disk_bytes: number}} Generation
  */
 
 const TOKEN_KEY = "genswitch-token";
 const READ_TIMEOUT_MILLISECONDS = 12_000;
+const PROBE_INTERVAL_MILLISECONDS = 2000;
+const PROBE_TIMEOUT_MILLISECONDS = 5000;
 
-/** An error response. */
+/** @type {Record<string, string>} The cause and the next step, for codes whose detail names parameters that the operator never typed. */
+const MESSAGE_BY_CODE = {
+  epoch_conflict: "Someone else has changed the route since this dialog opened, so nothing was switched. Close it and review the route.",
+  generation_gone: "That generation has been dropped, and its name now belongs to a newer one, which was kept. Close this dialog and review it.",
+};
+
+/** An error response, or with the status 0, no response. */
 export class ApiError extends Error {
-  /** @param {{status: number, detail: string, checks?: Check[]}} problem */
+  /** @param {{status: number, code?: string, detail: string, checks?: Check[]}} problem */
   constructor(problem) {
-    super(problem.detail);
+    super(MESSAGE_BY_CODE[problem.code ?? ""] ?? problem.detail);
     this.status = problem.status;
     this.checks = problem.checks ?? [];
   }
@@ -36,24 +44,50 @@ export function setToken(token) {
 }
 
 /**
+ * Aborts request once the router fails a probe. A timeout alone cannot tell a paused router from a long gate.
+ * @param {AbortController} request
+ * @returns {Promise<void>}
+ */
+async function abortIfUnresponsive(request) {
+  for (;;) {
+    await new Promise((resolve) => setTimeout(resolve, PROBE_INTERVAL_MILLISECONDS));
+    if (request.signal.aborted) return;
+    await fetch("../healthz", {cache: "no-store", signal: AbortSignal.timeout(PROBE_TIMEOUT_MILLISECONDS)}).catch(() => request.abort());
+  }
+}
+
+/**
  * @param {string} method
  * @param {string[]} segments The path after /v1, without percent-encoding.
  * @param {object} [body]
- * @param {string} [queryString]
+ * @param {{parameters?: Record<string, string>, signal?: AbortSignal}} [options]
  * @returns {Promise<any>} The JSON of the response, or null if it has none.
  */
-export async function callApi(method, segments, body, queryString = "") {
+export async function callApi(method, segments, body, {parameters, signal} = {}) {
   // A browser resolves these segments, even percent-encoded, so the request would reach another resource.
   if (segments.some((segment) => segment === "." || segment === "..")) {
     throw new Error('A browser cannot address the identifiers "." and "..". Use the command line.');
   }
-  const response = await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${queryString}`, {
-    method,
-    headers: {Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"},
-    body: JSON.stringify(body),
-    signal: method === "GET" ? AbortSignal.timeout(READ_TIMEOUT_MILLISECONDS) : null,
-  });
-  if (response.ok) return response.status === 204 ? null : response.json();
-  // A proxy's error is not JSON.
-  throw new ApiError(await response.json().catch(() => ({status: response.status, detail: `HTTP status ${response.status}`})));
+  const request = new AbortController();
+  const signals = [request.signal, ...signal ? [signal] : []];
+  if (method === "GET") signals.push(AbortSignal.timeout(READ_TIMEOUT_MILLISECONDS));
+  else abortIfUnresponsive(request);
+  let problem;
+  try {
+    const response = await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
+      method,
+      headers: {Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"},
+      body: JSON.stringify(body),
+      signal: AbortSignal.any(signals),
+    });
+    if (response.ok) return response.status === 204 ? null : await response.json();
+    // A proxy's error is not JSON.
+    problem = await response.json().catch(() => ({status: response.status, detail: `HTTP status ${response.status}`}));
+  } catch {
+    problem = {status: 0, detail: `The router at ${location.host} has not answered. Check it, or use the console of another router.`};
+  } finally {
+    request.abort();
+  }
+  if (problem.status === 401) document.dispatchEvent(new CustomEvent("token-refusal", {detail: problem.detail}));
+  throw new ApiError(problem);
 }

@@ -1,6 +1,6 @@
 // A small chart of one value over time.
 
-import {createElement, formatDuration} from "./dom.js";
+import {createElement, formatTime} from "./dom.js";
 
 /**
  * @param {string} tag
@@ -16,7 +16,7 @@ function createShape(tag, attributes) {
 /**
  * @param {string} title
  * @param {string} currentText
- * @param {[seconds: number, value: number][]} points At least one, oldest first.
+ * @param {[seconds: number, value: number][]} points At least one, oldest first, in Unix time.
  * @param {{maximum: number, limit?: number}} scale The chart grows past maximum if a value does. limit is drawn as a line.
  * @returns {HTMLElement}
  */
@@ -35,5 +35,5 @@ export function createChart(title, currentText, points, {maximum, limit}) {
   return createElement("figure", {},
     createElement("figcaption", {}, title, createElement("strong", {}, currentText)),
     plot,
-    createElement("div", {className: "axis"}, `${formatDuration(duration)} ago`, createElement("span", {}, "now")));
+    createElement("div", {className: "axis"}, formatTime(1000 * startTime), createElement("span", {}, formatTime(1000 * (startTime + duration)))));
 }

@@ -9,6 +9,7 @@ import {createBadge, createElement, createTable, findElement} from "./dom.js";
  */
 
 const MAX_LISTED_PARTITIONS = 200;
+const VOTING_STATES = ["leader", "follower", "reconfiguring", "indexing"];
 
 /**
  * @template {{healthy: boolean}} Item
@@ -30,17 +31,36 @@ function buildGroupRow(label, {leader, replicas}) {
   return [label, leader || createBadge("none", "bad"), createElement("span", {}, ...badges)];
 }
 
+/**
+ * @param {GroupStatus} group
+ * @returns {boolean} Whether it has a leader, and a majority that can confirm the leader.
+ */
+function isAvailable({leader, replicas}) {
+  return leader !== "" && 2 * replicas.filter(({state}) => VOTING_STATES.includes(state)).length > replicas.length;
+}
+
+/**
+ * @param {ClusterStatus} cluster
+ * @returns {HTMLElement}
+ */
+function describeHealth({healthy, control, partitions}) {
+  const unavailableCount = partitions.filter((partition) => !isAvailable(partition)).length;
+  const controlNote = isAvailable(control) ? "" : "; no switch is possible";
+  if (unavailableCount > 0) return createBadge(`outage: ${unavailableCount} of ${partitions.length} partitions serve no searches${controlNote}`, "bad");
+  return healthy ? createBadge("cluster healthy", "good") : createBadge(`degraded, but all searches are served${controlNote}`, "warning");
+}
+
 /** @param {ClusterStatus} cluster */
-export function renderCluster({healthy, nodes, control, partitions}) {
-  Object.assign(findElement("#health"), {
-    hidden: false, textContent: healthy ? "cluster healthy" : "cluster degraded", className: `badge ${healthy ? "good" : "bad"}`,
-  });
+export function renderCluster(cluster) {
+  const {nodes, control, partitions} = cluster;
+  findElement("#health").replaceChildren(describeHealth(cluster));
   findElement("#nodes").replaceChildren(createTable(["Address", "State", "Zone", "Replicas", "Leaders"], sortUnhealthyFirst(nodes).map((node) => [
     node.address,
     node.healthy ? createBadge(node.draining ? "draining" : "healthy", node.draining ? "warning" : "good") : createBadge("unreachable", "bad"),
     node.zone ?? "–", node.replica_count, node.leader_count,
   ])));
-  findElement("#partition-summary").textContent = `${partitions.filter((partition) => partition.healthy).length} of ${partitions.length} healthy` +
+  findElement("#partition-summary").textContent = `${partitions.filter(isAvailable).length} of ${partitions.length} serving, ` +
+    `${partitions.filter((partition) => partition.healthy).length} with all replicas healthy` +
     (partitions.length > MAX_LISTED_PARTITIONS ? `; ${MAX_LISTED_PARTITIONS} are listed, unhealthy ones first` : "");
   findElement("#partitions").replaceChildren(createTable(["Partition", "Leader", "Replicas"], [
     buildGroupRow("control", control),

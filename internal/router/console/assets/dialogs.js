@@ -1,10 +1,52 @@
 // The changes that need confirmation. A switch carries the epoch of the route that the operator saw,
 // so that it is refused if someone else has changed the route since.
 
-import {callApi} from "./api.js";
-import {createElement, createNote, findElement, runAction} from "./dom.js";
+import {ApiError, callApi} from "./api.js";
+import {createBadge, createElement, createNote, findElement, runAction} from "./dom.js";
 
 /** @typedef {import("./api.js").Route} Route */
+
+/** @type {{name: string, summary: string, scheme: object}[]} */
+const presets = await (await fetch("presets.json")).json();
+
+/** @type {typeof callApi} callApi for a request that changes the cluster. */
+async function sendChange(method, segments, body, options) {
+  try {
+    return await callApi(method, segments, body, options);
+  } catch (error) {
+    if (!(error instanceof ApiError) || error.status > 0 && error.status < 500) throw error;
+    throw new Error(`The outcome is unknown: the change may have been applied, or may still be. ${error.message}`);
+  }
+}
+
+/**
+ * Shows the new route before the next poll, so that a dialog that opens at once has its epoch.
+ * @param {string[]} segments
+ * @param {object} body
+ * @param {AbortSignal} signal
+ * @returns {Promise<void>}
+ */
+async function switchRoute(segments, body, signal) {
+  document.dispatchEvent(new CustomEvent("route-change", {detail: await sendChange("POST", segments, body, {signal})}));
+}
+
+/**
+ * @param {string[]} orgs
+ * @param {AbortSignal} signal
+ * @returns {Promise<string[]>} Those that have never been written, or have been erased.
+ */
+async function findUnknownOrgs(orgs, signal) {
+  const unknownOrgs = [];
+  for (const org of orgs) {
+    /** @type {{changes: {op: string}[], next: string, caught_up: boolean}} */
+    let page = {changes: [], next: "", caught_up: false};
+    while (page.changes.length === 0 && !page.caught_up) {
+      page = await callApi("GET", ["changes"], undefined, {parameters: {org, after: page.next, limit: "1"}, signal});
+    }
+    if (page.changes.every(({op}) => op === "erase_org")) unknownOrgs.push(org);
+  }
+  return unknownOrgs;
+}
 
 /**
  * Shows the dialog. It closes once action succeeds, and otherwise shows the error.
@@ -12,7 +54,7 @@ import {createElement, createNote, findElement, runAction} from "./dom.js";
  * @param {"primary" | "danger"} tone
  * @param {string} confirmText
  * @param {Node[]} body
- * @param {() => Promise<unknown>} action
+ * @param {(signal: AbortSignal) => Promise<unknown>} action
  */
 function openDialog(title, tone, confirmText, body, action) {
   const dialog = findElement("dialog");
@@ -21,30 +63,27 @@ function openDialog(title, tone, confirmText, body, action) {
   findElement("#dialog-title").textContent = title;
   findElement("#dialog-body").replaceChildren(...body);
   findElement("#dialog-error").replaceChildren();
-  cancel.onclick = () => dialog.close();
-  // A request that has been sent cannot be canceled.
-  dialog.oncancel = () => !cancel.disabled;
+  let request = new AbortController();
+  // The dialog stays open during a request, to show that its outcome is unknown.
+  cancel.onclick = () => confirm.disabled ? request.abort() : dialog.close();
+  dialog.oncancel = () => !confirm.disabled;
   findElement("form", dialog).onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
-    cancel.disabled = true;
+    request = new AbortController();
+    cancel.textContent = "Stop waiting";
     await runAction(confirm, findElement("#dialog-error"), async () => {
-      await action();
+      await action(request.signal);
       dialog.close();
       return [];
     });
-    cancel.disabled = false;
+    cancel.textContent = "Cancel";
     document.dispatchEvent(new Event("cluster-change"));
   };
   dialog.showModal();
 }
 
-/**
- * @param {string[]} existingNames
- * @returns {Promise<void>}
- */
-export async function openCreateDialog(existingNames) {
-  /** @type {{name: string, summary: string, scheme: object}[]} */
-  const presets = await (await fetch("presets.json")).json();
+/** @param {string[]} existingNames */
+export function openCreateDialog(existingNames) {
   const lastNumber = Math.max(1, ...existingNames.map((existing) => Number(/^g(\d+)$/.exec(existing)?.[1] ?? 0)));
   const name = createElement("input", {id: "generation-name", value: `g${lastNumber + 1}`, required: true});
   const scheme = createElement("textarea", {id: "scheme", rows: 18, spellcheck: false, required: true});
@@ -57,7 +96,7 @@ export async function openCreateDialog(existingNames) {
     createElement("label", {}, "Preset", preset),
     createElement("label", {}, "Scheme (JSON)", scheme),
     createNote("The build runs beside live traffic, and changes no answer until a cutover."),
-  ], () => callApi("POST", ["generations"], {name: name.value, scheme: JSON.parse(scheme.value)}));
+  ], (signal) => sendChange("POST", ["generations"], {name: name.value.trim(), scheme: JSON.parse(scheme.value)}, {signal}));
 }
 
 /**
@@ -75,19 +114,37 @@ export function openCutoverDialog(name, route) {
     new Option("A percentage of the organizations", "percent"), new Option("Named organizations", "orgs"), new Option("All organizations", "all"));
   const percentLabel = createElement("label", {}, "Percent (100 completes the rollout)", percent);
   const orgsLabel = createElement("label", {}, "Organizations, one on each line", orgs);
+  const orgList = createElement("div", {id: "org-list", className: "names"});
+  const allowsUnknown = createElement("input", {id: "allow-unknown", type: "checkbox"});
+  const unknownLabel = createElement("label", {className: "inline"}, allowsUnknown, "Include the unknown names, in case they are created later");
+  /** @type {() => string[]} */
+  const listOrgs = () => orgs.disabled ? [] : [...new Set(String(orgs.value).split("\n").map((line) => line.trim()).filter(Boolean))];
+  /** @type {(unknownOrgs: string[]) => void} */
+  const renderOrgs = (unknownOrgs) => {
+    orgList.replaceChildren(...listOrgs().map((org) => unknownOrgs.includes(org) ? createBadge(`unknown: ${org}`, "bad") : createBadge(org, "")));
+    unknownLabel.hidden = unknownOrgs.length === 0;
+    allowsUnknown.checked = false;
+  };
+  orgs.oninput = () => renderOrgs([]);
   scope.onchange = () => {
     percentLabel.hidden = percent.disabled = scope.value !== "percent";
     orgsLabel.hidden = orgs.disabled = scope.value !== "orgs";
+    renderOrgs([]);
   };
   scope.onchange();
   openDialog(`Cut over to ${name}`, "primary", "Run the gate and switch", [
-    createElement("label", {}, "Move", scope), percentLabel, orgsLabel,
+    createElement("label", {}, "Move", scope), percentLabel, orgsLabel, orgList, unknownLabel,
     createNote(`Nothing changes unless the gate passes. Organizations already moved stay on ${name}. One rollback returns them all to ${route.active}.`),
-  ], () => callApi("POST", ["generations", name, "cutover"], {
-    if_epoch: route.epoch,
-    percent: percent.disabled ? undefined : percent.valueAsNumber,
-    orgs: orgs.disabled ? undefined : orgs.value.split("\n").map((/** @type {string} */ line) => line.trim()).filter(Boolean),
-  }));
+  ], async (signal) => {
+    const names = listOrgs();
+    const body = {if_epoch: route.epoch, percent: percent.disabled ? undefined : percent.valueAsNumber, orgs: orgs.disabled ? undefined : names};
+    const unknownOrgs = allowsUnknown.checked ? [] : await findUnknownOrgs(names, signal);
+    if (unknownOrgs.length > 0) {
+      renderOrgs(unknownOrgs);
+      throw new Error(`Nothing was switched. Unknown organizations: ${unknownOrgs.length} of ${names.length}. Names are case-sensitive, one on each line.`);
+    }
+    await switchRoute(["generations", name, "cutover"], body, signal);
+  });
 }
 
 /** @param {Route} route */
@@ -95,14 +152,15 @@ export function openRollbackDialog(route) {
   const [from, target] = route.rollout ? [route.rollout.generation, route.active] : [route.active, route.rollback_target];
   openDialog(`Roll back from ${from}`, "danger", `Switch to ${target}`, [
     createElement("p", {}, `Every organization that ${from} answers switches to ${target}, which has kept up with all writes. ${from} is kept.`),
-  ], () => callApi("POST", ["rollback"], {from, if_epoch: route.epoch}));
+    createElement("p", {className: "error"}, route.rolled_back ? `${route.previous} has already been rolled back. This is a further switch.` : ""),
+  ], (signal) => switchRoute(["rollback"], {from, if_epoch: route.epoch}, signal));
 }
 
 /**
- * @param {string} name
+ * @param {import("./api.js").Generation} generation
  * @param {Route} route
  */
-export function openDropDialog(name, route) {
+export function openDropDialog({id, name}, route) {
   const isRollbackTarget = route.rollback_target === name;
   const typedName = createElement("input", {id: "typed-name", required: true, autocomplete: "off"});
   typedName.oninput = () => typedName.setCustomValidity(typedName.value === name ? "" : `Type ${name}.`);
@@ -110,5 +168,5 @@ export function openDropDialog(name, route) {
     createElement("p", {}, `This deletes the index of ${name}. Documents are kept, but only a rebuild brings the index back.`),
     createElement("p", {className: "error"}, isRollbackTarget ? `${name} is the rollback target: no rollback will be possible.` : ""),
     createElement("label", {}, `Type ${name} to confirm`, typedName),
-  ], () => callApi("DELETE", ["generations", name], undefined, isRollbackTarget ? "?force=true" : ""));
+  ], (signal) => sendChange("DELETE", ["generations", name], undefined, {parameters: {force: `${isRollbackTarget}`, if_id: `${id}`}, signal}));
 }

@@ -59,13 +59,15 @@ export function createTable(headings, rows) {
  * @returns {HTMLTableElement}
  */
 export function createCheckTable(checks) {
-  return createTable(["Check", "Result", "Measured", "Threshold", "Detail"], checks.map((check) => [
+  const table = createTable(["Check", "Result", "Measured", "Threshold"], checks.map((check) => [
     check.name,
     check.passed ? createBadge("passed", "good") : createBadge("failed", "bad"),
     check.measured === null ? "–" : `${check.measured} ${check.unit}`,
     `${check.threshold > 0 ? "under " : ""}${check.threshold} ${check.unit}`,
-    createNote(check.detail),
   ]));
+  [...table.rows].slice(1).forEach((row, index) =>
+    row.after(createElement("tr", {className: "detail"}, createElement("td", {colSpan: 4}, createNote(checks[index].detail)))));
+  return table;
 }
 
 /**
@@ -107,4 +109,12 @@ export function formatDuration(seconds) {
  */
 export function formatShare(share) {
   return `${Math.floor(100 * share + 1e-9)}%`;
+}
+
+/**
+ * @param {number} milliseconds Since the Unix epoch.
+ * @returns {string}
+ */
+export function formatTime(milliseconds) {
+  return new Date(milliseconds).toLocaleTimeString();
 }

@@ -3,57 +3,60 @@
 import {callApi} from "./api.js";
 import {createChart} from "./chart.js";
 import {openCreateDialog, openCutoverDialog, openDropDialog, openRollbackDialog} from "./dialogs.js";
-import {createCheckTable, createNote, findElement, formatDuration, formatShare, runAction} from "./dom.js";
+import {createBadge, createCheckTable, createNote, findElement, formatDuration, formatShare, formatTime, runAction} from "./dom.js";
 
 /**
  * @typedef {import("./api.js").Generation} Generation
  * @typedef {import("./api.js").Route} Route
  * @typedef {{time: number, share: number, bytesDone: number, lag: number}} Sample
- * @typedef {{element: HTMLElement, samples: Sample[]}} Card
+ * @typedef {{element: HTMLElement, generation: Generation, samples: Sample[]}} Card
  */
 
 const MAX_SAMPLE_COUNT = 600;
 const RATE_SAMPLE_COUNT = 10;
 const GATE_LAG_SECONDS = 5;
 
-/** @type {Map<string, Card>} By name and snapshot position, since a name can be used again. */
+/** @type {Map<number, Card>} By ID, since a name can be used again. */
 const cards = new Map();
 
 /** @param {Route} route */
 export function renderRoute(route) {
   const {active, rollback_target: rollbackTarget, rollout, pending_partitions: pendingPartitions} = route;
+  // After a rollback, the target is the generation that was rejected. Only a cutover returns to it.
+  const hasRollbackTarget = rollbackTarget && !(route.rolled_back && route.previous === rollbackTarget);
   const percent = rollout?.percent ?? 0;
   const shares = [percent > 0 && `${percent}%`, rollout?.orgs.length && `${rollout.orgs.length} named`].filter(Boolean).join(" and ");
   const [activeBar, rolloutBar] = [findElement("#route-active"), findElement("#route-rollout")];
   activeBar.textContent = `${active} · ${rollout ? "all other" : "all"} organizations`;
   activeBar.style.flexGrow = 100 - percent;
-  Object.assign(rolloutBar, {hidden: !rollout, textContent: `${rollout?.generation} · ${shares}`, title: rollout?.orgs.join("\n")});
+  Object.assign(rolloutBar, {hidden: !rollout, textContent: `${rollout?.generation} · ${shares}`});
+  findElement("#route-orgs").replaceChildren(...(rollout?.orgs ?? []).map((org) => createBadge(org, "accent")));
+  findElement("#route-bar").hidden = false;
   rolloutBar.style.flexGrow = percent;
   findElement("#route-summary").textContent = [
     `epoch ${route.epoch}`,
-    rollbackTarget && `rollback target ${rollbackTarget}`,
+    route.rolled_back && `rolled back from ${route.previous}`,
+    hasRollbackTarget && `rollback target ${rollbackTarget}`,
     pendingPartitions.length > 0 && `not complete: partitions ${pendingPartitions.join(", ")} switch once they have a quorum`,
   ].filter(Boolean).join(" · ");
   Object.assign(findElement("#roll-back"), {
-    hidden: !rollout && !rollbackTarget,
+    hidden: !rollout && !hasRollbackTarget,
     textContent: `Roll back from ${rollout?.generation ?? active}…`, onclick: () => openRollbackDialog(route),
   });
+  for (const {element, generation} of cards.values()) updateActions(element, generation, route);
 }
 
-/**
- * @param {Generation[]} generations
- * @param {Route} route
- */
-export function renderGenerations(generations, route) {
+/** @param {Generation[]} generations Their actions follow with the next renderRoute. */
+export function renderGenerations(generations) {
   const absentKeys = new Set(cards.keys());
   for (const generation of generations) {
-    const key = `${generation.snapshot_position} ${generation.name}`;
+    const key = generation.id;
     absentKeys.delete(key);
     const card = cards.get(key) ?? createCard(generation);
     cards.set(key, card);
     addSample(card.samples, generation);
     updateStatus(card, generation);
-    updateActions(card.element, generation, route);
+    card.generation = generation;
   }
   for (const key of absentKeys) {
     cards.get(key)?.element.remove();
@@ -69,7 +72,8 @@ export function renderGenerations(generations, route) {
  * @param {Generation} generation
  * @returns {Card}
  */
-function createCard({name, scheme}) {
+function createCard(generation) {
+  const {name, scheme} = generation;
   const element = findElement("#generation-template").content.firstElementChild.cloneNode(true);
   element.dataset.name = findElement("h3", element).textContent = name;
   Object.assign(findElement(".scheme", element), {
@@ -78,7 +82,7 @@ function createCard({name, scheme}) {
     title: JSON.stringify(scheme, null, 2),
   });
   findElement("#generations").append(element);
-  return {element, samples: []};
+  return {element, generation, samples: []};
 }
 
 /**
@@ -88,7 +92,7 @@ function createCard({name, scheme}) {
  */
 function addSample(samples, {state, progress, lag_seconds: lag}) {
   const share = state === "building" ? Math.min(progress.bytes_done / Math.max(progress.bytes_total, 1), 1) : 1;
-  samples.push({time: performance.now() / 1000, share, bytesDone: progress.bytes_done, lag});
+  samples.push({time: Date.now() / 1000, share, bytesDone: progress.bytes_done, lag});
   if (samples.length > MAX_SAMPLE_COUNT) samples.splice(0, samples.length, ...samples.filter((_, index) => index % 2 === 0));
 }
 
@@ -107,8 +111,8 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
   const rate = (latest.bytesDone - earlier.bytesDone) / (latest.time - earlier.time);
   findElement(".counts", element).textContent = [
     state === "building" && `${progress.documents_done.toLocaleString("en")} of ${progress.documents_total.toLocaleString("en")} documents`,
-    state === "building" && rate > 0 && `${(rate / 1e6).toFixed(1)} MB/s`,
-    progress.eta_seconds && `${formatDuration(progress.eta_seconds)} left`,
+    state === "building" && !paused && rate > 0 && `${(rate / 1e6).toFixed(1)} MB/s`,
+    !paused && progress.eta_seconds && `${formatDuration(progress.eta_seconds)} left`,
     `${(diskBytes / 1e6).toLocaleString("en", {maximumFractionDigits: 1})} MB of index on disk`,
   ].filter(Boolean).join(" · ");
 }
@@ -118,12 +122,15 @@ function updateStatus({element, samples}, {state, paused, progress, disk_bytes: 
  * @param {Generation} generation
  * @param {Route} route
  */
-function updateActions(element, {name, state, paused}, route) {
+function updateActions(element, generation, route) {
+  const {name, state, paused} = generation;
   const [isActive, isRolledOut, isRollbackTarget] = [route.active, route.rollout?.generation, route.rollback_target].map((other) => other === name);
+  findElement(".actions", element).hidden = false;
   const [output, verify, pause] = [".gate", ".verify", ".pause"].map((selector) => findElement(selector, element));
-  findElement(".role", element).textContent = isRolledOut ? "being rolled out" : isRollbackTarget ? "rollback target" : "";
+  findElement(".role", element).textContent = isRolledOut ? "being rolled out"
+    : route.rolled_back && route.previous === name ? "rolled back" : isRollbackTarget ? "rollback target" : "";
   Object.assign(findElement(".cut-over", element), {hidden: isActive, disabled: state !== "ready", onclick: () => openCutoverDialog(name, route)});
-  Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(name, route)});
+  Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(generation, route)});
   Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget, textContent: paused ? "Resume" : "Pause"});
   pause.onclick = () => runAction(pause, output, async () => {
     await callApi("POST", ["generations", name, paused ? "resume" : "pause"]);
@@ -131,6 +138,6 @@ function updateActions(element, {name, state, paused}, route) {
   });
   verify.onclick = () => runAction(verify, output, async () => {
     const {checks} = await callApi("POST", ["generations", name, "verify"]);
-    return [createCheckTable(checks), createNote(`Checked at ${new Date().toLocaleTimeString()}. Every cutover checks again.`)];
+    return [createCheckTable(checks), createNote(`Checked at ${formatTime(Date.now())}. Every cutover checks again.`)];
   });
 }

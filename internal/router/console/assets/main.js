@@ -2,30 +2,48 @@
 
 import {ApiError, callApi, getToken, setToken} from "./api.js";
 import {renderCluster} from "./cluster.js";
-import {findElement} from "./dom.js";
+import {createBadge, findElement, formatTime} from "./dom.js";
 import {renderGenerations, renderRoute} from "./generations.js";
 import {registerSearchHandlers, updateGenerationChoices} from "./search.js";
 
-const GENERATION_POLL_MILLISECONDS = 1000;
-const CLUSTER_POLL_MILLISECONDS = 3000;
+/** @typedef {{name: string, refresh: () => Promise<void>, intervalMilliseconds: number, successTime?: number, error?: string}} Poll */
 
-/** @type {Map<() => Promise<void>, string>} The latest error of each poll that is failing. */
-const pollErrors = new Map();
+const SIGN_OUT_REASON_KEY = "genswitch-sign-out-reason";
+const STALE_AFTER_MILLISECONDS = 3000;
 
-// Reloading also removes the documents that the page shows.
-function signOut() {
+/** @type {Poll[]} The route has its own, so that a rollback is possible even if the nodes are slow to report progress. */
+const polls = [
+  {name: "route", refresh: async () => adoptRoute(await callApi("GET", ["route"])), intervalMilliseconds: 1000},
+  {name: "generations", refresh: refreshGenerations, intervalMilliseconds: 1000},
+  {name: "cluster", refresh: refreshCluster, intervalMilliseconds: 2000},
+];
+
+/** @type {import("./api.js").Route | undefined} */
+let route;
+/** @type {import("./api.js").Generation[]} */
+let generations = [];
+
+/** @param {string} reason Shown after the reload, which also removes the documents from the page. */
+function signOut(reason) {
   setToken(null);
+  sessionStorage.setItem(SIGN_OUT_REASON_KEY, reason);
   location.reload();
+}
+
+/** @param {import("./api.js").Route} received */
+function adoptRoute(received) {
+  // A poll that began before a switch can end after it.
+  if (route && received.epoch < route.epoch) return;
+  route = received;
+  renderRoute(route);
+  updateGenerationChoices(generations, route);
 }
 
 /** @returns {Promise<void>} */
 async function refreshGenerations() {
-  // The route comes first, so that rollback is on offer even if the nodes are slow to report progress.
-  const route = await callApi("GET", ["route"]);
-  renderRoute(route);
-  const {generations} = await callApi("GET", ["generations"]);
-  renderGenerations(generations, route);
-  updateGenerationChoices(generations, route);
+  ({generations} = await callApi("GET", ["generations"]));
+  renderGenerations(generations);
+  if (route) adoptRoute(route);
 }
 
 /** @returns {Promise<void>} */
@@ -34,25 +52,38 @@ async function refreshCluster() {
 }
 
 /**
- * Calls refresh forever, one call at a time, and at once after this page has changed the cluster.
- * @param {() => Promise<void>} refresh
- * @param {number} intervalMilliseconds
+ * Marks the data of each poll that has failed or is overdue. It runs on a timer, since a paused router fails no request.
+ * @param {number} startTime
+ */
+function renderStaleness(startTime) {
+  const stalePolls = polls.filter(({error, successTime = startTime, intervalMilliseconds}) =>
+    error || Date.now() - successTime > intervalMilliseconds + STALE_AFTER_MILLISECONDS);
+  const staleNames = stalePolls.map(({name}) => name);
+  for (const {name} of polls) findElement(`[data-poll="${name}"]`).classList.toggle("stale", staleNames.includes(name));
+  if (staleNames.includes("cluster")) findElement("#health").replaceChildren(createBadge("health unknown", ""));
+  const ages = stalePolls.map(({name, successTime}) => `${name} ${successTime ? `as of ${formatTime(successTime)}` : "unknown"}`);
+  const cause = stalePolls.find(({error}) => error)?.error ?? `Waiting for the router at ${location.host}.`;
+  const [banner, text] = [findElement("#connection"), ages.length === 0 ? "" : `This page is not current: ${ages.join(", ")}. ${cause}`];
+  // A screen reader announces each change of an alert.
+  if (banner.textContent !== text) banner.textContent = text;
+}
+
+/**
+ * Refreshes forever, one call at a time, and at once after this page has changed the cluster.
+ * @param {Poll} poll
  * @returns {Promise<void>}
  */
-async function pollForever(refresh, intervalMilliseconds) {
+async function pollForever(poll) {
   for (;;) {
     const listener = new AbortController();
     const change = new Promise((resolve) => document.addEventListener("cluster-change", resolve, {signal: listener.signal}));
     try {
-      await refresh();
-      pollErrors.delete(refresh);
+      await poll.refresh();
+      Object.assign(poll, {successTime: Date.now(), error: undefined});
     } catch (error) {
-      if (error instanceof ApiError && error.status === 401) return signOut();
-      pollErrors.set(refresh, error instanceof Error ? error.message : String(error));
+      poll.error = error instanceof Error ? error.message : String(error);
     }
-    const [message] = pollErrors.values();
-    Object.assign(findElement("#connection"), {hidden: !message, textContent: "not current: no answer from the cluster", title: message});
-    await Promise.race([change, new Promise((resolve) => setTimeout(resolve, intervalMilliseconds))]);
+    await Promise.race([change, new Promise((resolve) => setTimeout(resolve, poll.intervalMilliseconds))]);
     listener.abort();
   }
 }
@@ -60,10 +91,13 @@ async function pollForever(refresh, intervalMilliseconds) {
 function startConsole() {
   findElement("#sign-in").hidden = true;
   findElement("main").hidden = false;
-  Object.assign(findElement("#sign-out"), {hidden: false, onclick: signOut});
+  Object.assign(findElement("#sign-out"), {hidden: false, onclick: () => signOut("")});
   registerSearchHandlers();
-  pollForever(refreshGenerations, GENERATION_POLL_MILLISECONDS);
-  pollForever(refreshCluster, CLUSTER_POLL_MILLISECONDS);
+  document.addEventListener("route-change", (/** @type {any} */ event) => adoptRoute(event.detail));
+  document.addEventListener("token-refusal", (/** @type {any} */ event) =>
+    signOut(`The last request was refused: ${event.detail}. Sign in with a valid admin token.`), {once: true});
+  polls.forEach(pollForever);
+  setInterval(renderStaleness, 250, Date.now());
 }
 
 /**
@@ -82,13 +116,15 @@ async function signIn(event) {
   } catch (error) {
     setToken(null);
     const isRefused = error instanceof ApiError && (error.status === 401 || error.status === 403);
-    findElement("#sign-in-error").textContent = isRefused ? "That is not an admin token of this cluster." : String(error);
+    findElement("#sign-in-error").textContent = isRefused ? "That is not an admin token of this cluster." : /** @type {Error} */ (error).message;
   }
   button.disabled = false;
 }
 
 if (getToken() === null) {
   Object.assign(findElement("#sign-in"), {hidden: false, onsubmit: signIn});
+  findElement("#sign-in-error").textContent = sessionStorage.getItem(SIGN_OUT_REASON_KEY);
+  sessionStorage.removeItem(SIGN_OUT_REASON_KEY);
   findElement("#token").focus();
 } else {
   startConsole();

@@ -6,11 +6,11 @@ import {createBadge, createElement, createErrorReport, createNote, createTable, 
 /**
  * @typedef {{org: string, user: string, query: string, operator?: string, filter?: object}} Query
  * @typedef {{id: string, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
- * @typedef {{generation: string, stale: boolean, hits: Hit[]}} Answer
+ * @typedef {{generation: string, stale: boolean, total: number, hits: Hit[]}} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
  */
 
-const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "operator"]);
+const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "operator", "filter"]);
 
 /** @returns {string[]} The names of the baseline and the candidate. */
 function getSelectedGenerations() {
@@ -18,21 +18,24 @@ function getSelectedGenerations() {
 }
 
 /**
- * Offers the generations that answer queries. When that set changes, it selects the active and the newest other one.
+ * Offers the generations that answer queries. When that set changes, it selects the active one and its counterpart,
+ * with the older as the baseline, so that a cutover does not swap them.
  * @param {import("./api.js").Generation[]} generations
  * @param {import("./api.js").Route} route
  */
 export function updateGenerationChoices(generations, route) {
-  const names = generations.filter(({state}) => state === "ready" || state === "active").map(({name}) => name);
+  const names = generations.toSorted((left, right) => left.id - right.id)
+    .filter(({state}) => state === "ready" || state === "active").map(({name}) => name);
   const [baseline, candidate] = [findElement("#baseline"), findElement("#candidate")];
   if (JSON.stringify(names) === JSON.stringify([...baseline.options].map((option) => option.value))) return;
   for (const select of [baseline, candidate]) select.replaceChildren(...names.map((name) => new Option(name, name)));
-  baseline.value = route.active;
-  candidate.value = names.filter((name) => name !== route.active).at(-1) ?? route.active;
+  const otherNames = names.filter((name) => name !== route.active);
+  const otherName = route.rollout?.generation ?? (names.at(-1) === route.active ? route.rollback_target : undefined) ?? otherNames.at(-1);
+  const pair = names.filter((name) => name === route.active || name === otherName);
+  [baseline.value, candidate.value] = [pair[0], pair.at(-1)];
   clearComparison();
 }
 
-// A comparison does not name its generations, so it must not outlive their selection.
 function clearComparison() {
   findElement("#comparison").replaceChildren();
 }
@@ -40,22 +43,20 @@ function clearComparison() {
 export function registerSearchHandlers() {
   findElement("#search").onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
-    const [org, user, query, operator] = QUERY_FIELDS.map((field) => findElement(`#${field}`).value);
-    showResults({org, user, query, operator});
+    showResults();
   };
   findElement("#baseline").onchange = findElement("#candidate").onchange = clearComparison;
   findElement("#compare").onclick = () => runAction(findElement("#compare"), findElement("#comparison"), compareRecentQueries);
 }
 
-/**
- * @param {Query} query
- * @returns {Promise<void>}
- */
-function showResults(query) {
-  const {org, user, query: text, operator, filter} = query;
+/** @returns {Promise<void>} */
+function showResults() {
+  const [org, user, text, operator, filterText] = QUERY_FIELDS.map((field) => findElement(`#${field}`).value.trim());
   return runAction(findElement("#search button"), findElement("#results"), async () => {
+    const filter = filterText ? JSON.parse(filterText) : undefined;
+    const query = {org, user, query: text, operator, filter};
     const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) =>
-      callApi("POST", ["orgs", org, "search"], {user, query: text, operator, filter, generation})));
+      callApi("POST", ["orgs", org, "search"], {user, query: text, operator, filter, generation, total: true})));
     const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
     const candidate = outcomes[1].status === "fulfilled" ? outcomes[1].value : undefined;
     return outcomes.map((outcome, side) => outcome.status === "rejected"
@@ -70,8 +71,9 @@ function showResults(query) {
  * @param {Answer} [otherAnswer]
  * @returns {HTMLElement}
  */
-function createHitList(query, {generation, stale, hits}, otherAnswer) {
-  const notes = [`${hits.length} ${hits.length === 1 ? "hit" : "hits"}`, query.filter && `filter ${JSON.stringify(query.filter)}`, stale && "stale"];
+function createHitList(query, {generation, stale, total, hits}, otherAnswer) {
+  const count = total > hits.length ? `Top ${hits.length} of ${total.toLocaleString("en")}` : `${total} ${total === 1 ? "hit" : "hits"}`;
+  const notes = [count, query.filter && `filter ${JSON.stringify(query.filter)}`, stale && "stale"];
   const heading = createElement("div", {className: "heading"}, createElement("h3", {}, generation), createNote(notes.filter(Boolean).join(" · ")));
   return createElement("div", {className: "hits"}, heading, ...hits.map((hit, rank) => {
     const explanation = createElement("div", {className: "explanation"});
@@ -79,7 +81,7 @@ function createHitList(query, {generation, stale, hits}, otherAnswer) {
     score.onclick = () => explanation.hasChildNodes()
       ? explanation.replaceChildren()
       : runAction(score, explanation, () => explainHit(query, generation, hit.id));
-    const title = createElement("strong", {title: hit.id}, `${rank + 1}. ${hit.title || hit.id}`);
+    const title = createElement("strong", {title: hit.id}, `${rank + 1}. `, createElement("bdi", {}, hit.title || hit.id));
     return createElement("div", {className: "hit"},
       createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score),
       createSnippet(hit), explanation);
@@ -93,9 +95,11 @@ function createHitList(query, {generation, stale, hits}, otherAnswer) {
  * @returns {HTMLElement | string}
  */
 function describeOtherRank(id, rank, otherAnswer) {
-  const otherRank = otherAnswer?.hits.findIndex((hit) => hit.id === id) ?? rank;
-  if (otherRank === rank) return "";
-  return otherRank < 0 ? createBadge("only here", "warning") : createBadge(`#${otherRank + 1} in ${otherAnswer?.generation}`, "");
+  if (!otherAnswer) return "";
+  const {generation, total, hits} = otherAnswer;
+  const otherRank = hits.findIndex((hit) => hit.id === id);
+  if (otherRank >= 0) return otherRank === rank ? "" : createBadge(`#${otherRank + 1} in ${generation}`, "");
+  return createBadge(total > hits.length ? `not in ${generation}'s top ${hits.length}` : "only here", "warning");
 }
 
 /**
@@ -104,7 +108,7 @@ function describeOtherRank(id, rank, otherAnswer) {
  */
 function createSnippet({snippet, highlights}) {
   const [bytes, decoder] = [new TextEncoder().encode(snippet), new TextDecoder()];
-  const element = createElement("p", {className: "snippet muted"});
+  const element = createElement("p", {className: "snippet muted", dir: "auto"});
   let offset = 0;
   for (const [start, end] of highlights) {
     element.append(decoder.decode(bytes.subarray(offset, start)), createElement("mark", {}, decoder.decode(bytes.subarray(start, end))));
@@ -124,7 +128,7 @@ async function explainHit({org, user, query, operator}, generation, id) {
   const explanation = await callApi("POST", ["orgs", org, "documents", id, "explain"], {user, query, operator, generation});
   /** @type {(label: string, field: {length: number, terms: TermScore[]}) => (string | number)[][]} */
   const listRows = (label, {length, terms}) => terms.filter(({tf}) => tf > 0)
-    .map(({term, tf, df, idf, score}) => [term, label, length, tf, df, idf.toFixed(3), score.toFixed(3)]);
+    .map(({term, tf, df, idf, score}) => [term, label, length, tf, ...df > 0 ? [df, idf.toFixed(3)] : ["–", "–"], score.toFixed(3)]);
   return [createTable(["Term", "Field", "Tokens", "tf", "df", "idf", "Score"], [
     ...listRows(`title × ${explanation.title.boost}`, explanation.title),
     ...listRows(`chunk ${explanation.chunk_index + 1} of ${explanation.chunk_count}`, explanation.chunk),
@@ -137,10 +141,11 @@ async function explainHit({org, user, query, operator}, generation, id) {
  */
 function createQueryLink(query) {
   const onclick = () => {
-    for (const field of QUERY_FIELDS) findElement(`#${field}`).value = query[field] ?? "and";
-    showResults(query);
+    const values = {operator: "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
+    for (const field of QUERY_FIELDS) findElement(`#${field}`).value = values[field];
+    showResults();
   };
-  return createElement("button", {className: "link", onclick}, query.query.slice(0, 80));
+  return createElement("button", {className: "link", dir: "auto", onclick}, query.query.slice(0, 80));
 }
 
 /** @returns {Promise<Node[]>} */
@@ -166,6 +171,7 @@ async function compareRecentQueries() {
       [org.org, org.query_count, org.newly_empty_count, formatShare(org.overlap)])),
   ];
   return [
+    createElement("h3", {}, `${baseline} → ${candidate}`),
     createElement("div", {className: "figures"}, ...figures),
     createElement("div", {className: "columns"}, ...tables.map((table) => createElement("div", {}, table))),
   ];
