@@ -39,11 +39,11 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 			return err
 		}
 	}
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancelCause(ctx)
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
-	defer cancel()
-	tasks.Go(func() { m.keepRegistered(ctx) })
+	defer cancel(nil)
+	tasks.Go(func() { cancel(m.keepRegistered(ctx)) })
 	tasks.Go(func() { m.keepMapSaved(ctx) })
 	tasks.Go(func() { m.deleteDiscardedOnceHealed(ctx) })
 
@@ -72,7 +72,7 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 		case <-ctx.Done():
 		}
 	}
-	return ctx.Err()
+	return context.Cause(ctx)
 }
 
 // removeRetiredMarks keeps the disk of a replaced identity from proving itself if it returns to
@@ -111,16 +111,22 @@ func getNodeIDs(nodes []clustermap.Node) []changelog.NodeID {
 }
 
 // keepRegistered registers the member whenever the map lacks it or has another address or zone for it.
-func (m *member) keepRegistered(ctx context.Context) {
+// It returns changelog.ErrDuplicate if a later copy of the member runs at that other address.
+func (m *member) keepRegistered(ctx context.Context) error {
 	for ctx.Err() == nil {
 		current := m.watcher.GetMap()
 		if slices.ContainsFunc(current.Encoded.Nodes, func(node *pb.NodeInfo) bool {
 			return node.Id == uint64(m.id) && node.Address == m.Advertise && node.Zone == m.Zone
 		}) {
 			if _, err := m.watcher.WaitForMap(ctx, current.Version); err != nil {
-				return
+				return err
 			}
 			continue
+		}
+		if registered, found := current.FindNode(m.id); found && registered.Address != m.Advertise {
+			if err := m.host.Load().CheckForDuplicate(registered.Address); err != nil {
+				return err
+			}
 		}
 		updated, err := m.registerNode(ctx, current)
 		if err == nil {
@@ -130,6 +136,7 @@ func (m *member) keepRegistered(ctx context.Context) {
 			m.Logger.Warn("cannot register with the control group", "error", err)
 		}
 	}
+	return ctx.Err()
 }
 
 // registerNode calls the member's own address if it leads the control group, or is about to as its

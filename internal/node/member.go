@@ -28,6 +28,7 @@ type member struct {
 	*process
 	id       clustermap.NodeID
 	pressure *pressure.Controller
+	replicas *replica.Service
 	// host is nil while the log is being opened, when state machines can already run.
 	host atomic.Pointer[changelog.Host]
 }
@@ -81,6 +82,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
 	host.SetRecovering(true)
+	m.replicas = replicas
 	m.host.Store(host)
 
 	controlService := control.NewService(control.Config{

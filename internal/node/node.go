@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"net"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +20,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica"
 )
@@ -70,9 +70,9 @@ type process struct {
 	countFailures grpc.UnaryServerInterceptor
 }
 
-// Run serves until ctx ends or the node is drained, and then returns nil. If the node's data is corrupt
-// or its identity is retired otherwise, it moves the data aside and rejoins under a new identity. If a write that
-// cannot wait finds the disk full, it recovers as from a crash.
+// Run serves until ctx ends or the node is drained, and then returns nil. If the node's data is corrupt,
+// or its identity is retired or in use by a later copy, it moves the data aside and rejoins under a new
+// identity. If it is fenced, or a write that cannot wait finds the disk full, it recovers as from a crash.
 func Run(ctx context.Context, config Config) (err error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
@@ -107,14 +107,14 @@ func Run(ctx context.Context, config Config) (err error) {
 			config.Logger.Info("the node is drained and retired; delete its data directory to let it join again")
 			return nil
 		}
-		if errors.Is(err, syscall.ENOSPC) && !isCorruption(err) && ctx.Err() == nil {
-			config.Logger.Error("the disk is full: reopening the data once there is space", "cause", err)
+		if (diskspace.IsFull(err) || errors.Is(err, changelog.ErrFenced)) && !isCorruption(err) && ctx.Err() == nil {
+			config.Logger.Error("reopening the data directory", "cause", err)
 			if !ctxtime.TrySleep(ctx, rejoinDelay) {
 				return nil
 			}
 			continue
 		}
-		if ctx.Err() != nil || !isCorruption(err) && !errors.Is(err, errIdentityRetired) {
+		if ctx.Err() != nil || !isCorruption(err) && !errors.Is(err, errIdentityRetired) && !errors.Is(err, changelog.ErrDuplicate) {
 			return err
 		}
 		if current := p.watcher.GetMap(); isCorruption(err) && current != nil && current.Encoded.ReplicaCount == 1 {

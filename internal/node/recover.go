@@ -40,35 +40,53 @@ type GroupAtRisk struct {
 	ProvenCount, VoterCount int
 	// CommitIndex is the last log index that a survivor knew to be committed.
 	CommitIndex uint64
+	// Orgs are the organizations that this survivor has in the partition.
+	Orgs            []string
+	survivorAddress string
 }
 
 func (r *RecoveryReport) String() string {
-	lines := []string{"Removed nodes: " + strings.Join(r.RemovedAddresses, ", ")}
+	lines := []string{"Nodes that the recovery removes: " + strings.Join(r.RemovedAddresses, ", ")}
 	if len(r.RemovedAddresses) == 0 {
 		lines[0] += "none that were still members"
 	}
 	for _, group := range r.AtRisk {
-		subject, records := fmt.Sprintf("Partition %d (keys %s)", group.ID, group.Range), "writes, deletes and revocations"
+		subject := fmt.Sprintf("Partition %d (keys %s)", group.ID, group.Range)
+		changes := "edits, deletes, revocations, repairs and erasures"
+		scope := "Organizations: " + strings.Join(append(slices.Clone(group.Orgs), "any in these keys that no survivor can list"), ", ")
 		if group.ID == clustermap.ControlGroupID {
-			subject, records = "The control group", "changes to generations and the route"
+			subject, scope = "The control group", "This concerns all organizations"
+			changes = "token revocations, new tokens, generations, cutovers and rollbacks"
 		}
-		lines = append(lines, fmt.Sprintf("%s: %d of %d voters survived with a proven disk; acknowledged %s after log index %d may be lost.",
-			subject, group.ProvenCount, group.VoterCount, records, group.CommitIndex))
+		lines = append(lines, fmt.Sprintf("%s: %d of %d voters survived with a proven disk.", subject, group.ProvenCount, group.VoterCount),
+			fmt.Sprintf("  Acknowledged %s after log index %d may be undone.", changes, group.CommitIndex), "  "+scope+".")
 	}
 	if len(r.AtRisk) == 0 {
 		return lines[0] + "\nEvery group kept a proven majority: no acknowledged write is lost."
 	}
-	return strings.Join(append(lines, "Send recent writes again from the source system, revocations first, and check the route."), "\n")
+	advice := "After the recovery, repeat recent token revocations, erasures, permission changes and edits, and check the route."
+	return strings.Join(append(lines, advice), "\n")
 }
 
-// RecoverCluster makes the cluster continue without nodes whose data is gone for good, even where
-// they were the majority. That can lose acknowledged writes, so nothing does it automatically.
-//
-// Every member must either answer or be listed as lost. A retry is safe. The report is non-nil,
-// even with an error, once any node may have acted.
-func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
+// PreviewRecovery returns the report that RecoverCluster would, and changes nothing.
+func PreviewRecovery(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
 	pool := transport.NewPool(config.Credentials)
 	defer pool.Close()
+	plan, err := planRecovery(ctx, pool, config)
+	if err != nil {
+		return nil, err
+	}
+	return plan.report, nil
+}
+
+type recoveryPlan struct {
+	clusterMap *clustermap.Map
+	lostIDs    []uint64
+	survivors  []string
+	report     *RecoveryReport
+}
+
+func planRecovery(ctx context.Context, pool *transport.Pool, config RecoverConfig) (*recoveryPlan, error) {
 	current, err := fetchClusterMap(ctx, pool, config.Join)
 	if err != nil {
 		return nil, err
@@ -94,8 +112,31 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 	if report.AtRisk, err = findGroupsAtRisk(current, descriptions); err != nil {
 		return nil, err
 	}
+	for i, group := range report.AtRisk {
+		if group.ID != clustermap.ControlGroupID {
+			// A survivor that is loading a snapshot lists nothing, which must not prevent the recovery.
+			request := &pb.DescribeNodeRequest{OrgPartitionIds: []uint32{uint32(group.ID)}}
+			response, _ := clustermap.DescribeNode(ctx, pool, group.survivorAddress, request)
+			report.AtRisk[i].Orgs = slices.Sorted(slices.Values(response.GetOrgs()))
+		}
+	}
+	return &recoveryPlan{current, lostIDs, survivors, report}, nil
+}
 
-	_, err = callEachAddress(survivors, func(address string) (any, error) {
+// RecoverCluster makes the cluster continue without nodes whose data is gone for good, even where
+// they were the majority. That can lose acknowledged writes, so nothing does it automatically.
+//
+// Every member must either answer or be listed as lost. A retry is safe. The report is non-nil,
+// even with an error, once any node may have acted.
+func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
+	pool := transport.NewPool(config.Credentials)
+	defer pool.Close()
+	plan, err := planRecovery(ctx, pool, config)
+	if err != nil {
+		return nil, err
+	}
+	current, lostIDs, report := plan.clusterMap, plan.lostIDs, plan.report
+	_, err = callEachAddress(plan.survivors, func(address string) (any, error) {
 		// A node refuses for as long as it remembers a lost leader: an election timeout.
 		return nil, ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() error {
 			_, err := transport.Call(ctx, pool, address, recoverNodeTimeout, pb.NewNodeClient,
@@ -150,15 +191,17 @@ func findGroupsAtRisk(current *clustermap.Map, descriptions clustermap.Descripti
 	var atRisk []GroupAtRisk
 	for _, group := range current.GetGroups() {
 		var newest *pb.GroupInfo
-		for _, groups := range descriptions {
+		var survivor clustermap.NodeID
+		for id, groups := range descriptions {
 			if info := groups[group.ID]; len(info.GetVoters()) > 0 && (newest == nil || info.CommitIndex > newest.CommitIndex) {
-				newest = info
+				newest, survivor = info, id
 			}
 		}
 		if newest == nil {
 			return nil, fmt.Errorf("no replica of group %d survives: restore the data directory of one of its nodes", group.ID)
 		}
 		risk := GroupAtRisk{ID: group.ID, Range: group.Range, VoterCount: len(newest.Voters), CommitIndex: newest.CommitIndex}
+		risk.survivorAddress = current.GetNodeName(survivor)
 		for _, voter := range newest.Voters {
 			if info := descriptions[clustermap.NodeID(voter)][group.ID]; info != nil && !info.Unproven {
 				risk.ProvenCount++

@@ -29,6 +29,13 @@ func (m *member) DescribeNode(_ context.Context, request *pb.DescribeNodeRequest
 	for _, group := range groups {
 		response.Groups = append(response.Groups, describeGroup(group))
 	}
+	for _, id := range request.OrgPartitionIds {
+		names, err := m.replicas.ListOrgNames(id)
+		if err != nil {
+			return nil, err
+		}
+		response.Orgs = append(response.Orgs, names...)
+	}
 	return response, nil
 }
 
@@ -67,6 +74,7 @@ func describeGroup(group *changelog.Group) *pb.GroupInfo {
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		Voters: convertIDs[uint64](status.Voters), Learners: convertIDs[uint64](status.Learners),
 		Unproven: status.Unproven, AwaitedNodeIds: convertIDs[uint64](status.AwaitedNodes), ReadCount: status.ReadCount,
+		HasStaleMajority: status.HasStaleMajority,
 	}
 }
 

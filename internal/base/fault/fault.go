@@ -10,6 +10,7 @@ const (
 	SkipReadBarrier       Bug = "skip-read-barrier"
 	AcknowledgeBeforeSync Bug = "acknowledge-before-sync"
 	VoteFromOldDisk       Bug = "vote-from-old-disk"
+	SkipFencing           Bug = "skip-fencing"
 	ForgetTombstones      Bug = "forget-tombstones"
 	ApplyOlderVersions    Bug = "apply-older-versions"
 	IgnoreMemberRemovals  Bug = "ignore-member-removals"

@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{12, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{15, 0}
 }
 
 type RaftEmpty struct {
@@ -110,11 +110,12 @@ func (*RaftEmpty) Descriptor() ([]byte, []int) {
 // Identifies both ends of a request. A node refuses a request that names another recipient.
 type RaftEnvelope struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
-	SenderNodeId    uint64                 `protobuf:"fixed64,1,opt,name=sender_node_id,json=senderNodeId,proto3" json:"sender_node_id,omitempty"`
-	SenderAddress   string                 `protobuf:"bytes,2,opt,name=sender_address,json=senderAddress,proto3" json:"sender_address,omitempty"`
 	RecipientNodeId uint64                 `protobuf:"fixed64,3,opt,name=recipient_node_id,json=recipientNodeId,proto3" json:"recipient_node_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Sender          *RaftIncarnation       `protobuf:"bytes,4,opt,name=sender,proto3" json:"sender,omitempty"`
+	// The latest incarnation of the recipient that the sender knows, if any.
+	RecipientIncarnation *RaftIncarnation `protobuf:"bytes,5,opt,name=recipient_incarnation,json=recipientIncarnation,proto3" json:"recipient_incarnation,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RaftEnvelope) Reset() {
@@ -147,20 +148,6 @@ func (*RaftEnvelope) Descriptor() ([]byte, []int) {
 	return file_changelog_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *RaftEnvelope) GetSenderNodeId() uint64 {
-	if x != nil {
-		return x.SenderNodeId
-	}
-	return 0
-}
-
-func (x *RaftEnvelope) GetSenderAddress() string {
-	if x != nil {
-		return x.SenderAddress
-	}
-	return ""
-}
-
 func (x *RaftEnvelope) GetRecipientNodeId() uint64 {
 	if x != nil {
 		return x.RecipientNodeId
@@ -168,7 +155,179 @@ func (x *RaftEnvelope) GetRecipientNodeId() uint64 {
 	return 0
 }
 
-// A member ID is the node ID shifted left by 24 bits, plus an incarnation.
+func (x *RaftEnvelope) GetSender() *RaftIncarnation {
+	if x != nil {
+		return x.Sender
+	}
+	return nil
+}
+
+func (x *RaftEnvelope) GetRecipientIncarnation() *RaftIncarnation {
+	if x != nil {
+		return x.RecipientIncarnation
+	}
+	return nil
+}
+
+// One copy of a node's data directory, and where it ran.
+type RaftIncarnation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Value         uint64                 `protobuf:"fixed64,2,opt,name=value,proto3" json:"value,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftIncarnation) Reset() {
+	*x = RaftIncarnation{}
+	mi := &file_changelog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftIncarnation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftIncarnation) ProtoMessage() {}
+
+func (x *RaftIncarnation) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftIncarnation.ProtoReflect.Descriptor instead.
+func (*RaftIncarnation) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RaftIncarnation) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *RaftIncarnation) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *RaftIncarnation) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+// In the write-ahead log, the last own value wins, and so does the last known one of each node.
+type RaftIncarnationRecord struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Own           uint64                 `protobuf:"fixed64,1,opt,name=own,proto3" json:"own,omitempty"`
+	Known         []*RaftIncarnation     `protobuf:"bytes,2,rep,name=known,proto3" json:"known,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftIncarnationRecord) Reset() {
+	*x = RaftIncarnationRecord{}
+	mi := &file_changelog_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftIncarnationRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftIncarnationRecord) ProtoMessage() {}
+
+func (x *RaftIncarnationRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftIncarnationRecord.ProtoReflect.Descriptor instead.
+func (*RaftIncarnationRecord) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RaftIncarnationRecord) GetOwn() uint64 {
+	if x != nil {
+		return x.Own
+	}
+	return 0
+}
+
+func (x *RaftIncarnationRecord) GetKnown() []*RaftIncarnation {
+	if x != nil {
+		return x.Known
+	}
+	return nil
+}
+
+type RaftProbeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftProbeResponse) Reset() {
+	*x = RaftProbeResponse{}
+	mi := &file_changelog_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftProbeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftProbeResponse) ProtoMessage() {}
+
+func (x *RaftProbeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftProbeResponse.ProtoReflect.Descriptor instead.
+func (*RaftProbeResponse) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RaftProbeResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+// A member ID is the node ID shifted left by 24 bits, plus a suffix.
 type RaftMessage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	GroupId      uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -189,7 +348,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_changelog_proto_msgTypes[2]
+	mi := &file_changelog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -201,7 +360,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[2]
+	mi := &file_changelog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -214,7 +373,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{2}
+	return file_changelog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RaftMessage) GetGroupId() uint32 {
@@ -352,7 +511,7 @@ type RaftProtocolMessage struct {
 
 func (x *RaftProtocolMessage) Reset() {
 	*x = RaftProtocolMessage{}
-	mi := &file_changelog_proto_msgTypes[3]
+	mi := &file_changelog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +523,7 @@ func (x *RaftProtocolMessage) String() string {
 func (*RaftProtocolMessage) ProtoMessage() {}
 
 func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[3]
+	mi := &file_changelog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +536,7 @@ func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftProtocolMessage.ProtoReflect.Descriptor instead.
 func (*RaftProtocolMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{3}
+	return file_changelog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftProtocolMessage) GetType() int32 {
@@ -483,7 +642,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_changelog_proto_msgTypes[4]
+	mi := &file_changelog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +654,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[4]
+	mi := &file_changelog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +667,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{4}
+	return file_changelog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -549,7 +708,7 @@ type RaftStateQuery struct {
 
 func (x *RaftStateQuery) Reset() {
 	*x = RaftStateQuery{}
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_changelog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +720,7 @@ func (x *RaftStateQuery) String() string {
 func (*RaftStateQuery) ProtoMessage() {}
 
 func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_changelog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +733,7 @@ func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateQuery.ProtoReflect.Descriptor instead.
 func (*RaftStateQuery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{5}
+	return file_changelog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RaftStateQuery) GetNonce() uint64 {
@@ -591,14 +750,18 @@ type RaftStateReply struct {
 	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The newest membership that the sender knows to be committed.
-	Membership    *RaftMembership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Membership *RaftMembership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The sender knows that it may lack entries that it acknowledged.
+	IsStale bool `protobuf:"varint,6,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	// The voters of the uncommitted memberships in the sender's log.
+	ProposedVoters []uint64 `protobuf:"fixed64,7,rep,packed,name=proposed_voters,json=proposedVoters,proto3" json:"proposed_voters,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftStateReply) Reset() {
 	*x = RaftStateReply{}
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_changelog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +773,7 @@ func (x *RaftStateReply) String() string {
 func (*RaftStateReply) ProtoMessage() {}
 
 func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_changelog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +786,7 @@ func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateReply.ProtoReflect.Descriptor instead.
 func (*RaftStateReply) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{6}
+	return file_changelog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftStateReply) GetNonce() uint64 {
@@ -661,6 +824,20 @@ func (x *RaftStateReply) GetMembership() *RaftMembership {
 	return nil
 }
 
+func (x *RaftStateReply) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
+}
+
+func (x *RaftStateReply) GetProposedVoters() []uint64 {
+	if x != nil {
+		return x.ProposedVoters
+	}
+	return nil
+}
+
 type RaftMembership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which this membership took effect.
@@ -671,14 +848,16 @@ type RaftMembership struct {
 	// Members that a forced recovery removed. No later membership may contain them.
 	Excluded []uint64 `protobuf:"fixed64,5,rep,packed,name=excluded,proto3" json:"excluded,omitempty"`
 	// The groups that this one is a fork of, nearest first.
-	Ancestors     []uint32 `protobuf:"varint,20,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	Ancestors []uint32 `protobuf:"varint,20,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
+	// The latest known incarnations of the members' nodes. A RaftReplicaState omits them.
+	Incarnations  []*RaftIncarnation `protobuf:"bytes,21,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMembership) Reset() {
 	*x = RaftMembership{}
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_changelog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -690,7 +869,7 @@ func (x *RaftMembership) String() string {
 func (*RaftMembership) ProtoMessage() {}
 
 func (x *RaftMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_changelog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -703,7 +882,7 @@ func (x *RaftMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembership.ProtoReflect.Descriptor instead.
 func (*RaftMembership) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{7}
+	return file_changelog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftMembership) GetIndex() uint64 {
@@ -748,6 +927,13 @@ func (x *RaftMembership) GetAncestors() []uint32 {
 	return nil
 }
 
+func (x *RaftMembership) GetIncarnations() []*RaftIncarnation {
+	if x != nil {
+		return x.Incarnations
+	}
+	return nil
+}
+
 type RaftSnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first chunk only.
@@ -759,7 +945,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_changelog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -771,7 +957,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_changelog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -784,7 +970,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{8}
+	return file_changelog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -817,7 +1003,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[9]
+	mi := &file_changelog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +1015,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[9]
+	mi := &file_changelog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +1028,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{9}
+	return file_changelog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -912,7 +1098,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1110,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1123,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{10}
+	return file_changelog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -970,7 +1156,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1168,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1181,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{11}
+	return file_changelog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -1027,13 +1213,17 @@ type RaftReplicaState struct {
 	ProvenIndex uint64 `protobuf:"varint,20,opt,name=proven_index,json=provenIndex,proto3" json:"proven_index,omitempty"`
 	// The membership of the tombstone that this member replaced. It is unused once membership is set.
 	PreviousMembership *RaftMembership `protobuf:"bytes,21,opt,name=previous_membership,json=previousMembership,proto3" json:"previous_membership,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set with unproven if the disk is known to be old, and not just unverified.
+	Stale bool `protobuf:"varint,22,opt,name=stale,proto3" json:"stale,omitempty"`
+	// The proven_index of the last proof that ended with stale set.
+	StaleIndex    uint64 `protobuf:"varint,23,opt,name=stale_index,json=staleIndex,proto3" json:"stale_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +1235,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +1248,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{12}
+	return file_changelog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -1152,16 +1342,39 @@ func (x *RaftReplicaState) GetPreviousMembership() *RaftMembership {
 	return nil
 }
 
+func (x *RaftReplicaState) GetStale() bool {
+	if x != nil {
+		return x.Stale
+	}
+	return false
+}
+
+func (x *RaftReplicaState) GetStaleIndex() uint64 {
+	if x != nil {
+		return x.StaleIndex
+	}
+	return 0
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
 	"\n" +
 	"\x0fchangelog.proto\x12\fgenswitch.v1\"\v\n" +
-	"\tRaftEmpty\"\x87\x01\n" +
-	"\fRaftEnvelope\x12$\n" +
-	"\x0esender_node_id\x18\x01 \x01(\x06R\fsenderNodeId\x12%\n" +
-	"\x0esender_address\x18\x02 \x01(\tR\rsenderAddress\x12*\n" +
-	"\x11recipient_node_id\x18\x03 \x01(\x06R\x0frecipientNodeId\"\x94\x03\n" +
+	"\tRaftEmpty\"\xc5\x01\n" +
+	"\fRaftEnvelope\x12*\n" +
+	"\x11recipient_node_id\x18\x03 \x01(\x06R\x0frecipientNodeId\x125\n" +
+	"\x06sender\x18\x04 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x06sender\x12R\n" +
+	"\x15recipient_incarnation\x18\x05 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x14recipientIncarnation\"Z\n" +
+	"\x0fRaftIncarnation\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"^\n" +
+	"\x15RaftIncarnationRecord\x12\x10\n" +
+	"\x03own\x18\x01 \x01(\x06R\x03own\x123\n" +
+	"\x05known\x18\x02 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\x05known\"5\n" +
+	"\x11RaftProbeResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x94\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -1195,7 +1408,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"&\n" +
 	"\x0eRaftStateQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xb4\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xf8\x01\n" +
 	"\x0eRaftStateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1204,14 +1417,17 @@ const file_changelog_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12<\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
-	"membership\"\xc1\x01\n" +
+	"membership\x12\x19\n" +
+	"\bis_stale\x18\x06 \x01(\bR\aisStale\x12'\n" +
+	"\x0fproposed_voters\x18\a \x03(\x06R\x0eproposedVoters\"\x84\x02\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x06R\x06voters\x12\x1a\n" +
 	"\blearners\x18\x04 \x03(\x06R\blearners\x12\x1a\n" +
 	"\bexcluded\x18\x05 \x03(\x06R\bexcluded\x12\x1c\n" +
-	"\tancestors\x18\x14 \x03(\rR\tancestors\"a\n" +
+	"\tancestors\x18\x14 \x03(\rR\tancestors\x12A\n" +
+	"\fincarnations\x18\x15 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\fincarnations\"a\n" +
 	"\x11RaftSnapshotChunk\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .genswitch.v1.RaftSnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xca\x02\n" +
@@ -1236,7 +1452,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xf1\x04\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xa8\x05\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -1255,14 +1471,18 @@ const file_changelog_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\v \x01(\x06R\n" +
 	"snapshotId\x12!\n" +
 	"\fproven_index\x18\x14 \x01(\x04R\vprovenIndex\x12M\n" +
-	"\x13previous_membership\x18\x15 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x12previousMembership\"Q\n" +
+	"\x13previous_membership\x18\x15 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x12previousMembership\x12\x14\n" +
+	"\x05stale\x18\x16 \x01(\bR\x05stale\x12\x1f\n" +
+	"\vstale_index\x18\x17 \x01(\x04R\n" +
+	"staleIndex\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
-	"\x13LIFECYCLE_DESTROYED\x10\x022\xb7\x01\n" +
+	"\x13LIFECYCLE_DESTROYED\x10\x022\xfd\x01\n" +
 	"\x04Raft\x12M\n" +
 	"\x0fInstallSnapshot\x12\x1f.genswitch.v1.RaftSnapshotChunk\x1a\x17.genswitch.v1.RaftEmpty(\x01\x12`\n" +
-	"\rCreateReplica\x12&.genswitch.v1.RaftCreateReplicaRequest\x1a'.genswitch.v1.RaftCreateReplicaResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\rCreateReplica\x12&.genswitch.v1.RaftCreateReplicaRequest\x1a'.genswitch.v1.RaftCreateReplicaResponse\x12D\n" +
+	"\x05Probe\x12\x1a.genswitch.v1.RaftEnvelope\x1a\x1f.genswitch.v1.RaftProbeResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_changelog_proto_rawDescOnce sync.Once
@@ -1277,48 +1497,57 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
 	(*RaftEnvelope)(nil),              // 2: genswitch.v1.RaftEnvelope
-	(*RaftMessage)(nil),               // 3: genswitch.v1.RaftMessage
-	(*RaftProtocolMessage)(nil),       // 4: genswitch.v1.RaftProtocolMessage
-	(*RaftEntry)(nil),                 // 5: genswitch.v1.RaftEntry
-	(*RaftStateQuery)(nil),            // 6: genswitch.v1.RaftStateQuery
-	(*RaftStateReply)(nil),            // 7: genswitch.v1.RaftStateReply
-	(*RaftMembership)(nil),            // 8: genswitch.v1.RaftMembership
-	(*RaftSnapshotChunk)(nil),         // 9: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 10: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 11: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 12: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 13: genswitch.v1.RaftReplicaState
+	(*RaftIncarnation)(nil),           // 3: genswitch.v1.RaftIncarnation
+	(*RaftIncarnationRecord)(nil),     // 4: genswitch.v1.RaftIncarnationRecord
+	(*RaftProbeResponse)(nil),         // 5: genswitch.v1.RaftProbeResponse
+	(*RaftMessage)(nil),               // 6: genswitch.v1.RaftMessage
+	(*RaftProtocolMessage)(nil),       // 7: genswitch.v1.RaftProtocolMessage
+	(*RaftEntry)(nil),                 // 8: genswitch.v1.RaftEntry
+	(*RaftStateQuery)(nil),            // 9: genswitch.v1.RaftStateQuery
+	(*RaftStateReply)(nil),            // 10: genswitch.v1.RaftStateReply
+	(*RaftMembership)(nil),            // 11: genswitch.v1.RaftMembership
+	(*RaftSnapshotChunk)(nil),         // 12: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 13: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 14: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 15: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 16: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
-	4,  // 0: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
-	6,  // 1: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
-	7,  // 2: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
-	1,  // 3: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
-	1,  // 4: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
-	5,  // 5: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	8,  // 6: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	10, // 7: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 8: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	8,  // 9: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 10: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	8,  // 11: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 12: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	8,  // 13: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 14: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	9,  // 15: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	11, // 16: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	1,  // 17: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	12, // 18: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	17, // [17:19] is the sub-list for method output_type
-	15, // [15:17] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
+	3,  // 1: genswitch.v1.RaftEnvelope.recipient_incarnation:type_name -> genswitch.v1.RaftIncarnation
+	3,  // 2: genswitch.v1.RaftIncarnationRecord.known:type_name -> genswitch.v1.RaftIncarnation
+	7,  // 3: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
+	9,  // 4: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
+	10, // 5: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
+	1,  // 6: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
+	1,  // 7: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
+	8,  // 8: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	11, // 9: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	3,  // 10: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
+	13, // 11: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 12: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	11, // 13: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 14: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	11, // 15: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 16: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	11, // 17: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	11, // 18: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	12, // 19: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	14, // 20: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 21: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	1,  // 22: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	15, // 23: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 24: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	22, // [22:25] is the sub-list for method output_type
+	19, // [19:22] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -1326,7 +1555,7 @@ func file_changelog_proto_init() {
 	if File_changelog_proto != nil {
 		return
 	}
-	file_changelog_proto_msgTypes[2].OneofWrappers = []any{
+	file_changelog_proto_msgTypes[5].OneofWrappers = []any{
 		(*RaftMessage_Protocol)(nil),
 		(*RaftMessage_Query)(nil),
 		(*RaftMessage_Reply)(nil),
@@ -1339,7 +1568,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

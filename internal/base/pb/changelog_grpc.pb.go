@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Raft_InstallSnapshot_FullMethodName = "/genswitch.v1.Raft/InstallSnapshot"
 	Raft_CreateReplica_FullMethodName   = "/genswitch.v1.Raft/CreateReplica"
+	Raft_Probe_FullMethodName           = "/genswitch.v1.Raft/Probe"
 )
 
 // RaftClient is the client API for Raft service.
@@ -34,6 +35,8 @@ type RaftClient interface {
 	InstallSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[RaftSnapshotChunk, RaftEmpty], error)
 	// CreateReplica creates an empty replica, which the leader then adds as a learner.
 	CreateReplica(ctx context.Context, in *RaftCreateReplicaRequest, opts ...grpc.CallOption) (*RaftCreateReplicaResponse, error)
+	// Probe exchanges incarnations. A fenced node may call it too.
+	Probe(ctx context.Context, in *RaftEnvelope, opts ...grpc.CallOption) (*RaftProbeResponse, error)
 }
 
 type raftClient struct {
@@ -67,6 +70,16 @@ func (c *raftClient) CreateReplica(ctx context.Context, in *RaftCreateReplicaReq
 	return out, nil
 }
 
+func (c *raftClient) Probe(ctx context.Context, in *RaftEnvelope, opts ...grpc.CallOption) (*RaftProbeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RaftProbeResponse)
+	err := c.cc.Invoke(ctx, Raft_Probe_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RaftServer is the server API for Raft service.
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
@@ -78,6 +91,8 @@ type RaftServer interface {
 	InstallSnapshot(grpc.ClientStreamingServer[RaftSnapshotChunk, RaftEmpty]) error
 	// CreateReplica creates an empty replica, which the leader then adds as a learner.
 	CreateReplica(context.Context, *RaftCreateReplicaRequest) (*RaftCreateReplicaResponse, error)
+	// Probe exchanges incarnations. A fenced node may call it too.
+	Probe(context.Context, *RaftEnvelope) (*RaftProbeResponse, error)
 	mustEmbedUnimplementedRaftServer()
 }
 
@@ -93,6 +108,9 @@ func (UnimplementedRaftServer) InstallSnapshot(grpc.ClientStreamingServer[RaftSn
 }
 func (UnimplementedRaftServer) CreateReplica(context.Context, *RaftCreateReplicaRequest) (*RaftCreateReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateReplica not implemented")
+}
+func (UnimplementedRaftServer) Probe(context.Context, *RaftEnvelope) (*RaftProbeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
 }
 func (UnimplementedRaftServer) mustEmbedUnimplementedRaftServer() {}
 func (UnimplementedRaftServer) testEmbeddedByValue()              {}
@@ -140,6 +158,24 @@ func _Raft_CreateReplica_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Raft_Probe_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaftEnvelope)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServer).Probe(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Raft_Probe_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServer).Probe(ctx, req.(*RaftEnvelope))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Raft_ServiceDesc is the grpc.ServiceDesc for Raft service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -150,6 +186,10 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CreateReplica",
 			Handler:    _Raft_CreateReplica_Handler,
+		},
+		{
+			MethodName: "Probe",
+			Handler:    _Raft_Probe_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

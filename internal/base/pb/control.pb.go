@@ -1020,10 +1020,12 @@ type DescribeNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The groups to report, unless all_groups is set. The control group is 0. Naming a quiescent group
 	// makes it check its leader.
-	GroupIds      []uint32 `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
-	AllGroups     bool     `protobuf:"varint,2,opt,name=all_groups,json=allGroups,proto3" json:"all_groups,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	GroupIds  []uint32 `protobuf:"varint,1,rep,packed,name=group_ids,json=groupIds,proto3" json:"group_ids,omitempty"`
+	AllGroups bool     `protobuf:"varint,2,opt,name=all_groups,json=allGroups,proto3" json:"all_groups,omitempty"`
+	// The partitions whose organizations to list, without a read barrier.
+	OrgPartitionIds []uint32 `protobuf:"varint,3,rep,packed,name=org_partition_ids,json=orgPartitionIds,proto3" json:"org_partition_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DescribeNodeRequest) Reset() {
@@ -1070,6 +1072,13 @@ func (x *DescribeNodeRequest) GetAllGroups() bool {
 	return false
 }
 
+func (x *DescribeNodeRequest) GetOrgPartitionIds() []uint32 {
+	if x != nil {
+		return x.OrgPartitionIds
+	}
+	return nil
+}
+
 type GroupInfo struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1084,9 +1093,11 @@ type GroupInfo struct {
 	// The voters whose answers an unproven replica still needs.
 	AwaitedNodeIds []uint64 `protobuf:"fixed64,9,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
 	// The read barriers since the replica was opened.
-	ReadCount     uint64 `protobuf:"varint,20,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadCount uint64 `protobuf:"varint,20,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
+	// A majority of the voters know that their disks are old.
+	HasStaleMajority bool `protobuf:"varint,21,opt,name=has_stale_majority,json=hasStaleMajority,proto3" json:"has_stale_majority,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupInfo) Reset() {
@@ -1189,12 +1200,20 @@ func (x *GroupInfo) GetReadCount() uint64 {
 	return 0
 }
 
+func (x *GroupInfo) GetHasStaleMajority() bool {
+	if x != nil {
+		return x.HasStaleMajority
+	}
+	return false
+}
+
 type DescribeNodeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Node   *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Groups []*GroupInfo           `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The node has started, and has not caught up yet. It answers, but another node would do so sooner.
-	IsRecovering  bool `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering  bool     `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	Orgs          []string `protobuf:"bytes,11,rep,name=orgs,proto3" json:"orgs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1248,6 +1267,13 @@ func (x *DescribeNodeResponse) GetIsRecovering() bool {
 		return x.IsRecovering
 	}
 	return false
+}
+
+func (x *DescribeNodeResponse) GetOrgs() []string {
+	if x != nil {
+		return x.Orgs
+	}
+	return nil
 }
 
 type BootstrapRequest struct {
@@ -3157,11 +3183,12 @@ const file_control_proto_rawDesc = "" +
 	"knownNonce\"l\n" +
 	"\x10WatchMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\x12,\n" +
-	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"Q\n" +
+	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"}\n" +
 	"\x13DescribeNodeRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
-	"all_groups\x18\x02 \x01(\bR\tallGroups\"\xb6\x02\n" +
+	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
+	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xe4\x02\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3173,12 +3200,14 @@ const file_control_proto_rawDesc = "" +
 	"\bunproven\x18\b \x01(\bR\bunproven\x12(\n" +
 	"\x10awaited_node_ids\x18\t \x03(\x06R\x0eawaitedNodeIds\x12\x1d\n" +
 	"\n" +
-	"read_count\x18\x14 \x01(\x04R\treadCount\"\x98\x01\n" +
+	"read_count\x18\x14 \x01(\x04R\treadCount\x12,\n" +
+	"\x12has_stale_majority\x18\x15 \x01(\bR\x10hasStaleMajority\"\xac\x01\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
 	"\ris_recovering\x18\n" +
-	" \x01(\bR\fisRecovering\">\n" +
+	" \x01(\bR\fisRecovering\x12\x12\n" +
+	"\x04orgs\x18\v \x03(\tR\x04orgs\">\n" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"\x13\n" +
 	"\x11BootstrapResponse\"8\n" +

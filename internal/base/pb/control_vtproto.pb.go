@@ -368,6 +368,11 @@ func (m *DescribeNodeRequest) CloneVT() *DescribeNodeRequest {
 		copy(tmpContainer, rhs)
 		r.GroupIds = tmpContainer
 	}
+	if rhs := m.OrgPartitionIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OrgPartitionIds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -391,6 +396,7 @@ func (m *GroupInfo) CloneVT() *GroupInfo {
 	r.AppliedIndex = m.AppliedIndex
 	r.Unproven = m.Unproven
 	r.ReadCount = m.ReadCount
+	r.HasStaleMajority = m.HasStaleMajority
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -430,6 +436,11 @@ func (m *DescribeNodeResponse) CloneVT() *DescribeNodeResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Groups = tmpContainer
+	}
+	if rhs := m.Orgs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.Orgs = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1654,6 +1665,15 @@ func (this *DescribeNodeRequest) EqualVT(that *DescribeNodeRequest) bool {
 	if this.AllGroups != that.AllGroups {
 		return false
 	}
+	if len(this.OrgPartitionIds) != len(that.OrgPartitionIds) {
+		return false
+	}
+	for i, vx := range this.OrgPartitionIds {
+		vy := that.OrgPartitionIds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1718,6 +1738,9 @@ func (this *GroupInfo) EqualVT(that *GroupInfo) bool {
 	if this.ReadCount != that.ReadCount {
 		return false
 	}
+	if this.HasStaleMajority != that.HasStaleMajority {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1756,6 +1779,15 @@ func (this *DescribeNodeResponse) EqualVT(that *DescribeNodeResponse) bool {
 	}
 	if this.IsRecovering != that.IsRecovering {
 		return false
+	}
+	if len(this.Orgs) != len(that.Orgs) {
+		return false
+	}
+	for i, vx := range this.Orgs {
+		vy := that.Orgs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3620,6 +3652,26 @@ func (m *DescribeNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.OrgPartitionIds) > 0 {
+		var pksize2 int
+		for _, num := range m.OrgPartitionIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.OrgPartitionIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.AllGroups {
 		i--
 		if m.AllGroups {
@@ -3631,22 +3683,22 @@ func (m *DescribeNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if len(m.GroupIds) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.GroupIds {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.GroupIds {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -3682,6 +3734,18 @@ func (m *GroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasStaleMajority {
+		i--
+		if m.HasStaleMajority {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.ReadCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReadCount))
@@ -3785,6 +3849,15 @@ func (m *DescribeNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Orgs) > 0 {
+		for iNdEx := len(m.Orgs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.Orgs[iNdEx])
+			copy(dAtA[i:], m.Orgs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Orgs[iNdEx])))
+			i--
+			dAtA[i] = 0x5a
+		}
 	}
 	if m.IsRecovering {
 		i--
@@ -5913,6 +5986,13 @@ func (m *DescribeNodeRequest) SizeVT() (n int) {
 	if m.AllGroups {
 		n += 2
 	}
+	if len(m.OrgPartitionIds) > 0 {
+		l = 0
+		for _, e := range m.OrgPartitionIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5953,6 +6033,9 @@ func (m *GroupInfo) SizeVT() (n int) {
 	if m.ReadCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReadCount))
 	}
+	if m.HasStaleMajority {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5975,6 +6058,12 @@ func (m *DescribeNodeResponse) SizeVT() (n int) {
 	}
 	if m.IsRecovering {
 		n += 2
+	}
+	if len(m.Orgs) > 0 {
+		for _, s := range m.Orgs {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8984,6 +9073,82 @@ func (m *DescribeNodeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AllGroups = bool(v != 0)
+		case 3:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.OrgPartitionIds = append(m.OrgPartitionIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.OrgPartitionIds) == 0 {
+					m.OrgPartitionIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.OrgPartitionIds = append(m.OrgPartitionIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrgPartitionIds", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9316,6 +9481,26 @@ func (m *GroupInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasStaleMajority", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasStaleMajority = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9457,6 +9642,38 @@ func (m *DescribeNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRecovering = bool(v != 0)
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Orgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Orgs = append(m.Orgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,7 +3,9 @@
 package diskspace
 
 import (
+	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,6 +14,9 @@ const (
 	minReserveBytes = 256 << 20
 	maxReserveBytes = 8 << 30
 )
+
+// IsFull reports whether err means that a filesystem or a quota has no space left.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
 
 // Usage is one measurement of a filesystem.
 type Usage struct {

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -49,7 +50,9 @@ type testNode struct {
 	id      NodeID
 	address string
 	disk    *vfs.MemFS
-	process atomic.Pointer[testProcess]
+	// markDirectory, if set, puts the node on another machine.
+	markDirectory string
+	process       atomic.Pointer[testProcess]
 }
 
 // testProcess is one run of a node.
@@ -116,7 +119,7 @@ func (c *testCluster) tryStartNode(nodeIndex int) (err error) {
 		return nil
 	}))
 	config := Config{
-		NodeID: node.id, FS: filesystem, Directory: "/log", MarkDirectory: c.markDirectory, Address: node.address,
+		NodeID: node.id, FS: filesystem, Directory: "/log", MarkDirectory: cmp.Or(node.markDirectory, c.markDirectory), Address: node.address,
 		ResolveAddress: c.resolveAddress, Logger: slog.New(slog.DiscardHandler),
 		Dial: func(address string) (grpc.ClientConnInterface, error) {
 			return c.network.dialAddress(link{node.address, address})

@@ -1,68 +1,155 @@
 package changelog
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"syscall"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
-// followerRetentionFactor times Config.SegmentCount is the length up to which the write-ahead log
-// keeps entries that a follower still needs.
-const followerRetentionFactor = 4
+const (
+	// followerRetentionFactor times the limit of segments is the length up to which the write-ahead log
+	// keeps entries that a follower still needs.
+	followerRetentionFactor = 4
+	// lowSpaceSegmentCount replaces Config.SegmentCount while the disk is too full for ClassBulk.
+	lowSpaceSegmentCount = 2
+)
 
-// compactLog releases the older segments of the write-ahead log once there are too many. Each group
-// truncates the entries in them that it has applied, and copies the rest and its state to the end of
-// the log, so neither an idle nor a stalled group retains a segment.
+var errLogQueueFull = apierror.New(apierror.Overloaded, "the queue of the write-ahead log is full")
+
+// compaction releases the segments before cutoff. Each group truncates the entries in them that it has
+// applied, and copies the rest and its state to the end of the log, so neither an idle nor a stalled
+// group retains a segment.
+type compaction struct {
+	cutoff            wal.Sequence
+	truncationIndexes map[*Group]uint64
+	copiedBytes       int64
+}
+
+// compactLog releases the older segments of the write-ahead log once there are too many.
 func (h *Host) compactLog() {
+	h.compactionMutex.Lock()
+	defer h.compactionMutex.Unlock()
 	first, last := h.wal.GetSegmentRange()
-	segmentCount := int(last-first) + 1
-	if segmentCount <= h.config.SegmentCount {
+	segmentCount, limit, cutoff := int(last-first)+1, h.config.SegmentCount, last-wal.Sequence(h.config.SegmentCount/2)
+	isSpaceLow := Class(h.lowestClass.Load()) > ClassBulk
+	if isSpaceLow {
+		limit, cutoff = lowSpaceSegmentCount, last
+	}
+	if segmentCount <= limit {
 		return
 	}
-	cutoff := last - wal.Sequence(h.config.SegmentCount/2)
-	retainsForFollowers := segmentCount <= followerRetentionFactor*h.config.SegmentCount
-	truncationIndexes := map[*Group]uint64{}
-	var copiedBytes int64
+	plan := h.planCompaction(cutoff, segmentCount <= followerRetentionFactor*limit)
+	// Copying at most a quarter of what is released bounds the write amplification.
+	if plan.copiedBytes > int64(cutoff-first)*h.config.SegmentBytes/4 {
+		return
+	}
+	err := h.runCompaction(plan)
+	if err == nil && isSpaceLow {
+		err = h.endSegment() // Refused writes would never fill the segment, whose end deletes the released ones.
+	}
+	// A full disk only postpones the compaction.
+	if err != nil && !diskspace.IsFull(err) && !errors.Is(err, errLogQueueFull) {
+		h.reportFatalError(err)
+	}
+}
+
+// PurgeLog returns nil once no file of the log holds an entry that was applied before the call.
+func (h *Host) PurgeLog(ctx context.Context) error {
+	result := make(chan error, 1)
+	h.startGoroutine(func() { result <- h.purgeAppliedEntries() })
+	select {
+	case err := <-result:
+		return err
+	case <-h.context.Done():
+		return errHostStopped
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (h *Host) purgeAppliedEntries() error {
+	h.compactionMutex.Lock()
+	defer h.compactionMutex.Unlock()
+	if len(h.incomingSnapshots) > 0 || slices.ContainsFunc(h.GetGroups(), (*Group).hasIncomingSnapshot) {
+		return errors.New("the log directory holds a snapshot that is not restored yet")
+	}
+	if err := h.endSegment(); err != nil {
+		return err
+	}
+	_, cutoff := h.wal.GetSegmentRange()
+	// A follower that is slightly behind would need a snapshot.
+	for tick := 0; tick < leaderlessTicks && h.planCompaction(cutoff, true).copiedBytes > 0; tick += retryTicks {
+		h.waitForTicks(retryTicks)
+	}
+	err := h.runCompaction(h.planCompaction(cutoff, false))
+	if err == nil {
+		err = h.endSegment()
+	}
+	for tick := 0; err == nil && tick < inactiveTicks && h.waitForTicks(1); tick++ {
+		var hasFiles bool
+		if hasFiles, err = h.wal.HasFilesBefore(cutoff); !hasFiles {
+			return err
+		}
+	}
+	return errors.Join(fmt.Errorf("the segments before %d are not deleted", cutoff), err)
+}
+
+func (g *Group) hasIncomingSnapshot() (isPresent bool) {
+	g.update(func() { isPresent = g.incomingSnapshot != nil })
+	return isPresent
+}
+
+func (h *Host) endSegment() error {
+	durable := make(chan struct{})
+	h.wal.EndSegment(func([]wal.Location) { close(durable) })
+	return h.waitUntilDurable(durable)
+}
+
+func (h *Host) planCompaction(cutoff wal.Sequence, retainsForFollowers bool) compaction {
+	plan := compaction{cutoff: cutoff, truncationIndexes: map[*Group]uint64{}}
 	for _, group := range h.GetGroups() {
 		group.update(func() {
 			index, size := group.planTruncation(cutoff, retainsForFollowers)
-			truncationIndexes[group] = index
-			copiedBytes += size
+			plan.truncationIndexes[group] = index
+			plan.copiedBytes += size
 		})
 	}
-	// Copying at most a quarter of what is released bounds the write amplification.
-	if copiedBytes > int64(cutoff-first)*h.config.SegmentBytes/4 {
-		return
-	}
+	return plan
+}
+
+// runCompaction requires compactionMutex.
+func (h *Host) runCompaction(plan compaction) error {
 	// State machines share the cost of concurrent Sync calls.
 	var syncs errgroup.Group
-	for group, index := range truncationIndexes {
+	for group, index := range plan.truncationIndexes {
 		syncs.Go(func() error { return group.syncStateMachine(index) })
 	}
 	if err := syncs.Wait(); err != nil {
-		// A full disk only postpones the compaction, since nothing has been truncated yet.
-		if !errors.Is(err, syscall.ENOSPC) {
-			h.reportFatalError(err)
-		}
-		return
+		return err
 	}
-	for group, index := range truncationIndexes {
+	for group, index := range plan.truncationIndexes {
 		if !h.wal.WaitForCapacity(h.convertToDuration(electionTicks)) {
-			return
+			return errLogQueueFull
 		}
-		group.update(func() { group.vacateSegments(cutoff, index) })
+		group.update(func() { group.vacateSegments(plan.cutoff, index) })
 	}
+	h.incarnations.rewriteRecord()
 	// A group that did not run has been replaced by a tombstone, unless the host is stopping.
-	if h.waitUntilDurable(h.rewriteTombstones()) == nil && h.context.Err() == nil {
-		h.wal.ReleaseSegments(cutoff)
+	if h.waitUntilDurable(h.rewriteTombstones()) != nil || h.context.Err() != nil {
+		return errHostStopped
 	}
+	h.wal.ReleaseSegments(plan.cutoff)
+	return nil
 }
 
 // findEntriesBefore returns the indexes of the entries that are stored before segment cutoff.

@@ -80,10 +80,20 @@ type forkParent struct {
 	// A disk that this node has lost may have applied the entries up to provenIndex, created their
 	// forks, and voted in them.
 	provenIndex uint64
+	// staleIndex is the same for a disk whose loss is certain.
+	staleIndex uint64
 }
 
 func newForkParent(id GroupID, state *pb.RaftReplicaState, provenIndex uint64) forkParent {
-	return forkParent{state.MemberId, state.Membership.GetExcluded(), append([]uint32{uint32(id)}, state.Membership.GetAncestors()...), provenIndex}
+	parent := forkParent{
+		memberID: state.MemberId, excluded: state.Membership.GetExcluded(),
+		lineage:     append([]uint32{uint32(id)}, state.Membership.GetAncestors()...),
+		provenIndex: provenIndex, staleIndex: state.StaleIndex,
+	}
+	if state.Stale {
+		parent.staleIndex = math.MaxUint64
+	}
+	return parent
 }
 
 // createForks must be called without mutex, and serialized with Apply.
@@ -130,7 +140,10 @@ func (h *Host) createFork(fork Fork, parent forkParent) error {
 	membership := mergeMemberships(founders, &pb.RaftMembership{Excluded: parent.excluded})
 	if tombstone == nil && slices.Contains(membership.Voters, parent.memberID) {
 		// Without the state, the member still votes, so that the fork has the majority that its parent has.
-		state := &pb.RaftReplicaState{MemberId: parent.memberID, Membership: membership, Term: 1, Unproven: fork.Index <= parent.provenIndex}
+		state := &pb.RaftReplicaState{
+			MemberId: parent.memberID, Membership: membership, Term: 1,
+			Unproven: fork.Index <= parent.provenIndex, Stale: fork.Index <= min(parent.provenIndex, parent.staleIndex),
+		}
 		if fork.HasState {
 			state.TruncatedTerm, state.TruncatedIndex, state.LastIndex, state.CommitIndex = 1, bootstrapIndex, bootstrapIndex, bootstrapIndex
 		}

@@ -211,7 +211,7 @@ func (g *Group) GetStatus() GroupStatus {
 		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
 		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
 		PlacementVersion: membership.GetPlacementVersion(),
-		Unproven:         g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()),
+		Unproven:         g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
 		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
 	}
 }

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -27,7 +26,7 @@ var errHostStopped = apierror.New(apierror.Unavailable, "the change log is stopp
 
 // Host runs the replicas of one node.
 //
-// Lock order: Group.syncMutex, Group.applyMutex, lifecycleMutex, Group.mutex, Host.mutex.
+// Lock order: compactionMutex, Group.syncMutex, Group.applyMutex, lifecycleMutex, Group.mutex, Host.mutex.
 type Host struct {
 	config    Config
 	mark      highWaterMark
@@ -44,8 +43,11 @@ type Host struct {
 	tickDelay, totalDelay atomic.Int64
 	// lowestClass is the lowest Class for which the disk has space.
 	lowestClass atomic.Int32
-	// isBehindMark means that Open found a mark that the log does not contain.
-	isBehindMark bool
+	// isDiskStale means that Open found evidence that the disk is old.
+	isDiskStale  bool
+	incarnations incarnationTable
+	// isFenced means that the host knows of a later copy of its data. It sends no more messages.
+	isFenced atomic.Bool
 	// Semaphores that bound concurrent snapshot transfers.
 	outgoingSnapshots, incomingSnapshots chan struct{}
 	// snapshotLimiter paces the bytes of all outgoing snapshots.
@@ -57,6 +59,7 @@ type Host struct {
 	goroutines sync.WaitGroup
 	stopOnce   sync.Once
 
+	compactionMutex sync.Mutex
 	// lifecycleMutex serializes the creation of replicas.
 	lifecycleMutex sync.Mutex
 
@@ -90,39 +93,28 @@ func Open(config Config) (*Host, error) {
 		return nil, errors.Join(err, h.Close())
 	}
 	h.startGoroutine(h.runTicks)
-	h.startPeriodicTask(h.compactLog)
 	h.measureDiskSpace()
+	h.startPeriodicTask(h.compactLog)
 	h.startPeriodicTask(h.measureDiskSpace)
 	return h, nil
 }
 
 func (h *Host) recoverReplicas() (err error) {
-	if h.mark, err = openMark(h.config.MarkDirectory, h.config.NodeID); err != nil {
+	if h.mark.file, err = openMarkFile(h.config.MarkDirectory, h.config.NodeID); err != nil {
 		return fmt.Errorf("open high-water mark: %w", err)
 	}
-	replicas := replayedReplicas{}
+	replayed := newReplayedLog()
 	h.wal, err = wal.Open(wal.Config{
 		FS: h.config.FS, Directory: h.config.Directory, SegmentBytes: h.config.SegmentBytes,
 		OnSync: h.mark.writePosition, OnBatchEnd: h.messenger.flushMessages, OnError: h.reportFatalError,
-	}, replicas.replayRecord)
+	}, replayed.replayRecord)
 	if err != nil {
 		return err
 	}
-	position, hasMark := h.mark.readPosition()
-	isProven := hasMark && h.wal.ContainsPosition(position) || fault.IsPlanted(fault.VoteFromOldDisk)
-	h.isBehindMark = hasMark && !isProven
-	if !isProven && len(replicas) > 0 {
-		h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "has_mark", hasMark)
-		if err := h.markReplicasUnproven(replicas); err != nil {
-			return err
-		}
+	if err := h.establishIncarnation(replayed); err != nil {
+		return err
 	}
-	if isProven {
-		// The log can end past the mark. Raft acknowledges those entries without another write.
-		if err := h.waitUntilDurable(h.appendRecords()); err != nil {
-			return err
-		}
-	}
+	replicas := replayed.replicas
 	if err := h.removeUnusedSnapshotFiles(replicas); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (h *Host) Bootstrap(groups map[GroupID][]NodeID) error {
 			MemberId: uint64(newMemberID(h.config.NodeID, 0)), Membership: membership,
 			Term: 1, TruncatedTerm: 1, TruncatedIndex: bootstrapIndex, LastIndex: bootstrapIndex, CommitIndex: bootstrapIndex,
 			// A disk from before an earlier Bootstrap has forgotten that this member existed.
-			Unproven: h.isBehindMark,
+			Unproven: h.isDiskStale, Stale: h.isDiskStale,
 		})
 		if err != nil {
 			return fmt.Errorf("bootstrap group %d: %w", groupID, err)
@@ -45,7 +45,7 @@ func (h *Host) Bootstrap(groups map[GroupID][]NodeID) error {
 }
 
 // createReplica returns the ID of this node's member of a group, which it creates if there is none.
-// The incarnation is random, so a disk that has forgotten a member cannot create it again.
+// The suffix is random, so a disk that has forgotten a member cannot create it again.
 func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (memberID, error) {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
@@ -62,7 +62,7 @@ func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (me
 	if tombstone == nil && h.isForkPending(membership) {
 		return 0, apierror.New(apierror.ReplicaNotReady, "the parent of group %d has yet to create its replica", groupID)
 	}
-	member := newMemberID(h.config.NodeID, drawNonzeroBits(incarnationBits))
+	member := newMemberID(h.config.NodeID, drawNonzeroBits(memberSuffixBits))
 	if err := h.createGroup(groupID, &pb.RaftReplicaState{MemberId: uint64(member), PreviousMembership: tombstone.GetMembership()}); err != nil {
 		return 0, err
 	}

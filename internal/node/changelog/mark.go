@@ -9,24 +9,29 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
 const (
 	volatileDirectory = "/dev/shm"
 	// markHeader is the magic number followed by the format version.
-	markHeader = "GSHW\x01\x00\x00\x00"
-	markBytes  = len(markHeader) + 3*8 + 4
+	markHeader = "GSHW\x02\x00\x00\x00"
+	markBytes  = len(markHeader) + 4*8 + 4
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // highWaterMark is the last synced position of the write-ahead log, kept in volatile storage outside
-// the data directory. A log that contains it holds everything that this node ever acknowledged.
+// the data directory. An incarnation runs with one mark only, so a log of the mark's incarnation that
+// contains the position holds everything that this incarnation ever acknowledged.
 type highWaterMark struct {
 	// file is nil if the machine has no volatile directory.
 	file *os.File
+	// incarnation is 0, and the file is left as it is, until the log's incarnation is durable.
+	incarnation atomic.Uint64
 }
 
 func getMarkPath(markDirectory string, nodeID NodeID) string {
@@ -45,34 +50,33 @@ func RemoveMark(markDirectory string, nodeID NodeID) error {
 	return nil
 }
 
-func openMark(markDirectory string, nodeID NodeID) (highWaterMark, error) {
+func openMarkFile(markDirectory string, nodeID NodeID) (*os.File, error) {
 	if _, err := os.Stat(volatileDirectory); markDirectory == "" && errors.Is(err, fs.ErrNotExist) {
-		return highWaterMark{}, nil
+		return nil, nil
 	}
 	path := getMarkPath(markDirectory, nodeID)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return highWaterMark{}, err
+		return nil, err
 	}
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-	return highWaterMark{file}, err
+	return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 }
 
-func encodeMark(position wal.Position) []byte {
+func encodeMark(owner incarnation, position wal.Position) []byte {
 	data := append(make([]byte, 0, markBytes), markHeader...)
-	for _, field := range []uint64{uint64(position.Segment), position.Salt, uint64(position.Length)} {
+	for _, field := range []uint64{uint64(position.Segment), position.Salt, uint64(position.Length), uint64(owner)} {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
 }
 
-// readPosition treats a damaged mark as a missing one.
-func (m highWaterMark) readPosition() (position wal.Position, isPresent bool) {
+// readPosition treats a mark that is damaged or of another version as a missing one.
+func (m *highWaterMark) readPosition() (owner incarnation, position wal.Position, isPresent bool) {
 	data := make([]byte, markBytes)
 	if m.file == nil {
-		return position, false
+		return 0, position, false
 	}
 	if _, err := io.ReadFull(m.file, data); err != nil {
-		return position, false
+		return 0, position, false
 	}
 	fields := data[len(markHeader):]
 	position = wal.Position{
@@ -80,20 +84,79 @@ func (m highWaterMark) readPosition() (position wal.Position, isPresent bool) {
 		Salt:    binary.LittleEndian.Uint64(fields[8:]),
 		Length:  int64(binary.LittleEndian.Uint64(fields[16:])),
 	}
-	return position, string(encodeMark(position)) == string(data)
+	owner = incarnation(binary.LittleEndian.Uint64(fields[24:]))
+	if string(encodeMark(owner, position)) != string(data) {
+		return 0, position, false
+	}
+	return owner, position, true
 }
 
-func (m highWaterMark) writePosition(position wal.Position) error {
-	if m.file == nil {
+func (m *highWaterMark) writePosition(position wal.Position) error {
+	owner := incarnation(m.incarnation.Load())
+	if m.file == nil || owner == 0 {
 		return nil
 	}
-	_, err := m.file.WriteAt(encodeMark(position), 0)
+	_, err := m.file.WriteAt(encodeMark(owner, position), 0)
 	return err
 }
 
-func (m highWaterMark) closeFile() error {
+func (m *highWaterMark) closeFile() error {
 	if m.file == nil {
 		return nil
 	}
 	return m.file.Close()
+}
+
+// diskAge is what a node knows about its disk at a start.
+type diskAge int
+
+const (
+	diskCurrent diskAge = iota
+	// diskUnverified follows a reboot or a move to another machine.
+	diskUnverified
+	// diskStale means that a later state of this disk has existed.
+	diskStale
+)
+
+// classifyDisk also returns the latest incarnation of nodeID of which there is evidence.
+func (m *highWaterMark) classifyDisk(nodeID NodeID, log *replayedLog, containsPosition func(wal.Position) bool) (diskAge, incarnation) {
+	marked, position, hasMark := m.readPosition()
+	own, reported := log.ownIncarnation, incarnation(log.knownIncarnations[nodeID].GetValue())
+	latest := max(own, marked, reported)
+	switch {
+	case own.isFencedBy(marked) || own.isFencedBy(reported):
+		return diskStale, latest
+	case !hasMark || marked != own:
+		return diskUnverified, latest
+	case !containsPosition(position):
+		return diskStale, latest
+	}
+	return diskCurrent, latest
+}
+
+// establishIncarnation continues the log's incarnation if the mark vouches for it. Otherwise one
+// atomic append starts a new incarnation and makes every replica unproven.
+func (h *Host) establishIncarnation(log *replayedLog) error {
+	age, latest := h.mark.classifyDisk(h.config.NodeID, log, h.wal.ContainsPosition)
+	h.isDiskStale = age == diskStale
+	h.incarnations.wal, h.incarnations.own = h.wal, log.ownIncarnation
+	h.incarnations.known.Store(&log.knownIncarnations)
+	if age != diskCurrent {
+		h.incarnations.own = latest.drawSuccessor()
+		records := []wal.Record{encodeIncarnationRecord(h.incarnations.own)}
+		if len(log.replicas) > 0 && !fault.IsPlanted(fault.VoteFromOldDisk) {
+			h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "is_known_old", h.isDiskStale)
+			states, err := log.replicas.markUnproven(h.isDiskStale)
+			if err != nil {
+				return err
+			}
+			records = append(records, states...)
+		}
+		if err := h.waitUntilDurable(h.appendRecords(records...)); err != nil {
+			return err
+		}
+	}
+	// The log can end past the mark. Raft acknowledges those entries without another write.
+	h.mark.incarnation.Store(uint64(h.incarnations.own))
+	return h.waitUntilDurable(h.appendRecords())
 }

@@ -11,17 +11,17 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-const incarnationBits = 24
+const memberSuffixBits = 24
 
-// memberID is a replica's ID in Raft: a NodeID and an incarnation, which is 0 for the replicas of
+// memberID is a replica's ID in Raft: a NodeID and a suffix, which is 0 for the replicas of
 // Bootstrap and otherwise random. A member that has lost its state never returns under its ID.
 type memberID uint64
 
-func newMemberID(nodeID NodeID, incarnation uint64) memberID {
-	return memberID(uint64(nodeID)<<incarnationBits | incarnation)
+func newMemberID(nodeID NodeID, suffix uint64) memberID {
+	return memberID(uint64(nodeID)<<memberSuffixBits | suffix)
 }
 
-func (m memberID) getNodeID() NodeID { return NodeID(m >> incarnationBits) }
+func (m memberID) getNodeID() NodeID { return NodeID(m >> memberSuffixBits) }
 
 // collectNodeIDs returns the distinct nodes of members.
 func collectNodeIDs(members []uint64) (nodes []NodeID) {
@@ -64,6 +64,7 @@ func mergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
 	if other.GetIndex() > current.Index {
 		merged = other.CloneVT()
 	}
+	merged.Incarnations = nil
 	merged.Excluded = append(slices.Clone(current.Excluded), subtractMembers(other.GetExcluded(), current.Excluded...)...)
 	merged.Voters = subtractMembers(merged.Voters, merged.Excluded...)
 	merged.Learners = subtractMembers(merged.Learners, merged.Excluded...)
@@ -92,7 +93,7 @@ func listConfChanges(current, next *pb.RaftMembership) (changes []*raftpb.ConfCh
 // entry holds all of next, so that a replica can adopt it without having applied the earlier ones.
 func (g *Group) proposeMembership(next *pb.RaftMembership) {
 	next.PlacementVersion = g.placement.version
-	change := &raftpb.ConfChangeV2{Changes: listConfChanges(g.state.Membership, next), Context: encodeMessage(next)}
+	change := &raftpb.ConfChangeV2{Changes: listConfChanges(g.state.Membership, next), Context: encodeMessage(g.host.attachIncarnations(next))}
 	if g.node.ProposeConfChange(change) == nil {
 		g.logger.Info("proposed membership", "voters", collectNodeIDs(next.Voters), "learners", collectNodeIDs(next.Learners))
 	}
@@ -132,6 +133,7 @@ func (g *Group) learnMembership(membership *pb.RaftMembership) {
 // is no longer a member. The membership may be ahead of the log: a majority of it overlaps the
 // majority that committed it, so this replica cannot win an election until it has that entry.
 func (g *Group) adoptMembership(membership *pb.RaftMembership) {
+	g.host.learnIncarnations(membership.GetIncarnations()...)
 	if !g.isInitialized() || g.isStopped {
 		return
 	}

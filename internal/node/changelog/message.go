@@ -97,7 +97,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 }
 
 // receiveMessage routes a message from another node.
-func (h *Host) receiveMessage(message *pb.RaftMessage) {
+func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessage) {
 	group := h.GetGroup(GroupID(message.GroupId))
 	sender := memberID(message.FromMemberId)
 	switch {
@@ -105,6 +105,10 @@ func (h *Host) receiveMessage(message *pb.RaftMessage) {
 		h.answerQuery(message)
 	case group != nil && group.memberID == memberID(message.ToMemberId):
 		group.updateWithoutFlush(func() {
+			// Under the group's mutex, no message of a fenced copy can follow the reply to its successor's proof.
+			if h.incarnations.isFenced(origin) {
+				return
+			}
 			switch body := message.Body.(type) {
 			case *pb.RaftMessage_Protocol:
 				group.receiveProtocolMessage(sender, body.Protocol)
@@ -144,7 +148,12 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 	case raftpb.MsgHeartbeat:
 		if isCurrentTerm && body.Commit > g.state.LastIndex {
 			g.logger.Error("the log lacks acknowledged entries", "last_index", g.state.LastIndex, "commit_index", body.Commit)
+			g.state.Stale = true
 			g.startProof()
+			// The machine was rolled back with its memory, so its other replicas are old too.
+			later := g.host.describeIncarnation()
+			later.Value = uint64(g.host.incarnations.own.drawSuccessor())
+			g.host.stopAsFenced(later)
 			return
 		}
 		if isCurrentTerm {

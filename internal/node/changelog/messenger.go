@@ -11,7 +11,7 @@ import (
 )
 
 // LinkProtocol has a pb.RaftEnvelope and then any number of pb.RaftMessage, in one direction.
-const LinkProtocol = "genswitch-raft/1"
+const LinkProtocol = "genswitch-raft/2"
 
 // Link is the sending side of a transport.Link.
 type Link interface {
@@ -67,6 +67,10 @@ func newMessenger(host *Host) *messenger {
 
 // queueMessage keeps message for the next flushMessages. It returns false if the link is down or full.
 func (m *messenger) queueMessage(nodeID NodeID, lane lane, message *pb.RaftMessage) bool {
+	// A membership can tell this copy both that it is fenced and of a new voter that does not know it yet.
+	if m.host.isFenced.Load() {
+		return false
+	}
 	key := linkKey{nodeID, lane}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -109,7 +113,7 @@ func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
 	address, err := m.findAddressLocked(key.nodeID)
 	if err == nil {
 		outgoing.link = m.host.config.DialLink(m.host.context, address)
-		outgoing.link.QueueMessage(m.newEnvelope(key.nodeID))
+		outgoing.link.QueueMessage(m.host.newEnvelope(key.nodeID))
 	}
 	// A failure discards the link's messages. Raft repeats what matters.
 	m.host.startGoroutine(func() {
@@ -144,11 +148,6 @@ func (m *messenger) findAddressLocked(nodeID NodeID) (string, error) {
 	return address, nil
 }
 
-func (m *messenger) newEnvelope(recipient NodeID) *pb.RaftEnvelope {
-	config := &m.host.config
-	return &pb.RaftEnvelope{SenderNodeId: uint64(config.NodeID), SenderAddress: config.Address, RecipientNodeId: uint64(recipient)}
-}
-
 // connectToNode returns a client of a node, and the envelope for requests.
 func (m *messenger) connectToNode(nodeID NodeID) (pb.RaftClient, *pb.RaftEnvelope, error) {
 	m.mutex.Lock()
@@ -161,7 +160,7 @@ func (m *messenger) connectToNode(nodeID NodeID) (pb.RaftClient, *pb.RaftEnvelop
 	if err != nil {
 		return nil, nil, err
 	}
-	return pb.NewRaftClient(connection), m.newEnvelope(nodeID), nil
+	return pb.NewRaftClient(connection), m.host.newEnvelope(nodeID), nil
 }
 
 func (m *messenger) reportFailure(nodeID NodeID) {
@@ -172,13 +171,8 @@ func (m *messenger) reportFailure(nodeID NodeID) {
 	m.addresses[nodeID] = known
 }
 
-// acceptEnvelope checks that a request is for this node, and records the sender's address.
-func (m *messenger) acceptEnvelope(envelope *pb.RaftEnvelope) error {
-	if recipient := NodeID(envelope.GetRecipientNodeId()); recipient != m.host.config.NodeID {
-		return fmt.Errorf("the request is for node %d, but this is node %d", recipient, m.host.config.NodeID)
-	}
+func (m *messenger) recordAddress(nodeID NodeID, address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.addresses[NodeID(envelope.SenderNodeId)] = nodeAddress{reported: envelope.SenderAddress}
-	return nil
+	m.addresses[nodeID] = nodeAddress{reported: address}
 }

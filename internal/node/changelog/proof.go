@@ -21,13 +21,15 @@ const transferContext = "CampaignTransfer"
 // above all of theirs and follows a leader again, but neither campaigns nor supports a candidate
 // whose log is before requiredLog. It is proven once its own log has reached requiredLog.
 //
-// Only the flag in the replica's state is durable: a restart repeats both phases.
+// Only the flags in the replica's state are durable: a restart repeats both phases.
 type diskProof struct {
 	// nonce rejects replies to queries from before the proof started.
 	nonce   uint64
 	replies map[memberID]*pb.RaftStateReply
 	// lostNodes are nodes that the operator has declared lost. They need not reply.
-	lostNodes     []NodeID
+	lostNodes []NodeID
+	// acceptsLoss means that the operator lets the proof end even if a majority of the disks is stale.
+	acceptsLoss   bool
 	hasAllReplies bool
 	// voters are the voters at the end of the first phase, and requiredLog is the greatest of their logs.
 	voters      []uint64
@@ -38,25 +40,24 @@ func newDiskProof() *diskProof {
 	return &diskProof{nonce: drawNonzeroBits(64), replies: map[memberID]*pb.RaftStateReply{}}
 }
 
-// markReplicasUnproven must be the first append after Open, and a single one: the high-water mark
-// moves to this disk as soon as any append is synced.
-func (h *Host) markReplicasUnproven(replicas replayedReplicas) error {
+// markUnproven returns the records of the changed states.
+func (replicas replayedReplicas) markUnproven(isStale bool) ([]wal.Record, error) {
 	var records []wal.Record
 	for groupID, replica := range replicas {
 		switch {
 		case replica.state == nil:
-			return fmt.Errorf("%w: group %d has no state record", ErrCorrupt, groupID)
+			return nil, fmt.Errorf("%w: group %d has no state record", ErrCorrupt, groupID)
 		case replica.state.Lifecycle != pb.RaftReplicaState_LIFECYCLE_ACTIVE:
 			continue
 		case replica.state.Membership == nil:
 			// This member may have become a voter since, but it knows no voter to ask.
 			replica.state = newTombstone(replica.state, pb.RaftReplicaState_LIFECYCLE_REMOVED)
 		default:
-			replica.state.Unproven = true
+			replica.state.Unproven, replica.state.Stale = true, replica.state.Stale || isStale
 		}
 		records = append(records, encodeStateRecord(groupID, replica.state))
 	}
-	return h.waitUntilDurable(h.appendRecords(records...))
+	return records, nil
 }
 
 // startProof makes a running replica unproven.
@@ -73,12 +74,39 @@ func (g *Group) startProof() {
 
 func (g *Group) isAwaitingPeers() bool { return g.proof != nil && !g.proof.hasAllReplies }
 
+// listPossibleVoters includes those whose promotion a leader proposed before it stored this node's
+// incarnation. They would not learn it from that entry.
+func (g *Group) listPossibleVoters() []uint64 {
+	voters := slices.Clone(g.state.Membership.Voters)
+	for _, reply := range g.proof.replies {
+		voters = append(voters, subtractMembers(reply.ProposedVoters, voters...)...)
+	}
+	return subtractMembers(voters, g.state.Membership.Excluded...)
+}
+
+// hasStaleMajority reports whether the voters that know that they have lost data are a majority. An
+// acknowledged entry may then be on no disk, so only an operator can end the proof.
+func (g *Group) hasStaleMajority() bool {
+	if g.proof == nil || g.proof.acceptsLoss {
+		return false
+	}
+	staleCount := 0
+	for _, voter := range g.state.Membership.Voters {
+		member := memberID(voter)
+		isForgotten := member != g.memberID && member.getNodeID() == g.host.config.NodeID
+		if member == g.memberID && g.state.Stale || isForgotten || g.proof.replies[member].GetIsStale() {
+			staleCount++
+		}
+	}
+	return staleCount > len(g.state.Membership.Voters)/2
+}
+
 // findAwaitedVoters returns the voters whose reply the first phase still needs.
 func (g *Group) findAwaitedVoters() []uint64 {
 	if !g.isAwaitingPeers() {
 		return nil
 	}
-	return slices.DeleteFunc(slices.Clone(g.state.Membership.Voters), func(voter uint64) bool {
+	return slices.DeleteFunc(g.listPossibleVoters(), func(voter uint64) bool {
 		member := memberID(voter)
 		// Another voter on this node is one that this disk has forgotten.
 		return member.getNodeID() == g.host.config.NodeID || g.proof.replies[member] != nil || slices.Contains(g.proof.lostNodes, member.getNodeID())
@@ -116,31 +144,42 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 // with an empty log, and with the membership that removed its last one, if it had any.
 func (h *Host) answerQuery(query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
-	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: tombstone.GetMembership()}
+	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
 	if group != nil && !group.update(func() { sender, reply = group.memberID, group.buildStateReply() }) {
 		return
 	}
 	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
-		h.messenger.queueMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
-			GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
+		// The asker's incarnation must be durable first.
+		h.wal.Append(nil, func([]wal.Location) {
+			h.messenger.queueMessage(memberID(query.FromMemberId).getNodeID(), controlLane, &pb.RaftMessage{
+				GroupId: query.GroupId, FromMemberId: uint64(sender), ToMemberId: query.FromMemberId, Body: &pb.RaftMessage_Reply{Reply: reply},
+			})
 		})
 	}
 }
 
 func (g *Group) buildStateReply() *pb.RaftStateReply {
 	last := g.log.getLastID()
-	return &pb.RaftStateReply{Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: cmp.Or(g.findCommittedMembership(), g.state.PreviousMembership)}
+	membership := cmp.Or(g.findCommittedMembership(), g.state.PreviousMembership)
+	reply := &pb.RaftStateReply{
+		Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: g.host.attachIncarnations(membership),
+		IsStale: g.state.Stale || !g.isInitialized(),
+	}
+	for _, proposed := range g.log.readMemberships(membership.GetIndex(), g.state.LastIndex) {
+		reply.ProposedVoters = append(reply.ProposedVoters, subtractMembers(proposed.Voters, membership.GetVoters()...)...)
+	}
+	return reply
 }
 
 func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 	g.learnMembership(reply.Membership)
 	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce {
 		g.proof.replies[sender] = reply
-		for _, voter := range g.state.Membership.Voters {
+		for _, voter := range g.listPossibleVoters() {
 			// A node has one member at a time, and the reply's membership has dropped those that it removed.
 			// So any other voter on it has done nothing yet, or is forgotten, and answers as an old disk does.
 			if member := memberID(voter); member != sender && member.getNodeID() == sender.getNodeID() {
-				g.proof.replies[member] = &pb.RaftStateReply{}
+				g.proof.replies[member] = &pb.RaftStateReply{IsStale: true}
 			}
 		}
 		g.evaluateReplies()
@@ -150,7 +189,7 @@ func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 // evaluateReplies ends the first phase once all replies are in. Later replies can only lower
 // requiredLog: the entries that set it may have been uncommitted, and lost in another crash.
 func (g *Group) evaluateReplies() {
-	if len(g.findAwaitedVoters()) > 0 {
+	if len(g.findAwaitedVoters()) > 0 || g.hasStaleMajority() {
 		return
 	}
 	if !g.proof.hasAllReplies {
@@ -188,6 +227,10 @@ func (g *Group) adoptTermAsVoted(term uint64) {
 func (g *Group) finishProof() {
 	if g.proof != nil && g.proof.hasAllReplies && !g.log.getLastID().isBefore(g.proof.requiredLog) {
 		g.logger.Info("replica is proven", "term", g.state.Term, "last_index", g.state.LastIndex)
+		if g.state.Stale && !g.proof.acceptsLoss {
+			g.state.StaleIndex = g.state.LastIndex
+		}
+		g.state.Stale = false
 		g.proof, g.state.Unproven, g.state.ProvenIndex = nil, false, g.state.LastIndex
 		g.writeState(nil)
 	}

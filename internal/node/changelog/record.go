@@ -15,6 +15,8 @@ import (
 const (
 	entryRecordKind = 1
 	stateRecordKind = 2
+	// An incarnation record belongs to no group.
+	incarnationRecordKind = 3
 
 	recordPrefixBytes = 1 + 4
 	entryPrefixBytes  = recordPrefixBytes + 8 + 8 + 1
@@ -47,6 +49,11 @@ func encodeStateRecord(groupID GroupID, state *pb.RaftReplicaState) wal.Record {
 	return wal.Record{Prefix: prefix, Data: encodeMessage(state)}
 }
 
+func encodeIncarnationRecord(own incarnation, known ...*pb.RaftIncarnation) wal.Record {
+	record := &pb.RaftIncarnationRecord{Own: uint64(own), Known: known}
+	return wal.Record{Prefix: []byte{incarnationRecordKind, 0, 0, 0, 0}, Data: encodeMessage(record)}
+}
+
 // encodeMessage marshals a generated message, which cannot fail.
 func encodeMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
 	data, err := message.MarshalVT()
@@ -66,10 +73,36 @@ type replayedReplica struct {
 
 type replayedReplicas map[GroupID]*replayedReplica
 
-func (r replayedReplicas) replayRecord(location wal.Location, payload []byte) error {
+// replayedLog is all that the write-ahead log holds.
+type replayedLog struct {
+	replicas          replayedReplicas
+	ownIncarnation    incarnation
+	knownIncarnations map[NodeID]*pb.RaftIncarnation
+}
+
+func newReplayedLog() *replayedLog {
+	return &replayedLog{replicas: replayedReplicas{}, knownIncarnations: map[NodeID]*pb.RaftIncarnation{}}
+}
+
+func (l *replayedLog) replayRecord(location wal.Location, payload []byte) error {
 	if len(payload) < recordPrefixBytes {
 		return fmt.Errorf("%w: record at %+v has only %d bytes", ErrCorrupt, location, len(payload))
 	}
+	if payload[0] != incarnationRecordKind {
+		return l.replicas.replayRecord(location, payload)
+	}
+	record := &pb.RaftIncarnationRecord{}
+	if err := record.UnmarshalVT(payload[recordPrefixBytes:]); err != nil {
+		return fmt.Errorf("%w: incarnations at %+v: %w", ErrCorrupt, location, err)
+	}
+	l.ownIncarnation = incarnation(record.Own)
+	for _, known := range record.Known {
+		l.knownIncarnations[NodeID(known.NodeId)] = known
+	}
+	return nil
+}
+
+func (r replayedReplicas) replayRecord(location wal.Location, payload []byte) error {
 	groupID := GroupID(binary.LittleEndian.Uint32(payload[1:]))
 	replica := r[groupID]
 	if replica == nil {

@@ -11,8 +11,8 @@ import (
 type RecoveryAction string
 
 const (
-	// RecoveryStoppedWaiting means that an unproven replica no longer waits for the lost nodes. If its
-	// disk is old, entries that only they and this node had acknowledged are lost.
+	// RecoveryStoppedWaiting means that an unproven replica no longer waits for the lost nodes, or for a
+	// current disk. Entries that only lost nodes and old disks had acknowledged are lost.
 	RecoveryStoppedWaiting RecoveryAction = "stopped_waiting"
 	// RecoveryForcedMembership means that the majority was lost, and that the surviving voters now form
 	// the group. Entries that only the lost nodes held are lost.
@@ -67,8 +67,8 @@ func (g *Group) recoverReplica(lost []NodeID) GroupRecovery {
 	recovery := GroupRecovery{ID: g.id, LastIndex: g.state.LastIndex, Voters: collectNodeIDs(survivors)}
 	switch {
 	case len(survivors) > len(membership.Voters)/2:
-		if slices.ContainsFunc(g.findAwaitedVoters(), isLost) {
-			recovery.Action = RecoveryStoppedWaiting
+		if slices.ContainsFunc(g.findAwaitedVoters(), isLost) || g.hasStaleMajority() {
+			recovery.Action, g.proof.acceptsLoss = RecoveryStoppedWaiting, true
 			g.proof.lostNodes = append(g.proof.lostNodes, lost...)
 		}
 	case len(survivors) == 0:
@@ -93,5 +93,6 @@ func (g *Group) forceMembership(survivors []uint64) {
 	}
 	// The proof makes the survivors compare all their logs before they elect a leader.
 	g.startProof()
+	g.proof.acceptsLoss = true
 	g.adoptMembership(&pb.RaftMembership{Excluded: subtractMembers(members, survivors...)})
 }

@@ -23,26 +23,29 @@ type raftService struct {
 
 // NewFrameHandler returns the receiver of one link of LinkProtocol.
 func (h *Host) NewFrameHandler() transport.FrameHandler {
-	hasEnvelope := false
+	var envelope *pb.RaftEnvelope
 	return func(encoded [][]byte) error {
 		if h.context.Err() != nil {
 			return errHostStopped
 		}
-		if !hasEnvelope {
-			envelope := &pb.RaftEnvelope{}
+		if envelope == nil {
+			envelope = &pb.RaftEnvelope{}
 			if err := envelope.UnmarshalVT(encoded[0]); err != nil {
 				return err
 			}
-			if err := h.messenger.acceptEnvelope(envelope); err != nil {
+			if err := h.acceptEnvelope(envelope); err != nil {
 				return err
 			}
-			hasEnvelope, encoded = true, encoded[1:]
+			encoded = encoded[1:]
 		}
-		return h.receiveMessages(encoded)
+		if err := h.refuseIfFenced(envelope.Sender); err != nil {
+			return err
+		}
+		return h.receiveMessages(envelope.Sender, encoded)
 	}
 }
 
-func (h *Host) receiveMessages(encoded [][]byte) error {
+func (h *Host) receiveMessages(origin *pb.RaftIncarnation, encoded [][]byte) error {
 	messages := make([]*pb.RaftMessage, len(encoded))
 	for i, data := range encoded {
 		messages[i] = &pb.RaftMessage{}
@@ -55,7 +58,7 @@ func (h *Host) receiveMessages(encoded [][]byte) error {
 		messages = slices.DeleteFunc(messages, isAppendWithEntries)
 	}
 	for _, message := range messages {
-		h.receiveMessage(message)
+		h.receiveMessage(origin, message)
 	}
 	h.messenger.flushMessages()
 	return nil
@@ -85,7 +88,7 @@ func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error
 		return err
 	}
 	header := first.Header
-	if err := s.host.messenger.acceptEnvelope(header.GetEnvelope()); err != nil {
+	if err := s.host.acceptEnvelope(header.GetEnvelope()); err != nil {
 		return err
 	}
 	group := s.host.GetGroup(GroupID(header.GroupId))
@@ -103,7 +106,7 @@ func (s raftService) InstallSnapshot(stream pb.Raft_InstallSnapshotServer) error
 }
 
 func (s raftService) CreateReplica(_ context.Context, request *pb.RaftCreateReplicaRequest) (*pb.RaftCreateReplicaResponse, error) {
-	if err := s.host.messenger.acceptEnvelope(request.Envelope); err != nil {
+	if err := s.host.acceptEnvelope(request.Envelope); err != nil {
 		return nil, err
 	}
 	member, err := s.host.createReplica(GroupID(request.GroupId), request.Membership)
@@ -111,4 +114,11 @@ func (s raftService) CreateReplica(_ context.Context, request *pb.RaftCreateRepl
 		return nil, err
 	}
 	return &pb.RaftCreateReplicaResponse{MemberId: uint64(member)}, nil
+}
+
+func (s raftService) Probe(_ context.Context, envelope *pb.RaftEnvelope) (*pb.RaftProbeResponse, error) {
+	if err := s.host.openEnvelope(envelope); err != nil {
+		return nil, err
+	}
+	return &pb.RaftProbeResponse{Incarnation: uint64(s.host.incarnations.own)}, nil
 }

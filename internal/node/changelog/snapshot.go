@@ -64,7 +64,7 @@ func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error)
 		// A fork has state before its first entry, which it may be unable to commit without the recipient.
 		hasState := g.appliedIndex > bootstrapIndex || len(membership.GetAncestors()) > 0
 		if g.isLeader() && !g.isRestoring() && hasState && g.appliedIndex >= membership.Index {
-			header.LeaderTerm, header.Membership = g.state.Term, membership
+			header.LeaderTerm, header.Membership = g.state.Term, g.host.attachIncarnations(membership)
 			header.LastIndex, header.LastTerm = g.appliedIndex, g.log.getTerm(g.appliedIndex)
 		}
 	})
@@ -154,7 +154,8 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	}
 	err := g.host.writeSnapshotFile(snapshot.id, func() ([]byte, error) { return receiveUnlessCanceled(ctx, readChunk) }, g.reserveSnapshot)
 	g.update(func() {
-		if err == nil && g.acceptsMessagesFrom(sender) {
+		if err == nil && g.acceptsMessagesFrom(sender) && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
+			g.host.learnIncarnations(header.Membership.GetIncarnations()...)
 			message := convertToRaftMessage(sender, g.memberID, &pb.RaftProtocolMessage{Type: int32(raftpb.MsgSnap), Term: header.LeaderTerm})
 			message.Snapshot = newRaftSnapshot(entryID{header.LastTerm, header.LastIndex}, header.Membership)
 			g.stepRaft(message)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
 // A snapshot has the same bytes on the wire and in its file: snapshotHeader, the state machine's
@@ -112,7 +113,10 @@ func (h *Host) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error
 	_, streamErr := io.CopyN(&checksum, reader, streamLength)
 	_, trailerErr := io.ReadFull(reader, trailer)
 	if err := errors.Join(headerErr, streamErr, trailerErr); err != nil {
-		return err
+		return wal.ClassifyReadError(err)
+	}
+	if string(header[:4]) == snapshotHeader[:4] && string(header) != snapshotHeader {
+		return fmt.Errorf("snapshot %s has format version %d, expected 1", path, binary.LittleEndian.Uint32(header[4:]))
 	}
 	if string(header) != snapshotHeader || !bytes.Equal(trailer, checksum.encodeTrailer()) {
 		return fmt.Errorf("%w: snapshot %s has an invalid header or checksum", ErrCorrupt, path)

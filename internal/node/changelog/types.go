@@ -88,6 +88,8 @@ type GroupStatus struct {
 	Unproven bool
 	// AwaitedNodes are the voters whose answer an unproven replica still needs.
 	AwaitedNodes []NodeID
+	// HasStaleMajority means that a majority of the voters have old disks, so the proof needs RecoverGroups.
+	HasStaleMajority bool
 	// LogBytes is the size of the retained log entries.
 	LogBytes int64
 	// ReadCount is the number of read barriers since the replica was opened.

@@ -11,12 +11,14 @@ import (
 
 // The byte layout is specified in docs/formats/log.md.
 const (
-	segmentMagic       = "GSWL"
-	formatVersion      = 1
-	segmentHeaderBytes = 44
-	recordHeaderBytes  = 21
-	segmentSuffix      = ".wal"
-	temporaryName      = "segment.tmp"
+	segmentMagic  = "GSWL"
+	formatVersion = 2
+	// Version 1 has the same layout, but its payloads never hold incarnations.
+	oldestFormatVersion = 1
+	segmentHeaderBytes  = 44
+	recordHeaderBytes   = 21
+	segmentSuffix       = ".wal"
+	temporaryName       = "segment.tmp"
 )
 
 // ErrCorrupt means that data that had been synced is damaged or missing.
@@ -58,12 +60,25 @@ func (h segmentHeader) encode() []byte {
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
 }
 
-func decodeSegmentHeader(data *[segmentHeaderBytes]byte, sequence Sequence) (segmentHeader, error) {
-	if string(data[:4]) != segmentMagic || crc32.Checksum(data[:40], castagnoliTable) != binary.LittleEndian.Uint32(data[40:]) {
-		return segmentHeader{}, fmt.Errorf("%w: segment %d has an invalid header", ErrCorrupt, sequence)
+// findChecksummedVersion returns the known version with which the header's checksum is valid, or 0.
+func findChecksummedVersion(data [segmentHeaderBytes]byte) uint32 {
+	for version := uint32(oldestFormatVersion); version <= formatVersion; version++ {
+		binary.LittleEndian.PutUint32(data[4:], version)
+		if crc32.Checksum(data[:40], castagnoliTable) == binary.LittleEndian.Uint32(data[40:]) {
+			return version
+		}
 	}
-	if version := binary.LittleEndian.Uint32(data[4:]); version != formatVersion {
-		return segmentHeader{}, fmt.Errorf("segment %d has format version %d, expected %d", sequence, version, formatVersion)
+	return 0
+}
+
+func decodeSegmentHeader(data *[segmentHeaderBytes]byte, sequence Sequence) (segmentHeader, error) {
+	// A later version may have its checksum elsewhere. It must not pass for damage, which discards the log.
+	version, checksummedVersion := binary.LittleEndian.Uint32(data[4:]), findChecksummedVersion(*data)
+	if string(data[:4]) == segmentMagic && version > formatVersion && checksummedVersion == 0 {
+		return segmentHeader{}, fmt.Errorf("segment %d has format version %d, expected at most %d", sequence, version, formatVersion)
+	}
+	if checksummedVersion == 0 || checksummedVersion != version {
+		return segmentHeader{}, fmt.Errorf("%w: segment %d has an invalid header", ErrCorrupt, sequence)
 	}
 	header := segmentHeader{
 		sequence:       Sequence(binary.LittleEndian.Uint64(data[8:])),

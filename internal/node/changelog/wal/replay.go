@@ -77,14 +77,21 @@ func (l *Log) replaySegments(visit Visitor) error {
 			return current.newDamageError(invalidOffset)
 		}
 		if isLast {
-			file, err := l.config.FS.OpenReadWrite(l.getSegmentPath(current.sequence), vfs.WriteCategoryUnspecified)
-			if err != nil {
-				return err
-			}
-			return errors.Join(file.Sync(), file.Close())
+			return l.rewriteLastBatch(current, data)
 		}
 	}
 	return nil
+}
+
+// rewriteLastBatch makes the recovered part of last durable. A sync alone would not: after a failed
+// one, Linux keeps the unwritten pages readable but clean.
+func (l *Log) rewriteLastBatch(last *segment, data []byte) error {
+	file, err := l.config.FS.OpenReadWrite(l.getSegmentPath(last.sequence), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data[last.syncedLength:last.recoveredLength], last.syncedLength)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // visitRecords sets recoveredLength to the end of the last complete append in data, and returns the
@@ -95,7 +102,7 @@ func (s *segment) visitRecords(data []byte, visit Visitor) (invalidOffset int64,
 		payload []byte
 	}
 	var records []parsedRecord
-	s.recoveredLength = segmentHeaderBytes
+	s.recoveredLength, s.syncedLength = segmentHeaderBytes, segmentHeaderBytes
 	for offset := s.recoveredLength; ; {
 		header, isValid := decodeRecordHeader(data[offset:], s.salt, offset)
 		end := offset + recordHeaderBytes + int64(header.payloadLength)
@@ -116,7 +123,7 @@ func (s *segment) visitRecords(data []byte, visit Visitor) (invalidOffset int64,
 				return 0, err
 			}
 		}
-		records, s.recoveredLength = records[:0], end
+		records, s.recoveredLength, s.syncedLength = records[:0], end, header.syncedLength
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -16,6 +17,8 @@ type segment struct {
 	file vfs.File
 	// recoveredLength is the length of the valid prefix that Open found, or 0 in a newer segment.
 	recoveredLength int64
+	// syncedLength is the part of that prefix whose sync is known to have succeeded.
+	syncedLength int64
 }
 
 func (l *Log) getSegmentPath(sequence Sequence) string {
@@ -49,8 +52,17 @@ func (s *segment) readAt(data []byte, offset int64) error {
 	case err == nil || errors.Is(err, io.EOF):
 		return fmt.Errorf("%w: segment %d ends before offset %d", ErrCorrupt, s.sequence, offset+int64(len(data)))
 	default:
-		return err
+		return ClassifyReadError(err)
 	}
+}
+
+// ClassifyReadError adds ErrCorrupt to EIO, by which a read reports a bad sector or a checksum failure
+// of the filesystem.
+func ClassifyReadError(err error) error {
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
 }
 
 func (s *segment) newDamageError(offset int64) error {

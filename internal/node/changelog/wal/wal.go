@@ -4,6 +4,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -34,10 +35,11 @@ type Config struct {
 type Record struct{ Prefix, Data []byte }
 
 type appendRequest struct {
-	records   []Record
-	size      int64
-	onDurable func([]Location)
-	locations []Location
+	records     []Record
+	size        int64
+	onDurable   func([]Location)
+	locations   []Location
+	endsSegment bool
 }
 
 // Log is a sequence of records. Its methods are safe for concurrent use.
@@ -96,6 +98,24 @@ func (l *Log) Append(records []Record, onDurable func([]Location)) {
 	for _, record := range records {
 		request.size += int64(recordHeaderBytes + len(record.Prefix) + len(record.Data))
 	}
+	l.queueRequest(request)
+}
+
+// EndSegment is an empty Append after which a new segment begins, before onDurable runs.
+func (l *Log) EndSegment(onDurable func([]Location)) {
+	l.queueRequest(appendRequest{onDurable: onDurable, endsSegment: true})
+}
+
+// HasFilesBefore reports whether the directory still holds a segment before first.
+func (l *Log) HasFilesBefore(first Sequence) (bool, error) {
+	names, err := l.config.FS.List(l.config.Directory)
+	return slices.ContainsFunc(names, func(name string) bool {
+		sequence, isSegment := parseSegmentName(name)
+		return isSegment && sequence < first
+	}), err
+}
+
+func (l *Log) queueRequest(request appendRequest) {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
 	if !l.isStopped {

@@ -6,13 +6,13 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 )
 
 const (
@@ -36,7 +36,6 @@ type segmentWriter struct {
 	position     Position // Includes buffered bytes.
 	syncedLength int64
 	paddedLength int64
-	lastSyncTime time.Time
 	chargedBytes int64
 	header       [recordHeaderBytes]byte
 	// buffer receives a copy of every payload, because vfs.File.Write may modify its argument.
@@ -88,7 +87,7 @@ func (w *segmentWriter) syncFile() error {
 	if w.flushBuffer(); w.err == nil && w.syncedLength < w.position.Length {
 		w.padFile()
 		w.err = w.file.SyncData()
-		w.syncedLength, w.lastSyncTime = w.position.Length, time.Now()
+		w.syncedLength = w.position.Length
 	}
 	return w.err
 }
@@ -110,7 +109,7 @@ func (w *segmentWriter) padFile() {
 // wait. An fsync must not be repeated: after its failure, the kernel may have discarded the data.
 func (l *Log) retryWhileDiskIsFull(operation func() error) error {
 	for {
-		if err := operation(); !errors.Is(err, syscall.ENOSPC) || !l.isRunning() {
+		if err := operation(); !diskspace.IsFull(err) || !l.isRunning() {
 			return err
 		}
 		time.Sleep(fullDiskRetryInterval)
@@ -162,6 +161,11 @@ func (l *Log) writeBatch(batch []appendRequest) error {
 	if err := l.syncBatch(); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(batch, func(request appendRequest) bool { return request.endsSegment }) {
+		if err := l.rotateSegment(); err != nil {
+			return err
+		}
+	}
 	for _, request := range batch {
 		request.onDurable(request.locations)
 	}
@@ -173,7 +177,7 @@ func (l *Log) writeBatch(batch []appendRequest) error {
 }
 
 func (l *Log) syncBatch() error {
-	if fault.IsPlanted(fault.AcknowledgeBeforeSync) && time.Since(l.writer.lastSyncTime) < time.Second {
+	if fault.IsPlanted(fault.AcknowledgeBeforeSync) {
 		l.writer.flushBuffer()
 		return l.writer.err
 	}

@@ -1,0 +1,182 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/wal"
+)
+
+var (
+	// ErrFenced means that a later copy of this node's data has run. The next Open proves all replicas again.
+	ErrFenced = errors.New("a later copy of this node's data directory has run")
+	// ErrDuplicate means that a later copy of this node's data is running. This one must give up its NodeID.
+	ErrDuplicate = errors.New("a later copy of this node's data directory is running")
+)
+
+// incarnation tells the copies of one data directory apart: a counter in the high 32 bits, and random
+// low bits. A start that the high-water mark does not vouch for takes a new one and proves every
+// replica. A voter stores it before it answers the proof, and from then on refuses earlier ones.
+type incarnation uint64
+
+func (i incarnation) getCounter() uint64 { return uint64(i) >> 32 }
+
+func (i incarnation) drawSuccessor() incarnation {
+	return incarnation((i.getCounter()+1)<<32 | drawNonzeroBits(32))
+}
+
+// isFencedBy is true in both directions for two copies that drew successors of the same incarnation.
+func (i incarnation) isFencedBy(other incarnation) bool {
+	return i != other && i.getCounter() <= other.getCounter()
+}
+
+// incarnationTable holds the latest known incarnation of each node. It is safe for concurrent use.
+type incarnationTable struct {
+	wal *wal.Log
+	// own is immutable. The table has an entry for this node only if another copy of it has run.
+	own incarnation
+	// mutex orders changes and their records. No other lock is taken under it, except the log's.
+	mutex sync.Mutex
+	// known is replaced, never modified.
+	known atomic.Pointer[map[NodeID]*pb.RaftIncarnation]
+}
+
+func (t *incarnationTable) getLatest(nodeID NodeID) *pb.RaftIncarnation {
+	return (*t.known.Load())[nodeID]
+}
+
+func (t *incarnationTable) isFenced(candidate *pb.RaftIncarnation) bool {
+	latest := incarnation(t.getLatest(NodeID(candidate.GetNodeId())).GetValue())
+	return incarnation(candidate.GetValue()).isFencedBy(latest) && !fault.IsPlanted(fault.SkipFencing)
+}
+
+// storeIfLater takes effect at once, and is durable before any record that is appended after it returns.
+func (t *incarnationTable) storeIfLater(candidate *pb.RaftIncarnation) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	nodeID := NodeID(candidate.GetNodeId())
+	if incarnation(candidate.GetValue()).getCounter() > incarnation(t.getLatest(nodeID).GetValue()).getCounter() {
+		known := maps.Clone(*t.known.Load())
+		known[nodeID] = candidate
+		t.known.Store(&known)
+		t.wal.Append([]wal.Record{encodeIncarnationRecord(t.own, candidate)}, func([]wal.Location) {})
+	}
+}
+
+// rewriteRecord copies the table to the end of the write-ahead log.
+func (t *incarnationTable) rewriteRecord() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	known := slices.Collect(maps.Values(*t.known.Load()))
+	t.wal.Append([]wal.Record{encodeIncarnationRecord(t.own, known...)}, func([]wal.Location) {})
+}
+
+// attachIncarnations returns a copy of membership to send to other nodes. Whoever learns of a
+// membership thus fences the same copies as the voters that answered their successors' proofs.
+func (h *Host) attachIncarnations(membership *pb.RaftMembership) *pb.RaftMembership {
+	attached := membership.CloneVT()
+	for _, nodeID := range collectNodeIDs(listMembers(membership)) {
+		if nodeID == h.config.NodeID {
+			attached.Incarnations = append(attached.Incarnations, h.describeIncarnation())
+		} else if latest := h.incarnations.getLatest(nodeID); latest != nil {
+			attached.Incarnations = append(attached.Incarnations, latest)
+		}
+	}
+	return attached
+}
+
+func (h *Host) describeIncarnation() *pb.RaftIncarnation {
+	return &pb.RaftIncarnation{NodeId: uint64(h.config.NodeID), Value: uint64(h.incarnations.own), Address: h.config.Address}
+}
+
+// learnIncarnations ignores nil values. The caller may hold any lock except Host.mutex.
+func (h *Host) learnIncarnations(incarnations ...*pb.RaftIncarnation) {
+	for _, learned := range incarnations {
+		if NodeID(learned.GetNodeId()) != h.config.NodeID {
+			h.incarnations.storeIfLater(learned)
+		} else if h.incarnations.own.isFencedBy(incarnation(learned.Value)) {
+			h.stopAsFenced(learned)
+		}
+	}
+}
+
+// stopAsFenced stores the evidence of a later copy, and then stops the host. Safety does not depend on
+// it: the other voters refuse this copy.
+func (h *Host) stopAsFenced(later *pb.RaftIncarnation) {
+	if fault.IsPlanted(fault.SkipFencing) || h.isFenced.Swap(true) {
+		return
+	}
+	h.incarnations.storeIfLater(later)
+	h.startGoroutine(func() {
+		if h.waitUntilDurable(h.appendRecords()) != nil {
+			return
+		}
+		err := h.CheckForDuplicate(later.Address)
+		if err == nil {
+			err = ErrFenced
+		}
+		h.reportFatalError(err)
+	})
+}
+
+// CheckForDuplicate returns ErrDuplicate if a later copy of this node answers at address.
+func (h *Host) CheckForDuplicate(address string) error {
+	if other, err := h.probeNode(h.config.NodeID, address); err == nil && incarnation(other.Incarnation) > h.incarnations.own {
+		return fmt.Errorf("%w at %s", ErrDuplicate, address)
+	}
+	return nil
+}
+
+// probeNode exchanges incarnations with the copy of a node that runs at address.
+func (h *Host) probeNode(nodeID NodeID, address string) (*pb.RaftProbeResponse, error) {
+	connection, err := h.config.Dial(address)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(h.context, h.convertToDuration(electionTicks))
+	defer cancel()
+	return pb.NewRaftClient(connection).Probe(ctx, h.newEnvelope(nodeID))
+}
+
+func (h *Host) newEnvelope(recipient NodeID) *pb.RaftEnvelope {
+	return &pb.RaftEnvelope{
+		Sender: h.describeIncarnation(), RecipientNodeId: uint64(recipient), RecipientIncarnation: h.incarnations.getLatest(recipient),
+	}
+}
+
+// openEnvelope checks that a request is for this node, and learns the incarnations of both ends.
+func (h *Host) openEnvelope(envelope *pb.RaftEnvelope) error {
+	if recipient := NodeID(envelope.GetRecipientNodeId()); recipient != h.config.NodeID {
+		return fmt.Errorf("the request is for node %d, but this is node %d", recipient, h.config.NodeID)
+	}
+	h.learnIncarnations(envelope.Sender, envelope.RecipientIncarnation)
+	return nil
+}
+
+// acceptEnvelope is openEnvelope for a request that a fenced sender must not make.
+func (h *Host) acceptEnvelope(envelope *pb.RaftEnvelope) error {
+	err := h.openEnvelope(envelope)
+	if err == nil {
+		err = h.refuseIfFenced(envelope.Sender)
+	}
+	if err == nil {
+		h.messenger.recordAddress(NodeID(envelope.Sender.GetNodeId()), envelope.Sender.GetAddress())
+	}
+	return err
+}
+
+// refuseIfFenced also tells a fenced sender, at its own address, since a link has no responses.
+func (h *Host) refuseIfFenced(sender *pb.RaftIncarnation) error {
+	if !h.incarnations.isFenced(sender) {
+		return nil
+	}
+	_, _ = h.probeNode(NodeID(sender.NodeId), sender.Address) // The sender's next request repeats a failed probe.
+	return fmt.Errorf("incarnation %x of node %d at %s is fenced by a later one", sender.Value, sender.NodeId, sender.Address)
+}
