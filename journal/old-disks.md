@@ -81,3 +81,43 @@ A review then found the case after those: the leader has created a replacement o
 forgotten voter is removed. The replacement spoke only for itself, and waited for that voter too. One rule now covers all five cases. A node's
 reply stands for every voter on that node, with an empty log for all but its own member. A new member keeps the membership of the tombstone
 that it replaces until it has its own, so every reply still drops the members that were removed in good order.
+
+## Copies of a node
+
+The mark was assumed to be the newest or absent. But it belongs to one machine. After a directory had run on a second machine, the first
+machine's mark still vouched for the first machine's disk, and a revoked user read a document 321 ms after that disk's restart. A paused
+process that resumes after its clone has run passes no check at all. The evidence is on the other voters, so they must do the refusing.
+
+| Option | Outcome |
+| --- | --- |
+| A boot ID or host name in the mark | Rejected. The first machine has not rebooted, and its disk names it. |
+| A proof at every start | Rejected. A restart while another voter is down would stop the partition, and a resumed process does not start. |
+| An incarnation for each replica | Rejected on paper. A node that has not applied a split yet has no replica in which to store the child's, and the state is part of every append. |
+| An incarnation for each node, in the first message of each connection | Chosen. It adds no byte to a message or an append. |
+
+A start that the mark does not vouch for takes the next counter with 32 random bits, and makes every replica unproven in the same append. A voter
+syncs that value before it answers. So a replica that is proven under an incarnation has fenced all earlier ones at every voter. Refusing is always
+safe, because a refused copy only has to prove itself again. Two copies of one disk draw the same counter; whichever a voter sees first wins there.
+
+Writing the argument down found four holes in the first design:
+
+- A copy taken on the second machine has the newest incarnation and contains the first machine's position. So the mark names its incarnation.
+- A voter that joins later has never heard from the new copy. So memberships carry their members' incarnations, and a proof also waits for
+  voters whose promotion is only proposed.
+- A voter with an old disk forgets incarnations. The replies to its own proof bring them back.
+- A message that passed the check before the reply could reach Raft after it. So the check is repeated under the group's mutex.
+
+A fenced host stops and is opened again, which is much simpler than changing the incarnation under queued votes and acknowledgements. Two running copies
+would then fence each other for ever, so the fenced one first asks the other's address, and takes a new identity if a later copy answers.
+
+## Disks that are known to be old
+
+Two nodes whose marks were ahead of their disks proved each other with a lagging third, although both had logged the evidence. A replica now stores
+that it is *stale*, and says so in its replies; a node that lacks a voter counts as stale too. A proof does not end while the stale voters are a majority.
+This also refuses two old disks beside a current third, which used to heal: that the third is current cannot be known.
+
+## A failed sync
+
+Linux reports a writeback error once and leaves the pages clean, so the sync in `Open` wrote nothing, and the recovered batch was acknowledged from
+the page cache. `Open` now writes everything after the last known successful sync again. Dropping the pages with `FADV_DONTNEED` was the
+alternative, but it is only advice. The kernel's half is modeled in `TestOpenRewritesBatchWhoseSyncFailed`, not reproduced.

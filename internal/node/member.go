@@ -57,7 +57,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	replicas, err := replica.Open(replica.Config{
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
 		NodeID: changelog.NodeID(m.id), DialNode: p.dialNode, GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
-		ResultCacheBytes: p.ResultCacheBytes, Pressure: m.pressure,
+		ResultCacheBytes: p.ResultCacheBytes, PurgeLog: m.purgeLog, Pressure: m.pressure,
 	})
 	if err != nil {
 		return fmt.Errorf("open the replicas: %w", err)
@@ -142,6 +142,13 @@ func (m *member) getGroup(id changelog.GroupID) *changelog.Group {
 		return host.GetGroup(id)
 	}
 	return nil
+}
+
+func (m *member) purgeLog(ctx context.Context) error {
+	if host := m.host.Load(); host != nil {
+		return host.PurgeLog(ctx)
+	}
+	return errors.New("the change log is not open yet")
 }
 
 func (m *member) getControlLog() control.Log {

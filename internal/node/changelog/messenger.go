@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 
 // LinkProtocol has a pb.RaftEnvelope and then any number of pb.RaftMessage, in one direction.
 const LinkProtocol = "genswitch-raft/2"
+
+var errAddressChanged = errors.New("the node has another address")
 
 // Link is the sending side of a transport.Link.
 type Link interface {
@@ -37,7 +40,9 @@ type linkKey struct {
 // outgoingLink exists from its first message until one tick after its failure.
 type outgoingLink struct {
 	// link is nil if the node has no known address.
-	link Link
+	link    Link
+	address string
+	cancel  context.CancelCauseFunc
 	// isUnflushed is guarded by messenger.mutex.
 	isUnflushed bool
 }
@@ -108,21 +113,25 @@ func (m *messenger) flushMessages() {
 }
 
 func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
-	outgoing := &outgoingLink{}
-	m.links[key] = outgoing
 	address, err := m.findAddressLocked(key.nodeID)
+	ctx, cancel := context.WithCancelCause(m.host.context)
+	outgoing := &outgoingLink{address: address, cancel: cancel}
+	m.links[key] = outgoing
 	if err == nil {
-		outgoing.link = m.host.config.DialLink(m.host.context, address)
+		outgoing.link = m.host.config.DialLink(ctx, address)
 		outgoing.link.QueueMessage(m.host.newEnvelope(key.nodeID))
 	}
 	// A failure discards the link's messages. Raft repeats what matters.
 	m.host.startGoroutine(func() {
+		defer cancel(nil)
 		if outgoing.link != nil {
 			<-outgoing.link.GetContext().Done()
 			err = context.Cause(outgoing.link.GetContext())
 		}
 		m.host.config.Logger.Debug("link ended", "node", key.nodeID, "error", err)
-		m.reportFailure(key.nodeID)
+		if !errors.Is(err, errAddressChanged) {
+			m.reportFailure(key.nodeID)
+		}
 		m.host.suspectNode(key.nodeID)
 		if isClosedByPeer(err) {
 			m.host.forgetLeadersOn(key.nodeID)
@@ -171,8 +180,14 @@ func (m *messenger) reportFailure(nodeID NodeID) {
 	m.addresses[nodeID] = known
 }
 
+// recordAddress also ends the links to another address, where a paused earlier copy would keep them open.
 func (m *messenger) recordAddress(nodeID NodeID, address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.addresses[nodeID] = nodeAddress{reported: address}
+	for _, lane := range []lane{controlLane, appendLane} {
+		if outgoing := m.links[linkKey{nodeID, lane}]; outgoing != nil && outgoing.address != address {
+			outgoing.cancel(errAddressChanged)
+		}
+	}
 }

@@ -25,7 +25,7 @@ type raftService struct {
 func (h *Host) NewFrameHandler() transport.FrameHandler {
 	var envelope *pb.RaftEnvelope
 	return func(encoded [][]byte) error {
-		if h.context.Err() != nil {
+		if h.context.Err() != nil || h.isFenced.Load() {
 			return errHostStopped
 		}
 		if envelope == nil {

@@ -26,7 +26,7 @@ func TestSnapshotOfPausedLeaderDoesNotBlockItsSuccessor(t *testing.T) {
 	successorIndex := nodeA + nodeB - leaderIndex
 	leader, _ := c.findReplica(leaderIndex, 1)
 	header := &pb.RaftSnapshotHeader{
-		Envelope: &pb.RaftEnvelope{SenderNodeId: uint64(c.nodes[leaderIndex].id), RecipientNodeId: uint64(c.nodes[nodeC].id)},
+		Envelope: &pb.RaftEnvelope{Sender: c.getHost(leaderIndex).describeIncarnation(), RecipientNodeId: uint64(c.nodes[nodeC].id)},
 		GroupId:  1, FromMemberId: uint64(leader.memberID), LeaderTerm: leader.GetStatus().Term,
 	}
 	c.stopNode(leaderIndex, successorIndex)

@@ -1,8 +1,8 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
-	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -29,7 +29,7 @@ func TestOpenRewritesBatchWhoseSyncFailed(t *testing.T) {
 	second.appendPayload("later")
 	requireNoError(t, second.Close())
 	writeFile(t, cache, path, disk)
-	if payloads := openLog(t, cache, 1<<20).payloads; !slices.Equal(payloads, []string{"durable", "cached", "later"}) {
+	if payloads := openLog(t, cache, 1<<20).payloads; string(bytes.Join(payloads, []byte(" "))) != "durable cached later" {
 		t.Fatalf("payloads are %q, expected all three", payloads)
 	}
 }
