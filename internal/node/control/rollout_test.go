@@ -41,7 +41,7 @@ func TestStagesAccumulateAndOneRollbackUndoesThem(t *testing.T) {
 	f.expectCode(apierror.GenerationInUse)(f.setPaused("g2", true))
 	f.expectCode(apierror.GenerationInUse)(f.dropGeneration("g2", true))
 	for range 2 {
-		expected := &pb.RouteInfo{Active: "g1", Previous: "g2", Epoch: 4}
+		expected := &pb.RouteInfo{Active: "g1", Previous: "g2", Epoch: 4, IsRolledBack: true}
 		if actual, err := f.rollBack("g2", new(uint64(3))); err != nil || !actual.EqualVT(expected) {
 			t.Fatalf("route is %v (error %v), expected %v", actual, err, expected)
 		}
@@ -52,7 +52,7 @@ func TestStagesAccumulateAndOneRollbackUndoesThem(t *testing.T) {
 	f.expectRollout("g1", "g2", 5, 1)(f.addStage("g2", nil, 1))
 	f.expectRoute("g2", "g1", 6)(f.cutOver("g2", nil))
 	f.expectRoute("g2", "g1", 6)(f.addStage("g2", nil, 1))
-	f.expectRoute("g1", "g2", 7)(f.rollBack("g2", nil))
+	f.expectRollback("g1", "g2", 7)(f.rollBack("g2", nil))
 }
 
 func TestRolloutBesideOtherGenerations(t *testing.T) {
@@ -88,14 +88,14 @@ func TestUndoneRolloutKeepsRollbackTarget(t *testing.T) {
 	f.createReadyGeneration("g3")
 	f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
 	f.expectRollout("g2", "g3", 3, 10)(f.addStage("g3", nil, 10))
-	expected := &pb.RouteInfo{Active: "g2", Previous: "g3", RollbackTarget: "g1", Epoch: 4}
+	expected := &pb.RouteInfo{Active: "g2", Previous: "g3", RollbackTarget: "g1", Epoch: 4, IsRolledBack: true}
 	if actual, err := f.rollBack("g3", nil); err != nil || !actual.EqualVT(expected) {
 		t.Fatalf("route is %v (error %v), expected %v", actual, err, expected)
 	}
 	f.expectCode(apierror.GenerationInUse)(f.setPaused("g1", true))
 	f.expectCode(apierror.GenerationInUse)(f.dropGeneration("g1", false))
 	f.expectCode("")(f.dropGeneration("g3", false))
-	f.expectRoute("g2", "g1", 4)(f.GetRoute(t.Context(), nil))
+	f.expectRollback("g2", "g1", 4)(f.GetRoute(t.Context(), nil))
 	f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
-	f.expectRoute("g1", "g2", 5)(f.rollBack("g2", nil))
+	f.expectRollback("g1", "g2", 5)(f.rollBack("g2", nil))
 }

@@ -27,9 +27,9 @@ func TestCutoverAndRollbackRetriesChangeNothing(t *testing.T) {
 	f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
 	f.expectCode(apierror.EpochConflict)(f.rollBack("g2", new(uint64(1))))
 	for range 2 {
-		f.expectRoute("g1", "g2", 3)(f.rollBack("g2", new(uint64(2))))
+		f.expectRollback("g1", "g2", 3)(f.rollBack("g2", new(uint64(2))))
 	}
-	f.expectRoute("g1", "g2", 3)(f.rollBack("g2", nil))
+	f.expectRollback("g1", "g2", 3)(f.rollBack("g2", nil))
 	f.expectCode(apierror.EpochConflict)(f.cutOver("g2", new(uint64(1))))
 	f.expectRoute("g2", "g1", 4)(f.cutOver("g2", nil))
 	f.expectCode(apierror.EpochConflict)(f.rollBack("g2", new(uint64(2))))
@@ -40,14 +40,14 @@ func TestPendingRollbackFinishesUnderNextController(t *testing.T) {
 	f.createReadyGeneration("g2")
 	f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
 	f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = true })
-	f.expectRoute("g1", "g2", 3, 2)(f.rollBack("g2", nil))
-	f.expectRoute("g1", "g2", 3, 2)(f.GetRoute(t.Context(), nil))
+	f.expectRollback("g1", "g2", 3, 2)(f.rollBack("g2", nil))
+	f.expectRollback("g1", "g2", 3, 2)(f.GetRoute(t.Context(), nil))
 	f.expectSteadyState("g2", stateActive)
 	f.log.term.Add(1)
 	f.expectSteadyState("g1", stateReady)
 	f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = false })
 	f.waitForState("g1", stateActive)
-	f.expectRoute("g1", "g2", 3)(f.rollBack("g2", nil))
+	f.expectRollback("g1", "g2", 3)(f.rollBack("g2", nil))
 }
 
 func (f *fixture) expectFailedChecks(name string, expected ...checkName) {
@@ -135,7 +135,7 @@ func TestChangeDuringGateVoidsIt(t *testing.T) {
 		interrupt func(*fixture)
 		expected  apierror.Code
 	}{
-		"rollback": {func(f *fixture) { f.expectRoute("g1", "g2", 3)(f.rollBack("g2", nil)) }, apierror.EpochConflict},
+		"rollback": {func(f *fixture) { f.expectRollback("g1", "g2", 3)(f.rollBack("g2", nil)) }, apierror.EpochConflict},
 		"pause":    {func(f *fixture) { f.expectCode("")(f.setPaused("g3", true)) }, apierror.GateFailed},
 		"drop":     {func(f *fixture) { f.expectCode("")(f.dropGeneration("g3", false)) }, apierror.NotFound},
 		"new term": {func(f *fixture) { f.log.term.Add(1) }, apierror.Unavailable},
@@ -165,5 +165,17 @@ func TestChangeDuringGateVoidsIt(t *testing.T) {
 				t.Fatalf("route is %v", route)
 			}
 		})
+	}
+}
+
+// expectRollback is expectRoute for a route that a rollback has set.
+func (f *fixture) expectRollback(active, previous string, epoch uint64, pending ...uint32) func(*pb.RouteInfo, error) {
+	return func(actual *pb.RouteInfo, err error) {
+		f.t.Helper()
+		if !actual.GetIsRolledBack() {
+			f.t.Fatalf("route is %v (error %v), expected is_rolled_back", actual, err)
+		}
+		actual.IsRolledBack = false
+		f.expectRoute(active, previous, epoch, pending...)(actual, err)
 	}
 }
