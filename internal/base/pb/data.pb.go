@@ -2572,8 +2572,10 @@ type ReplicaStatus struct {
 	TextBytes             uint64              `protobuf:"varint,6,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
 	Generations           []*GenerationStatus `protobuf:"bytes,7,rep,name=generations,proto3" json:"generations,omitempty"`
 	// Operations applied plus searches served, since the replica was opened.
-	RequestCount  uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
-	IsDiverged    bool   `protobuf:"varint,30,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	RequestCount uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	IsDiverged   bool   `protobuf:"varint,30,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// The memory of the documents' ACLs and attributes.
+	PayloadBytes  uint64 `protobuf:"varint,31,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2669,6 +2671,13 @@ func (x *ReplicaStatus) GetIsDiverged() bool {
 		return x.IsDiverged
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetPayloadBytes() uint64 {
+	if x != nil {
+		return x.PayloadBytes
+	}
+	return 0
 }
 
 type GetStatusResponse struct {
@@ -3041,7 +3050,7 @@ const file_data_proto_rawDesc = "" +
 	"\vbytes_total\x18\a \x01(\x04R\n" +
 	"bytesTotal\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xfb\x02\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"\xa0\x03\n" +
 	"\rReplicaStatus\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
@@ -3053,7 +3062,8 @@ const file_data_proto_rawDesc = "" +
 	"\vgenerations\x18\a \x03(\v2\x1e.genswitch.v1.GenerationStatusR\vgenerations\x12#\n" +
 	"\rrequest_count\x18\x14 \x01(\x04R\frequestCount\x12\x1f\n" +
 	"\vis_diverged\x18\x1e \x01(\bR\n" +
-	"isDiverged\"|\n" +
+	"isDiverged\x12#\n" +
+	"\rpayload_bytes\x18\x1f \x01(\x04R\fpayloadBytes\"|\n" +
 	"\x11GetStatusResponse\x127\n" +
 	"\breplicas\x18\x01 \x03(\v2\x1b.genswitch.v1.ReplicaStatusR\breplicas\x12(\n" +
 	"\x10disk_build_bytes\x18\x03 \x01(\x04R\x0ediskBuildBytesJ\x04\b\x02\x10\x03\"H\n" +

@@ -808,6 +808,7 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.TextBytes = m.TextBytes
 	r.RequestCount = m.RequestCount
 	r.IsDiverged = m.IsDiverged
+	r.PayloadBytes = m.PayloadBytes
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*GenerationStatus, len(rhs))
 		for k, v := range rhs {
@@ -2064,6 +2065,9 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.IsDiverged != that.IsDiverged {
+		return false
+	}
+	if this.PayloadBytes != that.PayloadBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4398,6 +4402,13 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.PayloadBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PayloadBytes))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if m.IsDiverged {
 		i--
 		if m.IsDiverged {
@@ -5499,6 +5510,9 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.IsDiverged {
 		n += 3
+	}
+	if m.PayloadBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PayloadBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11025,6 +11039,25 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PayloadBytes", wireType)
+			}
+			m.PayloadBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PayloadBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

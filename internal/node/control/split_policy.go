@@ -73,7 +73,7 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 			continue
 		}
 		largest := slices.MaxFunc(replicas, func(a, b *pb.ReplicaStatus) int { return cmp.Compare(a.DocumentCount, b.DocumentCount) })
-		isLarge := largest.TextBytes > cmp.Or(limits.GetTextBytes(), defaultSplitTextBytes) ||
+		isLarge := largest.TextBytes+largest.PayloadBytes > cmp.Or(limits.GetTextBytes(), defaultSplitTextBytes) ||
 			largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), defaultSplitDocumentCount)
 		if largest.DocumentCount >= minSplitDocumentCount && (isLarge || now.Sub(load.idleTime) >= sustainedLoadDuration) {
 			request := newSplitRequest(partition)

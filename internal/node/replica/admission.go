@@ -88,7 +88,7 @@ func (l *requestLimiter) acquireSlot(ctx context.Context, org string, isPaging b
 // estimateCost returns the work of a record, in bytes of text.
 func estimateCost(operations []*pb.Operation) (byteCount int64) {
 	for _, operation := range operations {
-		byteCount += operationCostBytes + int64(operation.Content.GetTextBytes()) + int64(operation.Acl.SizeVT())
+		byteCount += operationCostBytes + int64(operation.Content.GetTextBytes()) + int64(operation.Acl.SizeVT()+len(operation.Content.GetAttributes()))
 	}
 	return byteCount
 }

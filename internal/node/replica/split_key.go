@@ -58,8 +58,8 @@ func sampleSize(current *state) (samples []keyspace.Key) {
 	weights := make([]float64, len(orgs))
 	var total, start float64
 	for i, org := range orgs {
-		size := org.GetView().Size
-		weights[i] = float64(size.TextBytes + size.DocumentCount*documentWeightBytes)
+		view := org.GetView()
+		weights[i] = float64(view.Size.TextBytes + view.PayloadBytes + view.Size.DocumentCount*documentWeightBytes)
 		total += weights[i]
 	}
 	for i, org := range orgs {

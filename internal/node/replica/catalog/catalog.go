@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -22,6 +23,8 @@ type Catalog struct {
 
 	sizeMutex sync.Mutex
 	size      Size
+
+	payloadBytes atomic.Int64
 }
 
 // New returns an empty catalog.
@@ -79,6 +82,9 @@ func (c *Catalog) GetSize() Size {
 	return c.size
 }
 
+// GetPayloadBytes returns the sum of View.PayloadBytes over all organizations.
+func (c *Catalog) GetPayloadBytes() int64 { return c.payloadBytes.Load() }
+
 func (c *Catalog) addSize(added Size) {
 	c.sizeMutex.Lock()
 	defer c.sizeMutex.Unlock()
@@ -89,7 +95,7 @@ func (c *Catalog) getOrCreateOrg(name string) *Org {
 	if org := c.GetOrg(name); org != nil {
 		return org
 	}
-	org := newOrg(name, c.dictionary)
+	org := newOrg(name, c)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.orgs[name] = org

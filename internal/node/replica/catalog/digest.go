@@ -72,8 +72,7 @@ type nameHasher struct {
 }
 
 func (v *View) newNameHasher() nameHasher {
-	names := v.org.principals.getNames()
-	return nameHasher{names, make([]uint64, names.length)}
+	return nameHasher{&v.principals, make([]uint64, v.principals.names.length)}
 }
 
 func (h nameHasher) digestList(documentHash uint64, list principalList, isDeny bool) (digest Digest) {
@@ -107,11 +106,10 @@ func (v *View) ComputeDigests() (digests Digests) {
 		digests.Documents += digestDocument(entry)
 		digests.ACLs += acl
 	}
-	names := v.org.principals.getNames()
-	for member := range v.memberships.length {
-		_, groups := v.memberships.getSlot(member)
-		for id := range principalList(groups).listIDs {
-			digests.Memberships += digestMembership(v.org.Hash, string(names.getName(principalID(member))), string(names.getName(id)))
+	names := &v.principals
+	for member := range principalID(v.memberships.roots.length) {
+		for id := range v.memberships.listGroups(member) {
+			digests.Memberships += digestMembership(v.org.Hash, string(names.getName(member)), string(names.getName(id)))
 		}
 	}
 	return digests

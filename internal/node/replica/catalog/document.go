@@ -61,11 +61,11 @@ func (i identity) getTextTimestamp() keyspace.Timestamp {
 // attributes. It is empty for an unused ordinal.
 type payload []byte
 
-// encodeDocument appends the payload of a live document to output.
-func (o *Org) encodeDocument(output payload, document store.Document) (identity, payload) {
+// encodeDocumentLocked appends the payload of a live document to output, and acquires its principals.
+func (o *Org) encodeDocumentLocked(output payload, document store.Document) (identity, payload) {
 	var buffer [64]byte
 	for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
-		output = appendSized(output, o.principals.appendIDs(buffer[:0], names))
+		output = appendSized(output, o.principals.acquireNames(buffer[:0], names))
 	}
 	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.Version), uint64(document.GetLastTimestamp()) - document.TextTimestamp} {
 		output = binary.AppendUvarint(output, number)
@@ -91,6 +91,18 @@ func (p payload) cutACL() (allow, deny principalList, rest []byte) {
 	allow, rest = cutSized(p)
 	deny, rest = cutSized(rest)
 	return allow, deny, rest
+}
+
+// listPrincipals is an iter.Seq of both lists.
+func (p payload) listPrincipals(yield func(principalID) bool) {
+	allow, deny, _ := p.cutACL()
+	for _, list := range [...]principalList{allow, deny} {
+		for id := range list.listIDs {
+			if !yield(id) {
+				return
+			}
+		}
+	}
 }
 
 func (p payload) getPackedAttributes() []byte {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"math"
 	"runtime"
 	"slices"
 
@@ -18,6 +19,9 @@ const (
 	documentsPerRecentGrant = 32
 	minRecentGrants         = 512
 	abandonFactor           = 4
+	// A longer allow list is recorded as one grant to anyPrincipal, so the rate of builds does not grow with the width of ACLs.
+	maxRecordedListBytes             = 16
+	anyPrincipal         principalID = math.MaxUint32
 )
 
 // grantBuildSlots leaves half of the processors to requests when many organizations get their first
@@ -28,6 +32,10 @@ var grantBuildSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/2))
 type grant struct {
 	principal principalID
 	ordinal   Ordinal
+}
+
+func (g grant) appliesTo(subject *Subject) bool {
+	return g.principal == anyPrincipal || subject.holdsID(g.principal)
 }
 
 // grantLists is the documents that allow each principal at one revision. It is immutable.
@@ -56,8 +64,7 @@ type grantIndex struct {
 	// lists is nil during the first build.
 	lists *grantLists
 	// recent holds the grants since lists.revision. It is append-only.
-	recent     []grant
-	isBuilding bool
+	recent []grant
 }
 
 func (o *Org) getRecentGrantLimitLocked() int {
@@ -68,6 +75,9 @@ func (o *Org) getRecentGrantLimitLocked() int {
 func (o *Org) recordGrantsLocked(ordinal Ordinal, allow principalList) {
 	if o.grants == nil {
 		return
+	}
+	if len(allow) > maxRecordedListBytes {
+		o.grants.recent, allow = append(o.grants.recent, grant{anyPrincipal, ordinal}), nil
 	}
 	for id := range allow.listIDs {
 		o.grants.recent = append(o.grants.recent, grant{id, ordinal})
@@ -84,20 +94,27 @@ func (o *Org) getGrants() (*grantLists, []grant) {
 	if o.grants == nil {
 		o.grants = &grantIndex{}
 	}
-	index := o.grants
-	if !index.isBuilding && (index.lists == nil || len(index.recent) > o.getRecentGrantLimitLocked()) {
-		index.isBuilding = true
-		view, coveredCount := o.getViewLocked(), len(index.recent)
-		go func() {
-			grantBuildSlots <- struct{}{}
-			lists := view.buildGrantLists()
-			<-grantBuildSlots
-			o.mutex.Lock()
-			defer o.mutex.Unlock()
-			*index = grantIndex{lists: lists, recent: slices.Clone(index.recent[coveredCount:])}
-		}()
+	if !o.isBuildingGrants && (o.grants.lists == nil || len(o.grants.recent) > o.getRecentGrantLimitLocked()) {
+		o.isBuildingGrants = true
+		go o.buildGrants(o.grants)
 	}
-	return index.lists, index.recent
+	return o.grants.lists, o.grants.recent
+}
+
+// buildGrants takes its view only once it has a slot, and does nothing if index has been dropped by then.
+func (o *Org) buildGrants(index *grantIndex) {
+	grantBuildSlots <- struct{}{}
+	defer func() { <-grantBuildSlots }()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.grants == index {
+		view, coveredCount := o.getViewLocked(), len(index.recent)
+		o.mutex.Unlock()
+		lists := view.buildGrantLists()
+		o.mutex.Lock()
+		*index = grantIndex{lists, slices.Clone(index.recent[coveredCount:])}
+	}
+	o.isBuildingGrants = false
 }
 
 func (v *View) visitGrants(visit func(grant)) {
@@ -171,7 +188,7 @@ func (v *View) ListReadable(subject *Subject, maxCount int) (ordinals []Ordinal,
 		}
 	}
 	for _, next := range recent {
-		if subject.holdsID(next.principal) {
+		if next.appliesTo(subject) {
 			if ordinals = append(ordinals, next.ordinal); len(ordinals) > maxCount {
 				return nil, false
 			}
@@ -218,7 +235,7 @@ func (v *View) MaskReadable(subject *Subject, maxWriteCount int, buffer []uint64
 		}
 	}
 	for _, next := range recent {
-		if subject.holdsID(next.principal) && uint32(next.ordinal) < v.documents.length {
+		if next.appliesTo(subject) && uint32(next.ordinal) < v.documents.length {
 			setBit(mask, next.ordinal)
 		}
 	}

@@ -25,12 +25,20 @@ func newHashIndex(entryCount uint32) hashIndex {
 	return hashIndex{make([]link, (entryCount+entriesPerBucket-1)/entriesPerBucket), make([]link, entryCount)}
 }
 
-func (x *hashIndex) getBucket(hash uint64) *link {
-	mask := uint64(1)<<bits.Len(uint(len(x.buckets)-1)) - 1
-	if hash&mask >= uint64(len(x.buckets)) {
+// getBucketIndex is the address function of linear hashing. Without buckets, any index is past the end.
+func getBucketIndex(hash uint64, bucketCount uint32) uint32 {
+	mask := uint64(1)<<bits.Len32(bucketCount-1) - 1
+	if hash&mask >= uint64(bucketCount) {
 		mask >>= 1
 	}
-	return &x.buckets[hash&mask]
+	return uint32(hash & mask)
+}
+
+// getSourceBucket returns the bucket whose entries a new one shares: its index without the highest bit.
+func getSourceBucket(added uint32) uint32 { return added &^ (1 << bits.Len32(added) >> 1) }
+
+func (x *hashIndex) getBucket(hash uint64) *link {
+	return &x.buckets[getBucketIndex(hash, uint32(len(x.buckets)))]
 }
 
 // findEntry returns an entry that hasKey accepts, among those that were inserted with hash.
@@ -61,13 +69,12 @@ func (x *hashIndex) linkEntry(entry uint32, hash uint64) {
 	x.next[entry], *bucket = *bucket, link(entry+1)
 }
 
-// addBucket divides the entries of the bucket whose index lacks the new one's highest bit.
 func (x *hashIndex) addBucket(getHash func(entry uint32) uint64) {
-	index := uint(len(x.buckets))
+	index := uint32(len(x.buckets))
 	if x.buckets = append(x.buckets, 0); index == 0 {
 		return
 	}
-	source := &x.buckets[index&^(1<<(bits.Len(index)-1))]
+	source := &x.buckets[getSourceBucket(index)]
 	current := *source
 	for *source = 0; current != 0; {
 		entry := uint32(current - 1)

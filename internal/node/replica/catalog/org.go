@@ -3,6 +3,7 @@ package catalog
 import (
 	"hash/maphash"
 	"sync"
+	"sync/atomic"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/fault"
@@ -17,9 +18,9 @@ type Org struct {
 	// firstHash, if not 0, is the least document hash that the partition can hold.
 	firstHash uint64
 
-	principals principalNames
-	// dictionary is shared by the organizations of the catalog.
-	dictionary *attribute.Dictionary
+	// dictionary and totalPayloadBytes are shared by the organizations of the catalog.
+	dictionary        *attribute.Dictionary
+	totalPayloadBytes *atomic.Int64
 
 	// mutex guards the fields below. It is never held for longer than one update.
 	mutex     sync.Mutex
@@ -29,22 +30,23 @@ type Org struct {
 	freeOrdinals []Ordinal
 	// lastFoundOrdinal is the last result of FindDocument.
 	lastFoundOrdinal Ordinal
-	// memberships maps a principal ID to the timestamp of its last membership write, with the IDs
-	// of its groups as the payload.
-	memberships   table[halves]
-	size          Size
-	isErased      bool
-	revision      keyspace.Timestamp
-	textRevision  keyspace.Timestamp
-	aclRevision   keyspace.Timestamp
-	grants        *grantIndex // nil until it is needed
-	subscriptions []*Subscription
+	principals       principalNames
+	memberships      membershipTable
+	payloadBytes     int64
+	size             Size
+	isErased         bool
+	revision         keyspace.Timestamp
+	textRevision     keyspace.Timestamp
+	aclRevision      keyspace.Timestamp
+	grants           *grantIndex // nil until it is needed
+	isBuildingGrants bool
+	subscriptions    []*Subscription
 	// view is nil after a change, until it is next requested.
 	view *View
 }
 
-func newOrg(name string, dictionary *attribute.Dictionary) *Org {
-	return &Org{Name: name, Hash: keyspace.HashName(name), dictionary: dictionary}
+func newOrg(name string, owner *Catalog) *Org {
+	return &Org{Name: name, Hash: keyspace.HashName(name), dictionary: owner.dictionary, totalPayloadBytes: &owner.payloadBytes}
 }
 
 // IsErased reports whether the partition has erased the organization.
@@ -64,8 +66,8 @@ func (o *Org) GetView() *View {
 func (o *Org) getViewLocked() *View {
 	if o.view == nil {
 		o.view = &View{
-			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision, Size: o.size,
-			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(),
+			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision, Size: o.size, PayloadBytes: o.payloadBytes,
+			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(), principals: o.principals.takeSnapshot(),
 		}
 	}
 	return o.view
@@ -113,7 +115,7 @@ func (o *Org) replaceDocumentLocked(ordinal Ordinal, id identity, encoded payloa
 		o.ordinals.removeEntry(uint32(ordinal), o.hashDocumentLocked(uint32(ordinal)))
 		added.DocumentCount--
 	}
-	o.documents.setSlot(uint32(ordinal), id, encoded)
+	o.setSlotLocked(ordinal, id, encoded)
 	if hasNewText && next.TextTimestamp != 0 {
 		o.ordinals.insertEntry(uint32(ordinal), o.hashDocumentLocked)
 		added.DocumentCount++
@@ -137,12 +139,11 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 	var id identity
 	var buffer [256]byte
 	encoded := payload(buffer[:0])
-	if update.Document.IsLive() {
-		id, encoded = o.encodeDocument(encoded, update.Document)
-	}
-
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if update.Document.IsLive() {
+		id, encoded = o.encodeDocumentLocked(encoded, update.Document)
+	}
 	o.view, o.revision = nil, max(o.revision, update.Timestamp)
 	ordinal, wasLive := o.findOrdinalLocked(update.PreviousTextTimestamp)
 	switch {
@@ -167,42 +168,37 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 }
 
 func (o *Org) setMembership(membership store.Membership) {
-	member := o.principals.internName(membership.Principal)
-	group := o.principals.internName(groupPrefix + membership.Group)
-	timestamp := keyspace.Timestamp(membership.Timestamp)
-
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	member, group := o.principals.pinName(membership.Principal), o.principals.pinName(groupPrefix+membership.Group)
+	timestamp := keyspace.Timestamp(membership.Timestamp)
 	o.view, o.revision = nil, max(o.revision, timestamp)
-	o.extendMembershipsLocked(member)
-	lastWrite, previousGroups := o.memberships.getSlot(uint32(member))
-	var groups principalList
-	for id := range principalList(previousGroups).listIDs {
-		if id != group || fault.IsPlanted(fault.IgnoreMemberRemovals) && membership.Removed {
-			groups = groups.appendID(id)
-		}
+	o.memberships.recordWrite(member, timestamp)
+	if !membership.Removed || !fault.IsPlanted(fault.IgnoreMemberRemovals) {
+		o.memberships.setGroup(member, group, !membership.Removed)
 	}
-	if !membership.Removed {
-		groups = groups.appendID(group)
-	}
-	o.memberships.setSlot(uint32(member), newHalves(max(lastWrite.getValue(), membership.Timestamp)), groups)
 }
 
-func (o *Org) extendMembershipsLocked(member principalID) {
-	for o.memberships.length <= uint32(member) {
-		o.memberships.setSlot(o.memberships.length, halves{}, nil)
-	}
+func (o *Org) addPayloadBytesLocked(added int64) {
+	o.payloadBytes += added
+	o.totalPayloadBytes.Add(added)
+}
+
+// setSlotLocked replaces a document, whose principals it releases.
+func (o *Org) setSlotLocked(ordinal Ordinal, id identity, encoded payload) {
+	_, previous := o.documents.getSlot(uint32(ordinal))
+	o.principals.releaseACL(previous)
+	o.addPayloadBytesLocked(int64(len(encoded) - len(previous)))
+	o.documents.setSlot(uint32(ordinal), id, encoded)
 }
 
 // eraseRegisters returns the change in size. It counts as a membership write of the principal that
 // every user holds, so that no user's membership timestamp returns to an earlier value.
 func (o *Org) eraseRegisters(timestamp keyspace.Timestamp) Size {
-	everyone := o.principals.internName(everyonePrincipal)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	added := o.removeDocumentsLocked(0, timestamp)
 	o.isErased = true
-	o.extendMembershipsLocked(everyone)
-	o.memberships.setSlot(uint32(everyone), newHalves(uint64(timestamp)), nil)
+	o.memberships.recordWrite(o.principals.pinName(everyonePrincipal), timestamp)
 	return added
 }

@@ -3,7 +3,6 @@ package catalog
 import (
 	"slices"
 
-	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
@@ -13,7 +12,7 @@ func (c *Catalog) CopySuffix(first keyspace.Key) *Catalog {
 	copied.dictionary = c.dictionary.Clone()
 	for _, org := range c.GetOrgs() {
 		if org.Hash >= first.OrgHash {
-			copied.orgs[org.Name] = org.copyDocuments(org.getFirstHash(first), copied.dictionary)
+			copied.orgs[org.Name] = org.copyDocuments(org.getFirstHash(first), copied)
 			copied.size.Add(copied.orgs[org.Name].size)
 		}
 	}
@@ -48,28 +47,29 @@ func (o *Org) getFirstHash(first keyspace.Key) uint64 {
 	return 0
 }
 
-func (o *Org) copyDocuments(firstHash uint64, dictionary *attribute.Dictionary) *Org {
-	view, copied := o.GetView(), newOrg(o.Name, dictionary)
-	copied.firstHash = firstHash
+func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	view, copied := o.getViewLocked(), newOrg(o.Name, owner)
+	copied.firstHash, copied.isErased = firstHash, o.isErased
 	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
-	// With equal principal IDs and dictionary entries, payloads are copied as they are.
-	names := o.principals.getNames()
-	for id := range names.length {
-		copied.principals.names.setSlot(id, struct{}{}, names.getName(principalID(id)))
+	// With equal principal IDs and dictionary entries, payloads are shared or copied as they are.
+	copied.principals = o.principals.fork()
+	if firstHash == 0 {
+		copied.documents, copied.freeOrdinals, copied.size = o.documents.fork(), slices.Clone(o.freeOrdinals), o.size
+		copied.ordinals = hashIndex{slices.Clone(o.ordinals.buckets), slices.Clone(o.ordinals.next)}
+		copied.memberships = membershipTable{o.memberships.roots.fork(), o.memberships.descendants.fork()}
+		copied.addPayloadBytesLocked(o.payloadBytes)
+		return copied
 	}
-	copied.principals.index = hashIndex{slices.Clone(o.principals.index.buckets), slices.Clone(o.principals.index.next)}
-	for ordinal, entry := range view.GetEntries() {
-		if entry.DocumentHash >= firstHash {
-			id, encoded := view.documents.getSlot(uint32(ordinal))
-			copied.documents.setSlot(copied.documents.length, id, encoded)
-			copied.size.Add(Size{DocumentCount: 1, TextBytes: int64(entry.TextBytes)})
+	for ordinal := range o.documents.length {
+		if id, encoded := o.documents.getSlot(ordinal); id.documentHash.getValue() >= firstHash {
+			copied.setSlotLocked(Ordinal(copied.documents.length), id, encoded)
+			copied.size.Add(Size{DocumentCount: 1, TextBytes: int64(decodeEntry(id, encoded).TextBytes)})
 		}
 	}
+	copied.principals.countReferences(&copied.documents.tableView)
 	copied.rebuildOrdinalsLocked()
-	for member := uint32(0); firstHash == 0 && member < view.memberships.length; member++ {
-		lastWrite, groups := view.memberships.getSlot(member)
-		copied.memberships.setSlot(member, lastWrite, groups)
-	}
 	return copied
 }
 
@@ -86,7 +86,7 @@ func (o *Org) removeDocumentsLocked(firstHash uint64, timestamp keyspace.Timesta
 	}
 	for ordinal, entry := range o.getViewLocked().GetEntries() {
 		if entry.DocumentHash >= firstHash {
-			o.documents.setSlot(uint32(ordinal), identity{}, nil)
+			o.setSlotLocked(ordinal, identity{}, nil)
 			o.freeOrdinals = append(o.freeOrdinals, ordinal)
 			added.Add(Size{DocumentCount: -1, TextBytes: -int64(entry.TextBytes)})
 			o.recordTextChangeLocked(ordinal, timestamp)
@@ -108,7 +108,9 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 		}
 	}
 	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
-	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, table[halves]{}, nil, hashIndex{}
+	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
+	o.principals = principalNames{}
+	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp
 	return added
 }

@@ -19,6 +19,8 @@ type table[T any] struct {
 	// A node whose epoch differs from this one is shared with a snapshot.
 	epoch     uint64
 	rootEpoch uint64
+	// The table that this one was forked from may append to the payloads of a page whose epoch is below firstEpoch.
+	firstEpoch uint64
 }
 
 // tableView is an immutable snapshot of a table.
@@ -72,6 +74,12 @@ func (p *page[T]) getPayload(s *slot[T]) (payload []byte) {
 func (t *table[T]) takeSnapshot() tableView[T] {
 	t.epoch++
 	return t.tableView
+}
+
+// fork returns an independent copy, in constant time.
+func (t *table[T]) fork() table[T] {
+	view := t.takeSnapshot()
+	return table[T]{tableView: view, epoch: t.epoch, firstEpoch: t.epoch}
 }
 
 // setSlot overwrites a slot, or appends one if index is the length. It copies payload.
@@ -154,7 +162,11 @@ func (t *table[T]) getWritablePage(index uint32) *page[T] {
 	}
 	current := parent.pages[pageIndex]
 	if current.epoch != t.epoch {
-		current = &page[T]{t.epoch, slices.Clone(current.slots), current.payloads}
+		payloads := current.payloads
+		if current.epoch < t.firstEpoch {
+			payloads = slices.Clip(payloads)
+		}
+		current = &page[T]{t.epoch, slices.Clone(current.slots), payloads}
 		parent.pages[pageIndex] = current
 	}
 	return current

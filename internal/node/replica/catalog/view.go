@@ -16,13 +16,16 @@ type View struct {
 	// ACLRevision is at or after the last ACL write of every live document.
 	ACLRevision keyspace.Timestamp
 	Size        Size
+	// PayloadBytes is the memory of the documents' ACLs and attributes. It differs slightly between replicas.
+	PayloadBytes int64
 
 	org         *Org
 	documents   tableView[identity]
-	memberships tableView[halves]
+	memberships membershipView
+	principals  nameView
 }
 
-var emptyView = newOrg("", nil).GetView()
+var emptyView = newOrg("", New()).GetView()
 
 // GetDocument returns the zero Document if ordinal is unused.
 func (v *View) GetDocument(ordinal Ordinal) Document {

@@ -1,0 +1,85 @@
+package catalog
+
+import (
+	"iter"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+)
+
+// maxGroupListBytes bounds what one membership write copies.
+const maxGroupListBytes = 128
+
+// groupNode is a node of a binary trie over the bits of group IDs, from the lowest. A leaf's payload is a principalList.
+type groupNode struct {
+	// lastWrite, in a root, is the timestamp of the member's last membership write.
+	lastWrite halves
+	// childEnd is 0 for a leaf. Otherwise the children are the two nodes before this index of the descendants.
+	childEnd uint32
+}
+
+// membershipTable has the groups of each member. Most members have few, and so only a root.
+type membershipTable struct {
+	// roots is indexed by the member's ID.
+	roots, descendants table[groupNode]
+}
+
+// membershipView is a snapshot of a membershipTable.
+type membershipView struct{ roots, descendants tableView[groupNode] }
+
+func (m *membershipTable) takeSnapshot() membershipView {
+	return membershipView{m.roots.takeSnapshot(), m.descendants.takeSnapshot()}
+}
+
+func (m *membershipTable) recordWrite(member principalID, timestamp keyspace.Timestamp) {
+	for m.roots.length <= uint32(member) {
+		m.roots.setSlot(m.roots.length, groupNode{}, nil)
+	}
+	root, groups := m.roots.getSlot(uint32(member))
+	root.lastWrite = newHalves(max(root.lastWrite.getValue(), uint64(timestamp)))
+	m.roots.setSlot(uint32(member), root, groups)
+}
+
+// setGroup must follow recordWrite.
+func (m *membershipTable) setGroup(member, group principalID, isMember bool) {
+	nodes, index, depth := &m.roots, uint32(member), 0
+	node, previous := nodes.getSlot(index)
+	for ; node.childEnd != 0; depth++ {
+		nodes, index = &m.descendants, node.childEnd-2+uint32(group>>depth&1)
+		node, previous = nodes.getSlot(index)
+	}
+	groups := make(principalList, 0, 2*maxGroupListBytes).appendIf(previous, func(id principalID) bool { return id != group })
+	if isMember {
+		groups = groups.appendID(group)
+	}
+	if len(groups) > maxGroupListBytes {
+		for bit := range principalID(2) {
+			child := principalList(nil).appendIf(groups, func(id principalID) bool { return id>>depth&1 == bit })
+			m.descendants.setSlot(m.descendants.length, groupNode{}, child)
+		}
+		node.childEnd, groups = m.descendants.length, nil
+	}
+	nodes.setSlot(index, node, groups)
+}
+
+func (v *membershipView) getLastWrite(member principalID) keyspace.Timestamp {
+	root, _ := v.roots.getSlot(uint32(member))
+	return keyspace.Timestamp(root.lastWrite.getValue())
+}
+
+// listGroups yields the groups that member is directly in.
+func (v *membershipView) listGroups(member principalID) iter.Seq[principalID] {
+	return func(yield func(principalID) bool) { v.visitNode(&v.roots, uint32(member), yield) }
+}
+
+func (v *membershipView) visitNode(nodes *tableView[groupNode], index uint32, yield func(principalID) bool) bool {
+	node, groups := nodes.getSlot(index)
+	if node.childEnd != 0 {
+		return v.visitNode(&v.descendants, node.childEnd-2, yield) && v.visitNode(&v.descendants, node.childEnd-1, yield)
+	}
+	for id := range principalList(groups).listIDs {
+		if !yield(id) {
+			return false
+		}
+	}
+	return true
+}
