@@ -147,6 +147,8 @@ func (b *Batch) applyReset(operation *pb.Operation, timestamp keyspace.Timestamp
 	history := newLegacyHistory(operation.Version, operation.FeedTimestamp)
 	if operation.Repair != nil {
 		history = newRepairedHistory(operation.Repair)
+	} else if operation.FeedTimestamp == 0 && !b.IsLegacyRecord {
+		history = newRepairedHistory(history.Repair)
 	}
 	return b.raiseRepairCount(getRegisterID(operation), history, timestamp)
 }
@@ -244,7 +246,7 @@ func (r Reader) buildPutChange(document Document) (*pb.Operation, error) {
 		return put, err
 	}
 	_, reset, err := r.readReset(registerID{resetACL, document.Org, document.ID, ""})
-	if reset.Timestamp > document.ContentTimestamp || put.Acl == nil {
+	if reset.Timestamp > document.ContentTimestamp || put.Acl.GetVersion() == 0 {
 		put.Acl, put.AclRepair = nil, nil
 	}
 	return put, err

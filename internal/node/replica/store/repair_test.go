@@ -178,3 +178,14 @@ func TestRepeatedReplayWithoutRepairCountsKeepsRepair(t *testing.T) {
 		t.Fatalf("the copy has version %d, expected 3", document.Version)
 	}
 }
+
+func TestReplayDoesNotUndoResetWithoutPosition(t *testing.T) {
+	writer := storetest.OpenWriter(t, vfs.NewMem())
+	writer.ApplyOperation(storetest.NewPut("org", "d", 1, "text", &pb.ACL{Version: 5, Allow: []string{"everyone"}}))
+	put := exportChanges(t, writer)[0]
+	writer.ApplyOperation(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_RESET_ACL, Org: "org", Id: "d", Version: 1})
+	writer.ApplyOperation(put)
+	if put = exportChanges(t, writer)[0]; put.Acl != nil || put.AclRepair != nil {
+		t.Fatalf("the feed has %v, expected a put without acl and acl_repair", put)
+	}
+}
