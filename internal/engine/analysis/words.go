@@ -41,6 +41,10 @@ func tokenizeWords(p *pipeline, start, end int) {
 			}
 		}
 		offset = wordEnd
+		if r, _ := utf8.DecodeRune(text[offset:]); isLetterApostrophe(r) {
+			size, _ = measureCharacter(text[offset:])
+			offset += size
+		}
 	}
 }
 
@@ -107,6 +111,8 @@ func measureNameSymbols(word, rest []byte) int {
 		return 0
 	case isPlus(first) && isPlus(second):
 		return firstSize + secondSize
+	case isPlus(first) && class&classDigit != 0:
+		return 0
 	case lastSize == len(word) && (class&classLetter == 0 || class&classUnspaced != 0):
 		return firstSize
 	default:
