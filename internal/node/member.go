@@ -95,6 +95,9 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	var requests requestTracker
 	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)
+	server.EnableForwarding(func(id uint64, traffic transport.Traffic) (grpc.ClientConnInterface, error) {
+		return p.dialNode(changelog.NodeID(id), traffic)
+	})
 	host.RegisterService(server)
 	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler()) })
 	pb.RegisterDataServer(server, replicas)

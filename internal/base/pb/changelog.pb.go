@@ -499,12 +499,15 @@ type RaftProtocolMessage struct {
 	Context    []byte                 `protobuf:"bytes,9,opt,name=context,proto3" json:"context,omitempty"`
 	// The sender is not yet fit to become a voter or the leader.
 	IsCatchingUp bool `protobuf:"varint,10,opt,name=is_catching_up,json=isCatchingUp,proto3" json:"is_catching_up,omitempty"`
-	// The lowest admission class for which the sender's disk has space.
-	LowestClass int32 `protobuf:"varint,11,opt,name=lowest_class,json=lowestClass,proto3" json:"lowest_class,omitempty"`
+	// This and the fields from 21 on say how well the sender could lead; see changelog.fitness.
+	SpaceLevel int32 `protobuf:"varint,11,opt,name=space_level,json=spaceLevel,proto3" json:"space_level,omitempty"`
+	// The leader sends no entries to the recipient, whose disk is full.
+	IsReplicationSuspended bool `protobuf:"varint,12,opt,name=is_replication_suspended,json=isReplicationSuspended,proto3" json:"is_replication_suspended,omitempty"`
 	// In a heartbeat, asks the follower to stop its timeouts. In the response, confirms that.
-	IsQuiescent bool `protobuf:"varint,20,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
-	// How late the ticks of the sender's node have recently been, on average.
-	TickDelayMilliseconds uint32 `protobuf:"varint,21,opt,name=tick_delay_milliseconds,json=tickDelayMilliseconds,proto3" json:"tick_delay_milliseconds,omitempty"`
+	IsQuiescent           bool   `protobuf:"varint,20,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
+	DelayMilliseconds     uint32 `protobuf:"varint,21,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
+	UnreachableVoterCount uint32 `protobuf:"varint,22,opt,name=unreachable_voter_count,json=unreachableVoterCount,proto3" json:"unreachable_voter_count,omitempty"`
+	HearsCandidate        bool   `protobuf:"varint,23,opt,name=hears_candidate,json=hearsCandidate,proto3" json:"hears_candidate,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -609,11 +612,18 @@ func (x *RaftProtocolMessage) GetIsCatchingUp() bool {
 	return false
 }
 
-func (x *RaftProtocolMessage) GetLowestClass() int32 {
+func (x *RaftProtocolMessage) GetSpaceLevel() int32 {
 	if x != nil {
-		return x.LowestClass
+		return x.SpaceLevel
 	}
 	return 0
+}
+
+func (x *RaftProtocolMessage) GetIsReplicationSuspended() bool {
+	if x != nil {
+		return x.IsReplicationSuspended
+	}
+	return false
 }
 
 func (x *RaftProtocolMessage) GetIsQuiescent() bool {
@@ -623,11 +633,25 @@ func (x *RaftProtocolMessage) GetIsQuiescent() bool {
 	return false
 }
 
-func (x *RaftProtocolMessage) GetTickDelayMilliseconds() uint32 {
+func (x *RaftProtocolMessage) GetDelayMilliseconds() uint32 {
 	if x != nil {
-		return x.TickDelayMilliseconds
+		return x.DelayMilliseconds
 	}
 	return 0
+}
+
+func (x *RaftProtocolMessage) GetUnreachableVoterCount() uint32 {
+	if x != nil {
+		return x.UnreachableVoterCount
+	}
+	return 0
+}
+
+func (x *RaftProtocolMessage) GetHearsCandidate() bool {
+	if x != nil {
+		return x.HearsCandidate
+	}
+	return false
 }
 
 type RaftEntry struct {
@@ -1385,7 +1409,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
 	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
 	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wakeB\x06\n" +
-	"\x04body\"\xb0\x03\n" +
+	"\x04body\"\xc0\x04\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1398,10 +1422,14 @@ const file_changelog_proto_rawDesc = "" +
 	"rejectHint\x12\x18\n" +
 	"\acontext\x18\t \x01(\fR\acontext\x12$\n" +
 	"\x0eis_catching_up\x18\n" +
-	" \x01(\bR\fisCatchingUp\x12!\n" +
-	"\flowest_class\x18\v \x01(\x05R\vlowestClass\x12!\n" +
-	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\x126\n" +
-	"\x17tick_delay_milliseconds\x18\x15 \x01(\rR\x15tickDelayMilliseconds\"]\n" +
+	" \x01(\bR\fisCatchingUp\x12\x1f\n" +
+	"\vspace_level\x18\v \x01(\x05R\n" +
+	"spaceLevel\x128\n" +
+	"\x18is_replication_suspended\x18\f \x01(\bR\x16isReplicationSuspended\x12!\n" +
+	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\x12-\n" +
+	"\x12delay_milliseconds\x18\x15 \x01(\rR\x11delayMilliseconds\x126\n" +
+	"\x17unreachable_voter_count\x18\x16 \x01(\rR\x15unreachableVoterCount\x12'\n" +
+	"\x0fhears_candidate\x18\x17 \x01(\bR\x0ehearsCandidate\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -195,9 +195,12 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.Reject = m.Reject
 	r.RejectHint = m.RejectHint
 	r.IsCatchingUp = m.IsCatchingUp
-	r.LowestClass = m.LowestClass
+	r.SpaceLevel = m.SpaceLevel
+	r.IsReplicationSuspended = m.IsReplicationSuspended
 	r.IsQuiescent = m.IsQuiescent
-	r.TickDelayMilliseconds = m.TickDelayMilliseconds
+	r.DelayMilliseconds = m.DelayMilliseconds
+	r.UnreachableVoterCount = m.UnreachableVoterCount
+	r.HearsCandidate = m.HearsCandidate
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -778,13 +781,22 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 	if this.IsCatchingUp != that.IsCatchingUp {
 		return false
 	}
-	if this.LowestClass != that.LowestClass {
+	if this.SpaceLevel != that.SpaceLevel {
+		return false
+	}
+	if this.IsReplicationSuspended != that.IsReplicationSuspended {
 		return false
 	}
 	if this.IsQuiescent != that.IsQuiescent {
 		return false
 	}
-	if this.TickDelayMilliseconds != that.TickDelayMilliseconds {
+	if this.DelayMilliseconds != that.DelayMilliseconds {
+		return false
+	}
+	if this.UnreachableVoterCount != that.UnreachableVoterCount {
+		return false
+	}
+	if this.HearsCandidate != that.HearsCandidate {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1571,8 +1583,27 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.TickDelayMilliseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TickDelayMilliseconds))
+	if m.HearsCandidate {
+		i--
+		if m.HearsCandidate {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.UnreachableVoterCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreachableVoterCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.DelayMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DelayMilliseconds))
 		i--
 		dAtA[i] = 0x1
 		i--
@@ -1590,8 +1621,18 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
-	if m.LowestClass != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LowestClass))
+	if m.IsReplicationSuspended {
+		i--
+		if m.IsReplicationSuspended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.SpaceLevel != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpaceLevel))
 		i--
 		dAtA[i] = 0x58
 	}
@@ -2536,14 +2577,23 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 	if m.IsCatchingUp {
 		n += 2
 	}
-	if m.LowestClass != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LowestClass))
+	if m.SpaceLevel != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpaceLevel))
+	}
+	if m.IsReplicationSuspended {
+		n += 2
 	}
 	if m.IsQuiescent {
 		n += 3
 	}
-	if m.TickDelayMilliseconds != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.TickDelayMilliseconds))
+	if m.DelayMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DelayMilliseconds))
+	}
+	if m.UnreachableVoterCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableVoterCount))
+	}
+	if m.HearsCandidate {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3791,9 +3841,9 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 			m.IsCatchingUp = bool(v != 0)
 		case 11:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LowestClass", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SpaceLevel", wireType)
 			}
-			m.LowestClass = 0
+			m.SpaceLevel = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3803,11 +3853,31 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LowestClass |= int32(b&0x7F) << shift
+				m.SpaceLevel |= int32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplicationSuspended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplicationSuspended = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsQuiescent", wireType)
@@ -3830,9 +3900,9 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 			m.IsQuiescent = bool(v != 0)
 		case 21:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field TickDelayMilliseconds", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field DelayMilliseconds", wireType)
 			}
-			m.TickDelayMilliseconds = 0
+			m.DelayMilliseconds = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3842,11 +3912,50 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.TickDelayMilliseconds |= uint32(b&0x7F) << shift
+				m.DelayMilliseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableVoterCount", wireType)
+			}
+			m.UnreachableVoterCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnreachableVoterCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HearsCandidate", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HearsCandidate = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

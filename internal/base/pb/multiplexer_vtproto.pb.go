@@ -5,6 +5,7 @@
 package pb
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -27,6 +28,8 @@ func (m *MultiplexedCall) CloneVT() *MultiplexedCall {
 	r.Id = m.Id
 	r.Method = m.Method
 	r.TimeoutNanoseconds = m.TimeoutNanoseconds
+	r.ForwardNodeId = m.ForwardNodeId
+	r.ForwardTraffic = m.ForwardTraffic
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -83,6 +86,12 @@ func (this *MultiplexedCall) EqualVT(that *MultiplexedCall) bool {
 		return false
 	}
 	if string(this.Request) != string(that.Request) {
+		return false
+	}
+	if this.ForwardNodeId != that.ForwardNodeId {
+		return false
+	}
+	if this.ForwardTraffic != that.ForwardTraffic {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -152,6 +161,17 @@ func (m *MultiplexedCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ForwardTraffic != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardTraffic))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.ForwardNodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ForwardNodeId))
+		i--
+		dAtA[i] = 0x29
 	}
 	if len(m.Request) > 0 {
 		i -= len(m.Request)
@@ -261,6 +281,12 @@ func (m *MultiplexedCall) SizeVT() (n int) {
 	l = len(m.Request)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ForwardNodeId != 0 {
+		n += 9
+	}
+	if m.ForwardTraffic != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardTraffic))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -424,6 +450,35 @@ func (m *MultiplexedCall) UnmarshalVT(dAtA []byte) error {
 				m.Request = []byte{}
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardNodeId", wireType)
+			}
+			m.ForwardNodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ForwardNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ForwardTraffic", wireType)
+			}
+			m.ForwardTraffic = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ForwardTraffic |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -51,17 +51,25 @@ type leaderCall[Reply any] struct {
 	id         keyspace.PartitionID
 	traffic    transport.Traffic
 	call       func(context.Context, grpc.ClientConnInterface) (Reply, error)
-	results    chan attemptResult[Reply]
-	// running holds the nodes that have an attempt, at most one each.
-	running []clustermap.Node
-	// failed holds the nodes that refused since the last retry delay.
-	failed []clustermap.Node
+	results    chan pathResult[Reply]
+	// running holds the paths that have an attempt, at most one each.
+	running []callPath
+	// failed holds the paths that failed since the last retry delay.
+	failed []callPath
+}
+
+// callPath leads to node, through proxy unless that is zero.
+type callPath struct{ node, proxy clustermap.Node }
+
+type pathResult[Reply any] struct {
+	attemptResult[Reply]
+	path callPath
 }
 
 func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID, traffic transport.Traffic,
 	call func(context.Context, grpc.ClientConnInterface) (Reply, error),
 ) (Reply, error) {
-	c := leaderCall[Reply]{dispatcher: d, id: id, traffic: traffic, call: call, results: make(chan attemptResult[Reply], 1)}
+	c := leaderCall[Reply]{dispatcher: d, id: id, traffic: traffic, call: call, results: make(chan pathResult[Reply], 1)}
 	var (
 		none           Reply
 		lastErr        *apierror.Error
@@ -89,7 +97,7 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 		}
 		select {
 		case result := <-c.results:
-			c.running = removeNode(c.running, result.node)
+			c.running = slices.DeleteFunc(c.running, func(path callPath) bool { return path == result.path })
 			if result.err == nil {
 				d.recordLeader(id, result.node.ID)
 				return result.reply, nil
@@ -107,8 +115,8 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 				return none, result.err
 			}
 			d.leaders.CompareAndDelete(id, result.node.ID)
-			d.recordLeader(id, clustermap.NodeID(result.err.LeaderNodeID))
-			lastErr, c.failed = result.err, append(c.failed, result.node)
+			d.recordReport(id, result.node, clustermap.NodeID(result.err.LeaderNodeID))
+			lastErr, c.failed = result.err, append(c.failed, result.path)
 		case <-lookupDone:
 			lookupDone = nil
 		case <-timer.C:
@@ -124,43 +132,83 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 }
 
 func (c *leaderCall[Reply]) isRunning(id clustermap.NodeID) bool {
-	return slices.ContainsFunc(c.running, func(node clustermap.Node) bool { return node.ID == id })
+	return slices.ContainsFunc(c.running, func(path callPath) bool { return path.node.ID == id })
 }
 
 // startNextAttempt tries the probable leader, or any replica if no attempt is running.
 func (c *leaderCall[Reply]) startNextAttempt(ctx context.Context, replicas []clustermap.Node) bool {
-	var node clustermap.Node
-	var found bool
-	if leader, known := c.dispatcher.leaders.Load(c.id); known {
-		node, found = c.dispatcher.getMap().FindNode(leader.(clustermap.NodeID))
-		found = found && !c.isRunning(node.ID) && !slices.Contains(c.failed, node)
-	}
+	path, found := c.findPathToLeader()
 	if !found && len(c.running) == 0 && len(c.failed) == 0 {
-		node = replicas[0] // The preferred leader.
-		found = !c.dispatcher.getPeer(node.ID).suspected.Load()
+		path = callPath{node: replicas[0]} // The preferred leader.
+		found = !c.dispatcher.getPeer(path.node.ID).suspected.Load()
 	}
 	if !found && len(c.running) == 0 {
-		node, found = c.dispatcher.chooseNode(replicas, nil, c.failed)
+		untried := slices.DeleteFunc(slices.Clone(replicas), func(node clustermap.Node) bool { return !c.isUntried(callPath{node: node}) })
+		path = callPath{}
+		path.node, found = c.dispatcher.chooseNode(untried, nil, nil)
 	}
 	if found {
-		c.startAttempt(ctx, node)
+		c.startAttempt(ctx, path)
 	}
 	return found
 }
 
+func (c *leaderCall[Reply]) isUntried(path callPath) bool {
+	return !slices.Contains(c.running, path) && !slices.Contains(c.failed, path)
+}
+
+// findPathToLeader goes through a follower if the leader fails this process's probes. A leader that is
+// only slow answers them, so an overload causes no repeated writes.
+func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
+	d := c.dispatcher
+	id, isKnown := d.leaders.Load(c.id)
+	if !isKnown {
+		return callPath{}, false
+	}
+	leader, found := d.getMap().FindNode(id.(clustermap.NodeID))
+	path := callPath{node: leader}
+	if peer := d.getPeer(leader.ID); found && peer.suspected.Load() {
+		if follower, silentNode := d.getLookup(c.id).getSources(); follower.ID != leader.ID && (silentNode == leader.ID || peer.isUnready.Load()) {
+			path.proxy = follower
+		}
+	}
+	if slices.Contains(c.failed, path) {
+		path.proxy = clustermap.Node{}
+	}
+	return path, found && c.isUntried(path)
+}
+
 // startAttempt starts an attempt, whose result is dropped once ctx ends.
-func (c *leaderCall[Reply]) startAttempt(ctx context.Context, node clustermap.Node) {
-	c.running = append(c.running, node)
-	peer := c.dispatcher.getPeer(node.ID)
+func (c *leaderCall[Reply]) startAttempt(ctx context.Context, path callPath) {
+	c.running = append(c.running, path)
+	peer := c.dispatcher.getPeer(path.node.ID)
 	peer.runningCount.Add(1)
 	go func() {
-		result := runAttempt(ctx, c.dispatcher, node, c.traffic, c.call)
+		result := pathResult[Reply]{path: path}
+		if path.proxy.ID == 0 {
+			result.attemptResult = runAttempt(ctx, c.dispatcher, path.node, c.traffic, c.call)
+		} else {
+			result.attemptResult = c.runForwardedAttempt(ctx, path)
+		}
 		peer.runningCount.Add(-1)
 		select {
 		case c.results <- result:
 		case <-ctx.Done():
 		}
 	}()
+}
+
+// runForwardedAttempt reads only immutable fields. It suspects no node, since either hop may have failed.
+func (c *leaderCall[Reply]) runForwardedAttempt(ctx context.Context, path callPath) attemptResult[Reply] {
+	result := attemptResult[Reply]{node: path.node}
+	connection, err := c.dispatcher.pool.DialForwarded(path.proxy.Address, uint64(path.node.ID), c.traffic)
+	if err == nil {
+		result.reply, err = c.call(ctx, connection)
+	}
+	if err != nil {
+		result.err = apierror.Convert(err)
+	}
+	return result
 }
 
 func (d *Dispatcher) recordLeader(id keyspace.PartitionID, leader clustermap.NodeID) {

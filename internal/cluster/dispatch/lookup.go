@@ -23,6 +23,9 @@ type leaderLookup struct {
 	// confirmedLeader said at confirmedTime that it leads.
 	confirmedLeader clustermap.NodeID
 	confirmedTime   time.Time
+	// follower last named another node as the leader, and silentNode last failed a lookup.
+	follower   clustermap.Node
+	silentNode clustermap.NodeID
 }
 
 func (d *Dispatcher) getLookup(id keyspace.PartitionID) *leaderLookup {
@@ -49,12 +52,19 @@ func (d *Dispatcher) startLookup(id keyspace.PartitionID, replicas []clustermap.
 func (d *Dispatcher) runLookup(id keyspace.PartitionID, l *leaderLookup, source clustermap.Node, done chan<- struct{}) {
 	defer close(done)
 	response, err := clustermap.DescribeNode(d.ctx, d.pool, source.Address, &pb.DescribeNodeRequest{GroupIds: []uint32{uint32(id)}})
+	l.mutex.Lock()
+	if err != nil {
+		l.silentNode = source.ID
+	} else if l.silentNode == source.ID {
+		l.silentNode = 0
+	}
+	l.mutex.Unlock()
 	if err != nil && d.ctx.Err() == nil {
 		d.suspectNode(source)
 	}
 	for _, group := range response.GetGroups() {
 		leader := clustermap.NodeID(group.LeaderNodeId)
-		d.recordLeader(id, leader)
+		d.recordReport(id, source, leader)
 		if leader == source.ID {
 			l.mutex.Lock()
 			l.confirmedLeader, l.confirmedTime = leader, time.Now()
@@ -71,4 +81,20 @@ func (l *leaderLookup) getConfirmedLeader() clustermap.NodeID {
 		return 0
 	}
 	return l.confirmedLeader
+}
+
+// recordReport records that source named leader, which may be 0.
+func (d *Dispatcher) recordReport(id keyspace.PartitionID, source clustermap.Node, leader clustermap.NodeID) {
+	if d.recordLeader(id, leader); leader != 0 && leader != source.ID {
+		l := d.getLookup(id)
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		l.follower = source
+	}
+}
+
+func (l *leaderLookup) getSources() (follower clustermap.Node, silentNode clustermap.NodeID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.follower, l.silentNode
 }

@@ -44,12 +44,16 @@ func (c *multiplexedConnection) Invoke(ctx context.Context, method string, reque
 	if !isTyped || typedRequest.SizeVT() > maxMultiplexedRequestBytes {
 		return c.ClientConn.Invoke(ctx, method, request, response, options...)
 	}
+	return c.sendCall(ctx, &pb.MultiplexedCall{Method: method}, typedRequest, response.(Message))
+}
+
+// sendCall completes call with request and the deadline of ctx.
+func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.MultiplexedCall, request, response Message) error {
 	err := ctx.Err()
 	if err != nil {
 		return err
 	}
-	call := &pb.MultiplexedCall{Method: method}
-	if call.Request, err = typedRequest.MarshalVT(); err != nil {
+	if call.Request, err = request.MarshalVT(); err != nil {
 		return err
 	}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -70,7 +74,7 @@ func (c *multiplexedConnection) Invoke(ctx context.Context, method string, reque
 		case reply.Error != nil:
 			return &apierror.Error{Code: apierror.Code(reply.Error.Code), Detail: reply.ErrorMessage, LeaderNodeID: reply.Error.LeaderNodeId}
 		}
-		return response.(Message).UnmarshalVT(reply.Response)
+		return response.UnmarshalVT(reply.Response)
 	case <-ctx.Done():
 		if link.takeWaiter(call.Id) != nil && link.QueueMessage(&pb.MultiplexedCall{Id: call.Id}) {
 			link.Flush()

@@ -29,6 +29,7 @@ type unaryMethod struct {
 type multiplexer struct {
 	methods     map[string]unaryMethod
 	interceptor grpc.UnaryServerInterceptor
+	dialNode    NodeDialer
 }
 
 // runningCall is a call that has been received and not answered.
@@ -127,6 +128,9 @@ func (e *exchange) answerCall(call runningCall) {
 }
 
 func (m *multiplexer) runHandler(call runningCall) ([]byte, error) {
+	if call.ForwardNodeId != 0 {
+		return m.forwardCall(call)
+	}
 	method, found := m.methods[call.Method]
 	if !found {
 		return nil, apierror.New(apierror.Unavailable, "the server has no unary method %q", call.Method)

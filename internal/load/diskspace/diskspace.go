@@ -40,6 +40,9 @@ func (u Usage) getReserveBytes() uint64 {
 // AllowsEdits reports whether writes with text may be accepted.
 func (u Usage) AllowsEdits() bool { return u.AvailableBytes > u.getReserveBytes() }
 
+// AllowsReplication reports whether a replica may store edits that the other replicas have accepted.
+func (u Usage) AllowsReplication() bool { return u.AvailableBytes > u.getReserveBytes()/2 }
+
 // GetBuildBytes returns the space left for builds and bulk writes, which stop at 0.
 func (u Usage) GetBuildBytes() uint64 {
 	return u.AvailableBytes - min(u.AvailableBytes, 2*u.getReserveBytes())

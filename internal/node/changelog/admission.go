@@ -2,9 +2,6 @@ package changelog
 
 import (
 	"sync/atomic"
-
-	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/load/diskspace"
 )
 
 const (
@@ -122,35 +119,4 @@ func (g *Group) isCatchingUp() bool {
 // isDiskStalled means that a write has been waiting for a slow or full disk for several seconds.
 func (g *Group) isDiskStalled() bool {
 	return len(g.pendingWrites) > 0 && g.tick-g.pendingWrites[0].startTick > leaderlessTicks
-}
-
-// measureDiskSpace admits all classes on a filesystem that does not report its usage.
-func (h *Host) measureDiskSpace() {
-	lowestClass := ClassBulk
-	if usage, err := diskspace.Measure(h.config.FS, h.config.Directory); err == nil && !usage.AllowsEdits() {
-		lowestClass = ClassUrgent
-	} else if err == nil && usage.GetBuildBytes() == 0 {
-		lowestClass = ClassEdit
-	}
-	if Class(h.lowestClass.Swap(int32(lowestClass))) != lowestClass {
-		h.wakeGroups(func(*Group) bool { return true }) // Leaders learn the class from heartbeat responses.
-	}
-}
-
-// checkDiskSpace refuses class if the disk of this node or of a reachable member is too full for it.
-// The control group is exempt: its entries are small, and dropping a generation frees space.
-func (g *Group) checkDiskSpace(class Class) error {
-	var fullNode NodeID
-	if class < Class(g.host.lowestClass.Load()) {
-		fullNode = g.host.config.NodeID
-	}
-	for member, peer := range g.peers {
-		if class < peer.lowestClass && g.tick-peer.contactTick < electionTicks {
-			fullNode = member.getNodeID()
-		}
-	}
-	if fullNode == 0 || g.id == ControlGroupID {
-		return nil
-	}
-	return apierror.New(apierror.Overloaded, "the disk of node %d, which holds group %d, is full", fullNode, g.id)
 }

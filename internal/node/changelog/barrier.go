@@ -85,6 +85,8 @@ func (g *Group) findUnreadableReason() string {
 		return "has not proven that its disk is current"
 	case g.isEmpty() || g.isRestoring():
 		return "is loading a snapshot"
+	case !g.isLeader() && g.isSuspended:
+		return "has a full disk"
 	case !g.isLeader() && g.tick-g.leaderContactTick > leaderlessTicks:
 		return "has no leader"
 	}

@@ -41,7 +41,7 @@ func (h *Host) compactLog() {
 	defer h.compactionMutex.Unlock()
 	first, last := h.wal.GetSegmentRange()
 	segmentCount, limit, cutoff := int(last-first)+1, h.config.SegmentCount, last-wal.Sequence(h.config.SegmentCount/2)
-	isSpaceLow := Class(h.lowestClass.Load()) > ClassBulk
+	isSpaceLow := h.getSpaceLevel() != spaceForAll
 	if isSpaceLow {
 		limit, cutoff = lowSpaceSegmentCount, last
 	}

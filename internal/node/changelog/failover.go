@@ -34,6 +34,7 @@ func (g *Group) forgetLeader() {
 	if rank := slices.Index(successors, uint64(g.memberID)); rank >= 0 {
 		g.failoverTick = g.tick + 1 + int64(rank)*retryTicks
 	}
+	g.host.startProbing(g.leader.getNodeID())
 	_ = g.node.ForgetLeader() // A follower accepts it.
 }
 

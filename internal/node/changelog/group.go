@@ -58,6 +58,10 @@ type Group struct {
 	earlyCampaignEndTick int64
 	// failoverTick, if not 0, is when this replica campaigns to succeed a stopped leader.
 	failoverTick int64
+	// candidateExpiryTick is when the last request for a pre-vote stops counting as recent.
+	candidateExpiryTick int64
+	// isSuspended means that the leader sends this replica no entries.
+	isSuspended bool
 
 	appliedIndex uint64
 	applyQueue   []applyTask
@@ -72,6 +76,7 @@ type Group struct {
 	backlog   backlogSizes
 	barrier   readBarrier
 	placement placement
+	transfers transferPacer
 	// proof is set while state.Unproven is.
 	proof *diskProof
 }

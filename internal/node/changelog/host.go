@@ -39,10 +39,9 @@ type Host struct {
 	// isStopping is set by HandOverLeadership.
 	isStopping   atomic.Bool
 	isRecovering atomic.Bool
-	// tickDelay and totalDelay are of type time.Duration; see recordTickDelay.
-	tickDelay, totalDelay atomic.Int64
-	// lowestClass is the lowest Class for which the disk has space.
-	lowestClass atomic.Int32
+	delay        delayMeter
+	spaceLevel   atomic.Int32
+	reachability reachability
 	// isDiskStale means that Open found evidence that the disk is old.
 	isDiskStale  bool
 	incarnations incarnationTable

@@ -251,11 +251,11 @@ func (f sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: 10 << 30}, nil
 }
 
-func TestFullFollowerDiskRefusesClassesInOrder(t *testing.T) {
+func TestFullFollowerDisksRefuseClassesInOrder(t *testing.T) {
 	t.Parallel()
 	var availableBytes atomic.Uint64
 	c := startCluster(t, 1, 3, 3, 1, func(config *Config) {
-		if config.Address == "node-2" {
+		if config.Address != "node-0" {
 			config.FS = sizedFS{config.FS, &availableBytes}
 		}
 	})

@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -14,15 +13,13 @@ const largeAppendBytes = 64 << 10
 
 // peerState is what a replica knows about another member, beyond Raft's own progress tracking.
 type peerState struct {
+	fitness
 	contactTick int64
 	// healthySinceTick starts the period in which the peer has been responsive and caught up.
 	healthySinceTick int64
 	isCatchingUp     bool
 	isQuiescent      bool
-	tickDelay        time.Duration
 	lastHeartbeat    sentHeartbeat
-	// lowestClass is the lowest class for which the peer's disk has space.
-	lowestClass Class
 	// absentCount is the number of consecutive reports that the peer's node does not have it.
 	absentCount       int
 	isSendingSnapshot bool
@@ -72,8 +69,9 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		peer.acknowledged, peer.acknowledgementTick = acknowledged, g.tick
 	}
 	body := convertFromRaftMessage(message)
-	body.IsCatchingUp, body.IsQuiescent, body.LowestClass = g.isCatchingUp(), g.isQuiescent, g.host.lowestClass.Load()
-	body.TickDelayMilliseconds = uint32(g.host.getTickDelay().Milliseconds())
+	body.IsCatchingUp, body.IsQuiescent = g.isCatchingUp(), g.isQuiescent
+	body.IsReplicationSuspended = g.isReplicationSuspended(g.getPeer(recipient))
+	g.measureFitness().encodeInto(body)
 	if messageType == raftpb.MsgReadIndex && memberID(message.GetFrom()) == g.memberID && g.proof == nil && !g.needsHeartbeat() {
 		// See answerReadIndex. Raft does not use this field of the request.
 		body.LogTerm = g.node.BasicStatus().GetTerm()
@@ -91,7 +89,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		}
 		peer.largeAppendIndex = body.Index
 	}
-	if !g.host.messenger.queueMessage(recipient.getNodeID(), appendLane, outgoing) {
+	if body.IsReplicationSuspended || !g.host.messenger.queueMessage(recipient.getNodeID(), appendLane, outgoing) {
 		g.node.ReportUnreachable(uint64(recipient))
 	}
 }
@@ -140,8 +138,10 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 	}
 	peer := g.getPeer(sender)
 	peer.contactTick, peer.absentCount = g.tick, 0
-	peer.isCatchingUp, peer.lowestClass = body.IsCatchingUp, Class(body.LowestClass)
-	peer.tickDelay = time.Duration(body.TickDelayMilliseconds) * time.Millisecond
+	peer.isCatchingUp, peer.fitness = body.IsCatchingUp, decodeFitness(body)
+	if sender == g.leader {
+		g.isSuspended = body.IsReplicationSuspended
+	}
 	g.followQuiescence(peer, body)
 	isCurrentTerm := body.Term >= g.state.Term
 	switch raftpb.MessageType(body.Type) {
@@ -178,6 +178,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		}
 		g.barrier.lastResponder = sender
 	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.candidateExpiryTick = g.tick + 2*electionTicks
 		if g.proof != nil && (entryID{body.LogTerm, body.Index}).isBefore(g.proof.requiredLog) {
 			return
 		}

@@ -144,6 +144,12 @@ func (m *messenger) openLinkLocked(key linkKey) *outgoingLink {
 	return outgoing
 }
 
+func (m *messenger) findAddress(nodeID NodeID) (string, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.findAddressLocked(nodeID)
+}
+
 // findAddressLocked returns the probable address of a node.
 func (m *messenger) findAddressLocked(nodeID NodeID) (string, error) {
 	known := m.addresses[nodeID]
@@ -159,9 +165,7 @@ func (m *messenger) findAddressLocked(nodeID NodeID) (string, error) {
 
 // connectToNode returns a client of a node, and the envelope for requests.
 func (m *messenger) connectToNode(nodeID NodeID) (pb.RaftClient, *pb.RaftEnvelope, error) {
-	m.mutex.Lock()
-	address, err := m.findAddressLocked(nodeID)
-	m.mutex.Unlock()
+	address, err := m.findAddress(nodeID)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -15,10 +15,6 @@ const (
 	// absentReportLimit is how often a node must report a member absent before it is replaced. The
 	// delay lets Bootstrap reach all nodes.
 	absentReportLimit = leaderlessTicks / heartbeatTicks
-	// The preferred node gets the leadership after it has been healthy for minTransferDelayTicks. The
-	// delay doubles with each transfer, and is reset after twice the maximum without one.
-	minTransferDelayTicks = electionTicks
-	maxTransferDelayTicks = 64 * minTransferDelayTicks
 )
 
 // placement is the membership that the cluster map asks for, and the leader's progress toward it.
@@ -28,11 +24,7 @@ type placement struct {
 	// learners are the nodes whose replicas are never promoted.
 	learners []NodeID
 	// creatingNodes have a CreateReplica call in progress.
-	creatingNodes    []NodeID
-	lastTransferTick int64
-	// lastTransferTime, unlike a tick, also ages while the group is quiescent.
-	lastTransferTime   time.Time
-	transferDelayTicks int64
+	creatingNodes []NodeID
 }
 
 // SetPlacement names the nodes that should hold the group, with the preferred leader first. Call it
@@ -45,7 +37,8 @@ func (g *Group) SetPlacement(version uint64, nodes []NodeID, learners ...NodeID)
 		p := &g.placement
 		isKnown := version == p.version && slices.Equal(nodes, p.nodes) && slices.Equal(learners, p.learners)
 		if version >= p.version && len(nodes) > 0 && !isKnown {
-			p.version, p.nodes, p.learners, p.transferDelayTicks = version, slices.Clone(nodes), slices.Clone(learners), 0
+			p.version, p.nodes, p.learners = version, slices.Clone(nodes), slices.Clone(learners)
+			g.transfers.lastReturnTime = time.Time{}
 			g.wakeAllReplicas()
 		}
 	})
@@ -110,6 +103,9 @@ func (g *Group) updatePeerHealth() {
 			g.log.countBytes(progress.Match, g.state.CommitIndex) <= 2*g.host.config.GroupBacklogBytes
 		if !isHealthy && memberID(member) != g.memberID {
 			peer.healthySinceTick = g.tick
+			if g.tick-max(peer.contactTick, g.proposals.roleChangeTick) >= suspicionTicks {
+				g.host.startProbing(memberID(member).getNodeID())
+			}
 		}
 	})
 }
@@ -122,11 +118,7 @@ func (g *Group) convergePlacement() {
 		g.transferToSuccessor()
 		return
 	}
-	if g.isDiskStalled() {
-		g.transferLeadership(current.Voters) // This replica cannot apply, so it answers no proposal.
-		return
-	}
-	if !g.canChangeMembership() {
+	if g.yieldToFitterVoter() || !g.canChangeMembership() {
 		return
 	}
 	for _, learner := range current.Learners {
@@ -151,10 +143,7 @@ func (g *Group) convergePlacement() {
 	if len(placedVoters) < len(g.placement.nodes) || g.removeUnplacedVoter() {
 		return
 	}
-	if slices.Contains(placedVoters, uint64(g.memberID)) {
-		placedVoters = g.selectLeaderCandidates(placedVoters)
-	}
-	g.transferLeadership(placedVoters)
+	g.yieldToPlacedVoter(placedVoters)
 }
 
 // removeUnplacedVoter proposes a removal that leaves a healthy majority. The leader never removes
@@ -178,23 +167,6 @@ func (g *Group) removeUnplacedVoter() (isProposed bool) {
 		}
 	}
 	return false
-}
-
-// transferLeadership moves the leadership to the first other candidate that has been healthy for long
-// enough, if there is one.
-func (g *Group) transferLeadership(candidates []uint64) {
-	p := &g.placement
-	if p.transferDelayTicks == 0 || time.Since(p.lastTransferTime) > g.host.convertToDuration(2*maxTransferDelayTicks) {
-		p.transferDelayTicks = minTransferDelayTicks
-	}
-	for _, voter := range candidates {
-		if memberID(voter) != g.memberID && min(g.countHealthyTicks(memberID(voter)), g.tick-p.lastTransferTick) >= p.transferDelayTicks {
-			p.lastTransferTick, p.transferDelayTicks = g.tick, min(2*p.transferDelayTicks, maxTransferDelayTicks)
-			p.lastTransferTime = time.Now()
-			g.node.TransferLeader(voter)
-			return
-		}
-	}
 }
 
 // startReplicaCreation asks a node for an empty replica, and proposes it as a learner.

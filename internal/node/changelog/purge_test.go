@@ -5,8 +5,6 @@ import (
 	"io"
 	"sync/atomic"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // readLogFiles returns the concatenated, synced contents of a node's log directory.
@@ -42,25 +40,13 @@ func TestPurgeRemovesAppliedEntriesFromAllFiles(t *testing.T) {
 	c.requireValues(1, values, nodeA, nodeB, nodeC)
 }
 
-// lowSpaceFS reports a disk that is too full for edits while isLow is set.
-type lowSpaceFS struct {
-	vfs.FS
-	isLow *atomic.Bool
-}
-
-func (f lowSpaceFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
-	if f.isLow.Load() {
-		return vfs.DiskUsage{AvailBytes: 1 << 20, TotalBytes: 1 << 34}, nil
-	}
-	return vfs.DiskUsage{AvailBytes: 1 << 33, TotalBytes: 1 << 34}, nil
-}
-
 func TestLowSpaceTruncatesLogWithoutFurtherWrites(t *testing.T) {
 	t.Parallel()
-	var isLow atomic.Bool
-	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.FS, config.SegmentCount = lowSpaceFS{config.FS, &isLow}, 64 })
+	var availableBytes atomic.Uint64
+	availableBytes.Store(5 << 30)
+	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.FS, config.SegmentCount = sizedFS{config.FS, &availableBytes}, 64 })
 	values := c.requireValues(1, c.appendValues(1, 64, 4096), nodeA, nodeB, nodeC)
-	isLow.Store(true)
+	availableBytes.Store(1 << 20)
 	c.waitUntil("the log is under 32 KiB", func() bool { return len(c.readLogFiles(nodeA)) < 32<<10 })
 	c.cutPower(nodeA)
 	c.startNode(nodeA)

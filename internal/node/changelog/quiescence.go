@@ -79,12 +79,12 @@ func (h *Host) runTicks() {
 		}
 		start := time.Now()
 		if start.Sub(idleStart) > h.convertToDuration(electionTicks) {
-			h.tickDelay.Store(0) // The last burst of work says nothing about this one.
+			h.delay.mean.Store(int64(min(h.wal.GetSyncDelay(), h.delay.getMean()))) // The last burst of work says nothing about this one.
 		}
 		if !h.waitForTicks(1) {
 			return
 		}
-		h.recordTickDelay(time.Since(start) - h.convertToDuration(1))
+		h.delay.recordSample(max(time.Since(start)-h.convertToDuration(1), h.wal.GetSyncDelay()))
 		groups, suspectedNodes := h.schedule.takeWork()
 		for _, group := range groups {
 			group.updateWithoutFlush(func() {
@@ -181,6 +181,7 @@ func (g *Group) updateQuiescence() {
 	g.sendWakeMessages()
 	if silentTicks == suspicionTicks && g.leader != 0 {
 		g.host.suspectNode(g.leader.getNodeID())
+		g.host.startProbing(g.leader.getNodeID())
 	}
 }
 

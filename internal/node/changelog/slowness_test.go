@@ -12,8 +12,8 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 	c.setPlacement(nodeA, nodeB, nodeC)
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
 	c.waitUntil("the slow node has passed its leadership on", func() bool {
-		c.getHost(nodeA).tickDelay.Store(int64(maxTickDelay))
-		c.getHost(nodeA).totalDelay.Store(int64(minTotalDelay))
+		c.getHost(nodeA).delay.mean.Store(int64(maxDelaySample))
+		c.getHost(nodeA).delay.total.Store(int64(minTotalDelay))
 		if group, _ := c.findReplica(nodeA, 1); group != nil {
 			group.update(group.wakeReplica)
 		}
@@ -24,17 +24,17 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 }
 
 func TestOnlyPersistentDelayMakesLeaderYield(t *testing.T) {
-	g := &Group{host: &Host{}, memberID: 1, peers: map[memberID]*peerState{}}
+	var meter delayMeter
 	for i, step := range []struct {
 		delay      time.Duration
 		tickCount  int
 		isYielding bool
-	}{{maxTickDelay, 4, false}, {0, 20, false}, {maxTickDelay, 4, false}, {maxTickDelay, 4, true}, {0, 20, false}} {
+	}{{maxDelaySample, 4, false}, {0, 20, false}, {maxDelaySample, 4, false}, {maxDelaySample, 4, true}, {0, 20, false}} {
 		for range step.tickCount {
-			g.host.recordTickDelay(step.delay)
+			meter.recordSample(step.delay)
 		}
-		if candidates := g.selectLeaderCandidates([]uint64{1, 2}); len(candidates) > 0 != step.isYielding {
-			t.Errorf("step %d: candidates are %v at a mean delay of %s", i, candidates, g.host.getTickDelay())
+		if isYielding := (fitness{}).isBetterThan(fitness{delay: meter.getMean()}, meter.isPersistent()); isYielding != step.isYielding {
+			t.Errorf("step %d: isYielding is %t at a mean delay of %s", i, isYielding, meter.getMean())
 		}
 	}
 }

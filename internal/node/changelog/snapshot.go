@@ -40,9 +40,12 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 		return // The report of the running transfer makes Raft decide again.
 	}
 	peer.isSendingSnapshot = true
+	isSuspended := g.isReplicationSuspended(peer)
 	g.host.startGoroutine(func() {
 		status := raft.SnapshotFinish
-		if err := g.sendSnapshot(recipient); err != nil {
+		if isSuspended {
+			status = raft.SnapshotFailure
+		} else if err := g.sendSnapshot(recipient); err != nil {
 			g.logger.Debug("cannot send snapshot", "node", recipient.getNodeID(), "error", err)
 			status = raft.SnapshotFailure
 		}

@@ -76,7 +76,7 @@ func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, er
 		}
 		if unsyncedBytes += len(chunk); err == nil && unsyncedBytes >= snapshotSyncBytes {
 			unsyncedBytes, err = 0, file.SyncData()
-			if err == nil && Class(h.lowestClass.Load()) == ClassUrgent {
+			if err == nil && !h.getSpaceLevel().allowsClass(ClassEdit) {
 				err = apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
 			}
 		}

@@ -133,7 +133,7 @@ func (p *admissionProbe) requireRefusedDocumentsAbsent() {
 
 func TestFullDiskRefusesBuildsThenBulkThenEditsAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	// A follower's disk must stop its leader too, so one of the single nodes is not the leader.
+	// A follower's disk must stop bulk writes too, so one of the single nodes is not the leader.
 	for name, fullIndexes := range map[string][]int{"all nodes": {0, 1, 2}, "first node": {0}, "second node": {1}} {
 		t.Run(name, func(t *testing.T) {
 			f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
@@ -155,7 +155,12 @@ func TestFullDiskRefusesBuildsThenBulkThenEditsAndLosesNothing(t *testing.T) {
 			requireCode(t, err, client.CodeInsufficientDisk)
 
 			limitFreeSpace(f, fullNodes, freeBytesWithoutEdits)
-			probe.waitUntilRefused("a put", probe.sendPut)
+			if len(fullNodes) > 1 {
+				probe.waitUntilRefused("a put", probe.sendPut)
+			}
+			for start := time.Now(); len(fullNodes) == 1 && time.Since(start) < fullDiskWindow; time.Sleep(pollInterval) {
+				requireNoError(t, retryWhile(f.ctx, client.IsOutcomeUnknown, func() error { return probe.tryNewDocument(probe.sendPut) }))
+			}
 			probe.requireRevocationsPass(10)
 			_, err = callUntilAnswered(f.ctx, func() (*client.Generation, error) { return f.api.ResumeGeneration(f.ctx, newGeneration) })
 			requireNoError(t, err)

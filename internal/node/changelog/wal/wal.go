@@ -54,6 +54,9 @@ type Log struct {
 	queue       []appendRequest
 	queuedBytes int64 // Includes the batch that is being written.
 	isStopped   bool
+	// batchStart is zero between batches. lastDurations are those of the last two batches with records.
+	batchStart    time.Time
+	lastDurations [2]time.Duration
 
 	segmentsMutex sync.RWMutex
 	segments      []*segment // Consecutive; the last one is being written.
@@ -144,6 +147,18 @@ func (l *Log) WaitForCapacity(timeout time.Duration) bool {
 		l.hasCapacity.Wait()
 	}
 	return l.queuedBytes <= maxQueuedBytes
+}
+
+// GetSyncDelay estimates how long a batch takes. It sees a stalled batch before that ends, and ignores
+// a single slow one afterwards.
+func (l *Log) GetSyncDelay() time.Duration {
+	l.queueMutex.Lock()
+	defer l.queueMutex.Unlock()
+	delay := min(l.lastDurations[0], l.lastDurations[1])
+	if !l.batchStart.IsZero() {
+		delay = max(delay, time.Since(l.batchStart))
+	}
+	return delay
 }
 
 // findSegment requires segmentsMutex.

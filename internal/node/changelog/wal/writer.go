@@ -137,6 +137,10 @@ func (l *Log) writeBatches() {
 func (l *Log) takeBatch(previousBytes int64) (batch []appendRequest, batchBytes int64) {
 	l.queueMutex.Lock()
 	defer l.queueMutex.Unlock()
+	if previousBytes > 0 {
+		l.lastDurations = [2]time.Duration{l.lastDurations[1], time.Since(l.batchStart)}
+	}
+	l.batchStart = time.Time{}
 	l.queuedBytes -= previousBytes
 	l.hasCapacity.Broadcast()
 	for len(l.queue) == 0 && !l.isStopped {
@@ -147,6 +151,7 @@ func (l *Log) takeBatch(previousBytes int64) (batch []appendRequest, batchBytes 
 		batch = append(batch, l.queue[len(batch)])
 	}
 	l.queue = slices.Delete(l.queue, 0, len(batch))
+	l.batchStart = time.Now()
 	return batch, batchBytes
 }
 

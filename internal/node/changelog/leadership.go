@@ -1,0 +1,119 @@
+package changelog
+
+import (
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	// A candidate gets the leadership after it has been healthy for minTransferDelayTicks. The delay
+	// doubles with each return to the preferred leader, and is reset after twice the maximum without one.
+	minTransferDelayTicks = electionTicks
+	maxTransferDelayTicks = 64 * minTransferDelayTicks
+)
+
+// fitness says how well a replica could lead. Every Raft message carries its sender's.
+type fitness struct {
+	// delay is the mean of the node's delayMeter.
+	delay time.Duration
+	space spaceLevel
+	// unreachableCount is the number of voters whose nodes fail this node's probes.
+	unreachableCount uint32
+	// hearsCandidate means that the replica has a leader, but is asked for votes by a voter that has none.
+	hearsCandidate bool
+}
+
+func (f fitness) encodeInto(body *pb.RaftProtocolMessage) {
+	body.DelayMilliseconds, body.SpaceLevel = uint32(f.delay.Milliseconds()), int32(f.space)
+	body.UnreachableVoterCount, body.HearsCandidate = f.unreachableCount, f.hearsCandidate
+}
+
+func decodeFitness(body *pb.RaftProtocolMessage) fitness {
+	return fitness{
+		delay: time.Duration(body.DelayMilliseconds) * time.Millisecond, space: spaceLevel(body.SpaceLevel),
+		unreachableCount: body.UnreachableVoterCount, hearsCandidate: body.HearsCandidate,
+	}
+}
+
+// isBetterThan reports whether leader should yield, whichever is preferred. The first criterion that
+// differs decides. A voter that has not probed a dead node counts it as reachable, so only a request
+// from that node is evidence.
+func (f fitness) isBetterThan(leader fitness, isDelayPersistent bool) bool {
+	switch {
+	case f.space.allowsClass(ClassEdit) != leader.space.allowsClass(ClassEdit):
+		return f.space < leader.space
+	case isMuchSlower(leader.delay, f.delay) || isMuchSlower(2*f.delay, leader.delay):
+		return isDelayPersistent && f.delay < leader.delay
+	}
+	return f.hearsCandidate && f.unreachableCount < leader.unreachableCount
+}
+
+// isAsGoodAs reports whether a preferred leader may have its group back. The factor of 2 keeps a node
+// near the limit from losing and regaining its groups in turn.
+func (f fitness) isAsGoodAs(leader fitness) bool {
+	return f.space <= max(leader.space, spaceForEdits) && !isMuchSlower(2*f.delay, leader.delay) &&
+		f.unreachableCount <= leader.unreachableCount
+}
+
+// transferPacer spaces the leadership transfers of one replica.
+type transferPacer struct {
+	lastTick int64
+	// lastReturnTime, unlike a tick, also ages while the group is quiescent.
+	lastReturnTime   time.Time
+	returnDelayTicks int64
+}
+
+func (g *Group) measureFitness() fitness {
+	return fitness{
+		delay: g.host.delay.getMean(), space: g.host.getSpaceLevel(),
+		unreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
+		hearsCandidate:   g.leader != 0 && g.tick < g.candidateExpiryTick,
+	}
+}
+
+// yieldToFitterVoter reports whether this leader has a voter to yield to.
+func (g *Group) yieldToFitterVoter() bool {
+	own := g.measureFitness()
+	for _, voter := range g.state.Membership.Voters {
+		// A leader whose disk is stalled cannot apply, so it answers no proposal.
+		isBetter := g.isDiskStalled() || g.placement.mayContainNode(memberID(voter).getNodeID()) &&
+			g.getPeer(memberID(voter)).isBetterThan(own, g.host.delay.isPersistent())
+		if isBetter && g.tryTransfer(memberID(voter), retryTicks) {
+			return true
+		}
+	}
+	return false
+}
+
+// yieldToPlacedVoter returns the group to its preferred leader, placedVoters[0]. A leader that is not
+// placed itself yields to any of them.
+func (g *Group) yieldToPlacedVoter(placedVoters []uint64) {
+	if g.isMemberPlaced(uint64(g.memberID)) {
+		if placedVoters = placedVoters[:1]; !g.getPeer(memberID(placedVoters[0])).isAsGoodAs(g.measureFitness()) {
+			return
+		}
+	}
+	p := &g.transfers
+	if time.Since(p.lastReturnTime) > g.host.convertToDuration(2*maxTransferDelayTicks) {
+		p.returnDelayTicks = minTransferDelayTicks
+	}
+	for _, voter := range placedVoters {
+		if g.tryTransfer(memberID(voter), p.returnDelayTicks) {
+			p.lastReturnTime, p.returnDelayTicks = time.Now(), min(2*p.returnDelayTicks, maxTransferDelayTicks)
+			return
+		}
+	}
+}
+
+// tryTransfer starts a transfer if voter has been healthy for minHealthyTicks. Raft refuses proposals
+// during a transfer, and abandons it after an election timeout.
+func (g *Group) tryTransfer(voter memberID, minHealthyTicks int64) bool {
+	isTooSoon := g.transfers.lastTick != 0 && g.tick-g.transfers.lastTick < max(minHealthyTicks, 2*electionTicks)
+	if voter == g.memberID || isTooSoon || g.countHealthyTicks(voter) < minHealthyTicks {
+		return false
+	}
+	g.transfers.lastTick = g.tick
+	g.node.TransferLeader(uint64(voter))
+	return true
+}
