@@ -50,6 +50,9 @@ type Cluster struct {
 	MapVersion    uint64      `json:"map_version"`
 	// MoveCount is the number of groups that are creating a replica.
 	MoveCount int `json:"move_count"`
+	// RecoveryCommand is set while a group cannot serve without nodes that do not answer, or has a majority
+	// of old disks. It lists what a recovery would put at risk.
+	RecoveryCommand string `json:"recovery_command,omitempty"`
 	// Healthy means that every node and every replica is.
 	Healthy bool `json:"healthy"`
 }

@@ -38,6 +38,7 @@ commit and machine that an entry names.
 | [Change log](change-log.md) | How do many Raft groups share one write-ahead log? |
 | [Log width](log-width.md) | One log or many? |
 | [Old disks](old-disks.md) | How does a node prove that its disk is current? |
+| [Partial failures](partial-failures.md) | How does a partition serve past a broken link, or one full or slow disk? |
 | [Document bodies](document-bodies.md) | Where are texts stored? |
 | [Write path](write-path.md) | Where does the time of an edit or a bulk load go? |
 | [Catalog memory](catalog-memory.md) | How much heap does a document take? |

@@ -121,3 +121,21 @@ This also refuses two old disks beside a current third, which used to heal: that
 Linux reports a writeback error once and leaves the pages clean, so the sync in `Open` wrote nothing, and the recovered batch was acknowledged from
 the page cache. `Open` now writes everything after the last known successful sync again. Dropping the pages with `FADV_DONTNEED` was the
 alternative, but it is only advice. The kernel's half is modeled in `TestOpenRewritesBatchWhoseSyncFailed`, not reproduced.
+
+## Fewer recoveries
+
+Two cases needed an operator although nothing was lost: a reboot while a voter is dead, and a corrupt log found after a reboot of all nodes.
+
+| Option | Outcome |
+| --- | --- |
+| Stop waiting for a voter that is known to be gone | Rejected. With one lost and one silently old disk, a refusal would become a lost write. |
+| Trust a third voter that has led without interruption | Rejected. The other two can have elected a leader without it. |
+| Leave the mark with another voter at a planned stop | Chosen. A crash leaves nothing, so it still waits. |
+| Answer proofs from what is readable of the corrupt log | Chosen. It is the answer that the voter would have given, so the proof is as strong as before. |
+
+**Shutdown tokens.** The last record of a replica names a token, which one other voter holds in memory. No start of that disk takes part in Raft before the holder has
+answered, and the holder accepts one incarnation only. So nothing was acknowledged between the token and its redemption. A start with a valid mark must redeem it
+too, or a later rollback to that disk could. That makes a plain restart depend on the holder, so a token is written only while some voter is unreachable.
+
+**Salvaged logs.** An append is entries and then a state, so the loss of any single record hides no log's end. A wider gap, or a damaged tail, invalidates every group that has
+no later state. The salvaged voter supplies no entries: if its log is the longest, the write may have been acknowledged with an old disk, and `recover` is still needed.

@@ -26,7 +26,7 @@ groups:
         expr: genswitch_node_replicas{state="unproven"} > 0
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a node that is down."}
+        annotations: {summary: "{{ $value }} replicas on {{ $labels.instance }} wait for a missing or old disk. Start that node, or run the `genswitch recover` command that `genswitch cluster` prints."}
       - alert: GenswitchGenerationLagging
         expr: max by (generation) (genswitch_generation_lag_seconds) > 5 and on (generation) genswitch_generation_state{state=~"active|ready"}
         for: 2m

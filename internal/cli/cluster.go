@@ -47,6 +47,10 @@ func formatCluster(cluster *client.Cluster) table {
 	for _, partition := range cluster.Partitions {
 		rows = append(rows, formatGroup(fmt.Sprint("partition ", partition.ID), partition))
 	}
+	if cluster.RecoveryCommand != "" {
+		rows = append(rows, nil, []string{"Some groups wait for missing or old disks. Start their nodes with current data. If that is impossible, run:"},
+			[]string{"  " + cluster.RecoveryCommand})
+	}
 	return rows
 }
 

@@ -22,6 +22,8 @@ const (
 	mapDeltaFileName = "cluster-map-delta"
 	stateName        = "state"
 	discardedName    = "discarded"
+	// Under discardedName.
+	salvagedLogName = "salvaged-log"
 
 	// Under stateName, so that one rename discards an identity with all its data.
 	identityFileName = "identity"
@@ -31,9 +33,10 @@ const (
 )
 
 const (
-	identityMagic statefile.Magic = "GSID"
-	mapMagic      statefile.Magic = "GSCM"
-	mapDeltaMagic statefile.Magic = "GSMD"
+	identityMagic    statefile.Magic = "GSID"
+	mapMagic         statefile.Magic = "GSCM"
+	mapDeltaMagic    statefile.Magic = "GSMD"
+	salvagedLogMagic statefile.Magic = "GSSL"
 )
 
 // dataDirectory is a node's locked data directory.
@@ -115,6 +118,36 @@ func (d *dataDirectory) discardState() error {
 		d.logger.Warn("moved the previous identity's data aside", "path", target)
 		return errors.Join(statefile.SyncDirectory(d.filesystem, parent), statefile.SyncDirectory(d.filesystem, d.root))
 	}
+}
+
+// discardCorruptState is discardState, and keeps what the other voters' proofs need from the log. That
+// is stored only once the identity cannot run again.
+func (d *dataDirectory) discardCorruptState(markDirectory string) error {
+	var salvaged *pb.RaftSalvagedLog
+	identity := &pb.NodeIdentity{}
+	err := statefile.Read(d.filesystem, d.getStatePath(identityFileName), identityMagic, identity)
+	if err == nil {
+		salvaged, err = changelog.SalvageLog(d.filesystem, d.getStatePath(logName), markDirectory, changelog.NodeID(identity.NodeId))
+	}
+	if err := d.discardState(); err != nil {
+		return err
+	}
+	if err == nil {
+		err = statefile.Write(d.filesystem, filepath.Join(d.root, discardedName, salvagedLogName), salvagedLogMagic, salvaged)
+	}
+	if err != nil {
+		d.logger.Warn("cannot salvage the log: other voters must not reboot until this node is replaced", "error", err)
+	}
+	return nil
+}
+
+// loadSalvagedLog returns nil if there is none, or if it is unreadable.
+func (d *dataDirectory) loadSalvagedLog() *pb.RaftSalvagedLog {
+	salvaged := &pb.RaftSalvagedLog{}
+	if statefile.Read(d.filesystem, filepath.Join(d.root, discardedName, salvagedLogName), salvagedLogMagic, salvaged) != nil {
+		return nil
+	}
+	return salvaged
 }
 
 func (d *dataDirectory) deleteDiscardedState() error {

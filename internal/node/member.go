@@ -69,6 +69,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
+		SalvagedLog:          p.directory.loadSalvagedLog(),
 		PreloadStateMachines: replicas.PreloadStateMachines,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
@@ -118,6 +119,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	if parent.Err() != nil {
 		host.HandOverLeadership(context.WithoutCancel(ctx))
 		requests.drainRequests(context.WithoutCancel(ctx))
+		host.DepositShutdownTokens(context.WithoutCancel(ctx))
 	}
 	server.Stop()
 	tasks.Wait()

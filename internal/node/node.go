@@ -121,7 +121,12 @@ func Run(ctx context.Context, config Config) (err error) {
 			return fmt.Errorf("the cluster has no other replica to rebuild from: %w", err)
 		}
 		config.Logger.Error("rejoining under a new identity", "cause", err)
-		if err := directory.discardState(); err != nil {
+		if isCorruption(err) {
+			err = directory.discardCorruptState(config.MarkDirectory)
+		} else {
+			err = directory.discardState()
+		}
+		if err != nil {
 			return err
 		}
 		if !ctxtime.TrySleep(ctx, rejoinDelay) {

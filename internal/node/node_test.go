@@ -2,9 +2,11 @@ package node
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -171,9 +173,16 @@ func TestRecoverAfterLosingMajority(t *testing.T) {
 func TestRecoverEndsWaitForLostVoter(t *testing.T) {
 	c := startCluster(t, 3)
 	c.nodes[0].stopNode()
-	c.nodes[1].restartWith(func(string) error { return os.RemoveAll(c.nodes[1].MarkDirectory) })
+	c.nodes[1].restartWith(func(string) error {
+		c.nodes[2].restartWith(func(string) error { return nil }) // It forgets the shutdown token.
+		return os.RemoveAll(c.nodes[1].MarkDirectory)
+	})
 	c.waitUntil(func() error {
-		replica := c.watcher.GetMap().CollectStatus(t.Context(), c.pool).Control.Replicas[1]
+		status := c.watcher.GetMap().CollectStatus(t.Context(), c.pool)
+		if !strings.HasSuffix(status.RecoveryCommand, "--lost "+c.addresses[0]) {
+			return fmt.Errorf("the recovery command is %q", status.RecoveryCommand)
+		}
+		replica := status.Control.Replicas[1]
 		if replica.State != string(clustermap.ReplicaUnproven) || len(replica.AwaitedNodes) != 1 || replica.AwaitedNodes[0] != c.addresses[0] {
 			return errors.New("the status does not name the awaited node")
 		}

@@ -53,3 +53,31 @@ func TestTwoOldDisksServeNothingUntilRecovery(t *testing.T) {
 	c.waitUntilHealthy(0)
 	c.checkReplicas()
 }
+
+func TestPlannedRebootWhileVoterIsDownNeedsNoRecovery(t *testing.T) {
+	c := startCluster(t, 3)
+	c.checkReplicas()
+	c.nodes[0].stopNode()
+	c.nodes[1].restartWith(func(string) error { return os.RemoveAll(c.nodes[1].MarkDirectory) })
+	c.writeMembership()
+	c.waitUntil(func() error { return c.readMemberships(c.addresses[1]) })
+}
+
+func TestCorruptLogAndRebootOfAllNodesNeedsNoRecovery(t *testing.T) {
+	c := startCluster(t, 3)
+	c.checkReplicas()
+	for _, node := range c.nodes {
+		node.stopNode()
+		requireSuccess(t, os.RemoveAll(node.MarkDirectory))
+	}
+	path := filepath.Join(c.nodes[0].DataDirectory, stateName, logName, "0000000000000001.wal")
+	content, err := os.ReadFile(path)
+	requireSuccess(t, err)
+	content[len(content)/2] ^= 0xff
+	requireSuccess(t, os.WriteFile(path, content, 0o600))
+	for _, node := range c.nodes {
+		node.startNode()
+	}
+	c.waitUntilHealthy(1)
+	c.checkReplicas()
+}

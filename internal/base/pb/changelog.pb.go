@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{19, 0}
 }
 
 type RaftEmpty struct {
@@ -284,8 +284,11 @@ func (x *RaftIncarnationRecord) GetKnown() []*RaftIncarnation {
 }
 
 type RaftProbeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	IsStopping  bool                   `protobuf:"varint,2,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// Set alone if the probe was for a former identity of the node, whose data was corrupt.
+	SalvagedLog   *RaftSalvagedLog `protobuf:"bytes,3,opt,name=salvaged_log,json=salvagedLog,proto3" json:"salvaged_log,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -327,6 +330,246 @@ func (x *RaftProbeResponse) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *RaftProbeResponse) GetIsStopping() bool {
+	if x != nil {
+		return x.IsStopping
+	}
+	return false
+}
+
+func (x *RaftProbeResponse) GetSalvagedLog() *RaftSalvagedLog {
+	if x != nil {
+		return x.SalvagedLog
+	}
+	return nil
+}
+
+type RaftSalvagedLog struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Owner         *RaftIncarnation       `protobuf:"bytes,1,opt,name=owner,proto3" json:"owner,omitempty"`
+	Replicas      []*RaftSalvagedReplica `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftSalvagedLog) Reset() {
+	*x = RaftSalvagedLog{}
+	mi := &file_changelog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftSalvagedLog) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftSalvagedLog) ProtoMessage() {}
+
+func (x *RaftSalvagedLog) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftSalvagedLog.ProtoReflect.Descriptor instead.
+func (*RaftSalvagedLog) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RaftSalvagedLog) GetOwner() *RaftIncarnation {
+	if x != nil {
+		return x.Owner
+	}
+	return nil
+}
+
+func (x *RaftSalvagedLog) GetReplicas() []*RaftSalvagedReplica {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+type RaftSalvagedReplica struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	GroupId  uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	MemberId uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// Its last term and index are an upper bound.
+	Reply         *RaftStateReply `protobuf:"bytes,3,opt,name=reply,proto3" json:"reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftSalvagedReplica) Reset() {
+	*x = RaftSalvagedReplica{}
+	mi := &file_changelog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftSalvagedReplica) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftSalvagedReplica) ProtoMessage() {}
+
+func (x *RaftSalvagedReplica) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftSalvagedReplica.ProtoReflect.Descriptor instead.
+func (*RaftSalvagedReplica) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RaftSalvagedReplica) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RaftSalvagedReplica) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *RaftSalvagedReplica) GetReply() *RaftStateReply {
+	if x != nil {
+		return x.Reply
+	}
+	return nil
+}
+
+// Names one stop of a node: every start begins a new segment of the write-ahead log.
+type RaftShutdownToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	HolderNodeId  uint64                 `protobuf:"fixed64,1,opt,name=holder_node_id,json=holderNodeId,proto3" json:"holder_node_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"fixed64,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Segment       uint64                 `protobuf:"varint,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftShutdownToken) Reset() {
+	*x = RaftShutdownToken{}
+	mi := &file_changelog_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftShutdownToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftShutdownToken) ProtoMessage() {}
+
+func (x *RaftShutdownToken) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftShutdownToken.ProtoReflect.Descriptor instead.
+func (*RaftShutdownToken) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RaftShutdownToken) GetHolderNodeId() uint64 {
+	if x != nil {
+		return x.HolderNodeId
+	}
+	return 0
+}
+
+func (x *RaftShutdownToken) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *RaftShutdownToken) GetSegment() uint64 {
+	if x != nil {
+		return x.Segment
+	}
+	return 0
+}
+
+type RaftDepositTokenRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Envelope      *RaftEnvelope          `protobuf:"bytes,1,opt,name=envelope,proto3" json:"envelope,omitempty"`
+	Token         *RaftShutdownToken     `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftDepositTokenRequest) Reset() {
+	*x = RaftDepositTokenRequest{}
+	mi := &file_changelog_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftDepositTokenRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftDepositTokenRequest) ProtoMessage() {}
+
+func (x *RaftDepositTokenRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftDepositTokenRequest.ProtoReflect.Descriptor instead.
+func (*RaftDepositTokenRequest) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RaftDepositTokenRequest) GetEnvelope() *RaftEnvelope {
+	if x != nil {
+		return x.Envelope
+	}
+	return nil
+}
+
+func (x *RaftDepositTokenRequest) GetToken() *RaftShutdownToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
 // A member ID is the node ID shifted left by 24 bits, plus a suffix.
 type RaftMessage struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -348,7 +591,7 @@ type RaftMessage struct {
 
 func (x *RaftMessage) Reset() {
 	*x = RaftMessage{}
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_changelog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -360,7 +603,7 @@ func (x *RaftMessage) String() string {
 func (*RaftMessage) ProtoMessage() {}
 
 func (x *RaftMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[5]
+	mi := &file_changelog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -373,7 +616,7 @@ func (x *RaftMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMessage.ProtoReflect.Descriptor instead.
 func (*RaftMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{5}
+	return file_changelog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RaftMessage) GetGroupId() uint32 {
@@ -514,7 +757,7 @@ type RaftProtocolMessage struct {
 
 func (x *RaftProtocolMessage) Reset() {
 	*x = RaftProtocolMessage{}
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_changelog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +769,7 @@ func (x *RaftProtocolMessage) String() string {
 func (*RaftProtocolMessage) ProtoMessage() {}
 
 func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[6]
+	mi := &file_changelog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +782,7 @@ func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftProtocolMessage.ProtoReflect.Descriptor instead.
 func (*RaftProtocolMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{6}
+	return file_changelog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RaftProtocolMessage) GetType() int32 {
@@ -666,7 +909,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_changelog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +921,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[7]
+	mi := &file_changelog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +934,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{7}
+	return file_changelog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -726,13 +969,14 @@ func (x *RaftEntry) GetData() []byte {
 type RaftStateQuery struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Token         *RaftShutdownToken     `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftStateQuery) Reset() {
 	*x = RaftStateQuery{}
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_changelog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -744,7 +988,7 @@ func (x *RaftStateQuery) String() string {
 func (*RaftStateQuery) ProtoMessage() {}
 
 func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[8]
+	mi := &file_changelog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -757,7 +1001,7 @@ func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateQuery.ProtoReflect.Descriptor instead.
 func (*RaftStateQuery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{8}
+	return file_changelog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftStateQuery) GetNonce() uint64 {
@@ -765,6 +1009,13 @@ func (x *RaftStateQuery) GetNonce() uint64 {
 		return x.Nonce
 	}
 	return 0
+}
+
+func (x *RaftStateQuery) GetToken() *RaftShutdownToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
 }
 
 type RaftStateReply struct {
@@ -778,14 +1029,15 @@ type RaftStateReply struct {
 	// The sender knows that it may lack entries that it acknowledged.
 	IsStale bool `protobuf:"varint,6,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	// The voters of the uncommitted memberships in the sender's log.
-	ProposedVoters []uint64 `protobuf:"fixed64,7,rep,packed,name=proposed_voters,json=proposedVoters,proto3" json:"proposed_voters,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ProposedVoters  []uint64 `protobuf:"fixed64,7,rep,packed,name=proposed_voters,json=proposedVoters,proto3" json:"proposed_voters,omitempty"`
+	IsTokenRedeemed bool     `protobuf:"varint,8,opt,name=is_token_redeemed,json=isTokenRedeemed,proto3" json:"is_token_redeemed,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RaftStateReply) Reset() {
 	*x = RaftStateReply{}
-	mi := &file_changelog_proto_msgTypes[9]
+	mi := &file_changelog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +1049,7 @@ func (x *RaftStateReply) String() string {
 func (*RaftStateReply) ProtoMessage() {}
 
 func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[9]
+	mi := &file_changelog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +1062,7 @@ func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateReply.ProtoReflect.Descriptor instead.
 func (*RaftStateReply) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{9}
+	return file_changelog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftStateReply) GetNonce() uint64 {
@@ -862,6 +1114,13 @@ func (x *RaftStateReply) GetProposedVoters() []uint64 {
 	return nil
 }
 
+func (x *RaftStateReply) GetIsTokenRedeemed() bool {
+	if x != nil {
+		return x.IsTokenRedeemed
+	}
+	return false
+}
+
 type RaftMembership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which this membership took effect.
@@ -881,7 +1140,7 @@ type RaftMembership struct {
 
 func (x *RaftMembership) Reset() {
 	*x = RaftMembership{}
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1152,7 @@ func (x *RaftMembership) String() string {
 func (*RaftMembership) ProtoMessage() {}
 
 func (x *RaftMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1165,7 @@ func (x *RaftMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembership.ProtoReflect.Descriptor instead.
 func (*RaftMembership) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{10}
+	return file_changelog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftMembership) GetIndex() uint64 {
@@ -969,7 +1228,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1240,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1253,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{11}
+	return file_changelog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1027,7 +1286,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1298,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1311,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{12}
+	return file_changelog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -1122,7 +1381,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1134,7 +1393,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1147,7 +1406,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{13}
+	return file_changelog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -1180,7 +1439,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1451,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1464,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{14}
+	return file_changelog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -1240,14 +1499,16 @@ type RaftReplicaState struct {
 	// Set with unproven if the disk is known to be old, and not just unverified.
 	Stale bool `protobuf:"varint,22,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The proven_index of the last proof that ended with stale set.
-	StaleIndex    uint64 `protobuf:"varint,23,opt,name=stale_index,json=staleIndex,proto3" json:"stale_index,omitempty"`
+	StaleIndex uint64 `protobuf:"varint,23,opt,name=stale_index,json=staleIndex,proto3" json:"stale_index,omitempty"`
+	// While this is set, the replica takes no part in Raft.
+	ShutdownToken *RaftShutdownToken `protobuf:"bytes,24,opt,name=shutdown_token,json=shutdownToken,proto3" json:"shutdown_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1259,7 +1520,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1272,7 +1533,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15}
+	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -1380,6 +1641,13 @@ func (x *RaftReplicaState) GetStaleIndex() uint64 {
 	return 0
 }
 
+func (x *RaftReplicaState) GetShutdownToken() *RaftShutdownToken {
+	if x != nil {
+		return x.ShutdownToken
+	}
+	return nil
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -1396,9 +1664,26 @@ const file_changelog_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"^\n" +
 	"\x15RaftIncarnationRecord\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x123\n" +
-	"\x05known\x18\x02 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\x05known\"5\n" +
+	"\x05known\x18\x02 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\x05known\"\x98\x01\n" +
 	"\x11RaftProbeResponse\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\"\x94\x03\n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
+	"\vis_stopping\x18\x02 \x01(\bR\n" +
+	"isStopping\x12@\n" +
+	"\fsalvaged_log\x18\x03 \x01(\v2\x1d.genswitch.v1.RaftSalvagedLogR\vsalvagedLog\"\x85\x01\n" +
+	"\x0fRaftSalvagedLog\x123\n" +
+	"\x05owner\x18\x01 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x05owner\x12=\n" +
+	"\breplicas\x18\x02 \x03(\v2!.genswitch.v1.RaftSalvagedReplicaR\breplicas\"\x81\x01\n" +
+	"\x13RaftSalvagedReplica\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
+	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x122\n" +
+	"\x05reply\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftStateReplyR\x05reply\"u\n" +
+	"\x11RaftShutdownToken\x12$\n" +
+	"\x0eholder_node_id\x18\x01 \x01(\x06R\fholderNodeId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x18\n" +
+	"\asegment\x18\x03 \x01(\x04R\asegment\"\x88\x01\n" +
+	"\x17RaftDepositTokenRequest\x126\n" +
+	"\benvelope\x18\x01 \x01(\v2\x1a.genswitch.v1.RaftEnvelopeR\benvelope\x125\n" +
+	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\x94\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -1434,9 +1719,10 @@ const file_changelog_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"&\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"]\n" +
 	"\x0eRaftStateQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\"\xf8\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
+	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\xa4\x02\n" +
 	"\x0eRaftStateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1447,7 +1733,8 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\x12\x19\n" +
 	"\bis_stale\x18\x06 \x01(\bR\aisStale\x12'\n" +
-	"\x0fproposed_voters\x18\a \x03(\x06R\x0eproposedVoters\"\x84\x02\n" +
+	"\x0fproposed_voters\x18\a \x03(\x06R\x0eproposedVoters\x12*\n" +
+	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\x84\x02\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
@@ -1480,7 +1767,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xa8\x05\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xf0\x05\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -1502,15 +1789,17 @@ const file_changelog_proto_rawDesc = "" +
 	"\x13previous_membership\x18\x15 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x12previousMembership\x12\x14\n" +
 	"\x05stale\x18\x16 \x01(\bR\x05stale\x12\x1f\n" +
 	"\vstale_index\x18\x17 \x01(\x04R\n" +
-	"staleIndex\"Q\n" +
+	"staleIndex\x12F\n" +
+	"\x0eshutdown_token\x18\x18 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\rshutdownToken\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
-	"\x13LIFECYCLE_DESTROYED\x10\x022\xfd\x01\n" +
+	"\x13LIFECYCLE_DESTROYED\x10\x022\xcd\x02\n" +
 	"\x04Raft\x12M\n" +
 	"\x0fInstallSnapshot\x12\x1f.genswitch.v1.RaftSnapshotChunk\x1a\x17.genswitch.v1.RaftEmpty(\x01\x12`\n" +
 	"\rCreateReplica\x12&.genswitch.v1.RaftCreateReplicaRequest\x1a'.genswitch.v1.RaftCreateReplicaResponse\x12D\n" +
-	"\x05Probe\x12\x1a.genswitch.v1.RaftEnvelope\x1a\x1f.genswitch.v1.RaftProbeResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x05Probe\x12\x1a.genswitch.v1.RaftEnvelope\x1a\x1f.genswitch.v1.RaftProbeResponse\x12N\n" +
+	"\fDepositToken\x12%.genswitch.v1.RaftDepositTokenRequest\x1a\x17.genswitch.v1.RaftEmptyB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_changelog_proto_rawDescOnce sync.Once
@@ -1525,7 +1814,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
@@ -1533,49 +1822,63 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftIncarnation)(nil),           // 3: genswitch.v1.RaftIncarnation
 	(*RaftIncarnationRecord)(nil),     // 4: genswitch.v1.RaftIncarnationRecord
 	(*RaftProbeResponse)(nil),         // 5: genswitch.v1.RaftProbeResponse
-	(*RaftMessage)(nil),               // 6: genswitch.v1.RaftMessage
-	(*RaftProtocolMessage)(nil),       // 7: genswitch.v1.RaftProtocolMessage
-	(*RaftEntry)(nil),                 // 8: genswitch.v1.RaftEntry
-	(*RaftStateQuery)(nil),            // 9: genswitch.v1.RaftStateQuery
-	(*RaftStateReply)(nil),            // 10: genswitch.v1.RaftStateReply
-	(*RaftMembership)(nil),            // 11: genswitch.v1.RaftMembership
-	(*RaftSnapshotChunk)(nil),         // 12: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 13: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 14: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 15: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 16: genswitch.v1.RaftReplicaState
+	(*RaftSalvagedLog)(nil),           // 6: genswitch.v1.RaftSalvagedLog
+	(*RaftSalvagedReplica)(nil),       // 7: genswitch.v1.RaftSalvagedReplica
+	(*RaftShutdownToken)(nil),         // 8: genswitch.v1.RaftShutdownToken
+	(*RaftDepositTokenRequest)(nil),   // 9: genswitch.v1.RaftDepositTokenRequest
+	(*RaftMessage)(nil),               // 10: genswitch.v1.RaftMessage
+	(*RaftProtocolMessage)(nil),       // 11: genswitch.v1.RaftProtocolMessage
+	(*RaftEntry)(nil),                 // 12: genswitch.v1.RaftEntry
+	(*RaftStateQuery)(nil),            // 13: genswitch.v1.RaftStateQuery
+	(*RaftStateReply)(nil),            // 14: genswitch.v1.RaftStateReply
+	(*RaftMembership)(nil),            // 15: genswitch.v1.RaftMembership
+	(*RaftSnapshotChunk)(nil),         // 16: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 17: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 18: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 19: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 20: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
 	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
 	3,  // 1: genswitch.v1.RaftEnvelope.recipient_incarnation:type_name -> genswitch.v1.RaftIncarnation
 	3,  // 2: genswitch.v1.RaftIncarnationRecord.known:type_name -> genswitch.v1.RaftIncarnation
-	7,  // 3: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
-	9,  // 4: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
-	10, // 5: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
-	1,  // 6: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
-	1,  // 7: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
-	8,  // 8: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	11, // 9: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	3,  // 10: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	13, // 11: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 12: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	11, // 13: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 14: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	11, // 15: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 16: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	11, // 17: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	11, // 18: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	12, // 19: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	14, // 20: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 21: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	1,  // 22: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	15, // 23: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 24: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	22, // [22:25] is the sub-list for method output_type
-	19, // [19:22] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 3: genswitch.v1.RaftProbeResponse.salvaged_log:type_name -> genswitch.v1.RaftSalvagedLog
+	3,  // 4: genswitch.v1.RaftSalvagedLog.owner:type_name -> genswitch.v1.RaftIncarnation
+	7,  // 5: genswitch.v1.RaftSalvagedLog.replicas:type_name -> genswitch.v1.RaftSalvagedReplica
+	14, // 6: genswitch.v1.RaftSalvagedReplica.reply:type_name -> genswitch.v1.RaftStateReply
+	2,  // 7: genswitch.v1.RaftDepositTokenRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	8,  // 8: genswitch.v1.RaftDepositTokenRequest.token:type_name -> genswitch.v1.RaftShutdownToken
+	11, // 9: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
+	13, // 10: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
+	14, // 11: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
+	1,  // 12: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
+	1,  // 13: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
+	12, // 14: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	8,  // 15: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
+	15, // 16: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	3,  // 17: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
+	17, // 18: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 19: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	15, // 20: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 21: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	15, // 22: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 23: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	15, // 24: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	15, // 25: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 26: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	16, // 27: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	18, // 28: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 29: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 30: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 31: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	19, // 32: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 33: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 34: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	31, // [31:35] is the sub-list for method output_type
+	27, // [27:31] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -1583,7 +1886,7 @@ func file_changelog_proto_init() {
 	if File_changelog_proto != nil {
 		return
 	}
-	file_changelog_proto_msgTypes[5].OneofWrappers = []any{
+	file_changelog_proto_msgTypes[9].OneofWrappers = []any{
 		(*RaftMessage_Protocol)(nil),
 		(*RaftMessage_Query)(nil),
 		(*RaftMessage_Reply)(nil),
@@ -1596,7 +1899,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const (
 	Raft_InstallSnapshot_FullMethodName = "/genswitch.v1.Raft/InstallSnapshot"
 	Raft_CreateReplica_FullMethodName   = "/genswitch.v1.Raft/CreateReplica"
 	Raft_Probe_FullMethodName           = "/genswitch.v1.Raft/Probe"
+	Raft_DepositToken_FullMethodName    = "/genswitch.v1.Raft/DepositToken"
 )
 
 // RaftClient is the client API for Raft service.
@@ -37,6 +38,8 @@ type RaftClient interface {
 	CreateReplica(ctx context.Context, in *RaftCreateReplicaRequest, opts ...grpc.CallOption) (*RaftCreateReplicaResponse, error)
 	// Probe exchanges incarnations. A fenced node may call it too.
 	Probe(ctx context.Context, in *RaftEnvelope, opts ...grpc.CallOption) (*RaftProbeResponse, error)
+	// DepositToken gives the recipient the shutdown token of a node that is stopping.
+	DepositToken(ctx context.Context, in *RaftDepositTokenRequest, opts ...grpc.CallOption) (*RaftEmpty, error)
 }
 
 type raftClient struct {
@@ -80,6 +83,16 @@ func (c *raftClient) Probe(ctx context.Context, in *RaftEnvelope, opts ...grpc.C
 	return out, nil
 }
 
+func (c *raftClient) DepositToken(ctx context.Context, in *RaftDepositTokenRequest, opts ...grpc.CallOption) (*RaftEmpty, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RaftEmpty)
+	err := c.cc.Invoke(ctx, Raft_DepositToken_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RaftServer is the server API for Raft service.
 // All implementations must embed UnimplementedRaftServer
 // for forward compatibility.
@@ -93,6 +106,8 @@ type RaftServer interface {
 	CreateReplica(context.Context, *RaftCreateReplicaRequest) (*RaftCreateReplicaResponse, error)
 	// Probe exchanges incarnations. A fenced node may call it too.
 	Probe(context.Context, *RaftEnvelope) (*RaftProbeResponse, error)
+	// DepositToken gives the recipient the shutdown token of a node that is stopping.
+	DepositToken(context.Context, *RaftDepositTokenRequest) (*RaftEmpty, error)
 	mustEmbedUnimplementedRaftServer()
 }
 
@@ -111,6 +126,9 @@ func (UnimplementedRaftServer) CreateReplica(context.Context, *RaftCreateReplica
 }
 func (UnimplementedRaftServer) Probe(context.Context, *RaftEnvelope) (*RaftProbeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Probe not implemented")
+}
+func (UnimplementedRaftServer) DepositToken(context.Context, *RaftDepositTokenRequest) (*RaftEmpty, error) {
+	return nil, status.Error(codes.Unimplemented, "method DepositToken not implemented")
 }
 func (UnimplementedRaftServer) mustEmbedUnimplementedRaftServer() {}
 func (UnimplementedRaftServer) testEmbeddedByValue()              {}
@@ -176,6 +194,24 @@ func _Raft_Probe_Handler(srv interface{}, ctx context.Context, dec func(interfac
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Raft_DepositToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RaftDepositTokenRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RaftServer).DepositToken(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Raft_DepositToken_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RaftServer).DepositToken(ctx, req.(*RaftDepositTokenRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Raft_ServiceDesc is the grpc.ServiceDesc for Raft service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -190,6 +226,10 @@ var Raft_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Probe",
 			Handler:    _Raft_Probe_Handler,
+		},
+		{
+			MethodName: "DepositToken",
+			Handler:    _Raft_DepositToken_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

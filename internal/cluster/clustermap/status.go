@@ -74,6 +74,7 @@ func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *api.Clus
 	descriptions, survey := m.InspectNodes(ctx, pool)
 	status := &api.Cluster{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions, survey)}
 	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy
+	status.RecoveryCommand = m.suggestRecovery(descriptions)
 	replicaCounts, leaderCounts := map[NodeID]int{}, map[string]int{}
 	for _, partition := range m.Partitions {
 		group := m.summarizeGroup(partition, descriptions, survey)

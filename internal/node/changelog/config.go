@@ -8,6 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // Timeouts, in ticks. Counting ticks instead of reading a clock makes the timeouts of a process
@@ -43,6 +45,8 @@ type Config struct {
 	// MarkDirectory holds the high-water mark. It must not survive a reboot. The default is under
 	// /dev/shm; if that does not exist, every restart is treated as a reboot.
 	MarkDirectory string
+	// SalvagedLog, if not nil, is the result of SalvageLog for the identity that this one replaces.
+	SalvagedLog *pb.RaftSalvagedLog
 	// Address is where other nodes reach this one.
 	Address string
 	// ResolveAddress returns the last known address of a node.

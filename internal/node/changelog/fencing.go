@@ -128,19 +128,19 @@ func (h *Host) stopAsFenced(later *pb.RaftIncarnation) {
 
 // CheckForDuplicate returns ErrDuplicate if a later copy of this node answers at address.
 func (h *Host) CheckForDuplicate(address string) error {
-	if other, err := h.probeNode(h.config.NodeID, address); err == nil && incarnation(other.Incarnation) > h.incarnations.own {
+	if other, err := h.probeNode(h.context, h.config.NodeID, address); err == nil && incarnation(other.Incarnation) > h.incarnations.own {
 		return fmt.Errorf("%w at %s", ErrDuplicate, address)
 	}
 	return nil
 }
 
 // probeNode exchanges incarnations with the copy of a node that runs at address.
-func (h *Host) probeNode(nodeID NodeID, address string) (*pb.RaftProbeResponse, error) {
+func (h *Host) probeNode(ctx context.Context, nodeID NodeID, address string) (*pb.RaftProbeResponse, error) {
 	connection, err := h.config.Dial(address)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(h.context, h.convertToDuration(electionTicks))
+	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(electionTicks))
 	defer cancel()
 	return pb.NewRaftClient(connection).Probe(ctx, h.newEnvelope(nodeID))
 }
@@ -177,6 +177,6 @@ func (h *Host) refuseIfFenced(sender *pb.RaftIncarnation) error {
 	if !h.incarnations.isFenced(sender) {
 		return nil
 	}
-	_, _ = h.probeNode(NodeID(sender.NodeId), sender.Address) // The sender's next request repeats a failed probe.
+	_, _ = h.probeNode(h.context, NodeID(sender.NodeId), sender.Address) // The sender's next request repeats a failed probe.
 	return fmt.Errorf("incarnation %x of node %d at %s is fenced by a later one", sender.Value, sender.NodeId, sender.Address)
 }

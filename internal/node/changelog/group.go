@@ -77,7 +77,7 @@ type Group struct {
 	barrier   readBarrier
 	placement placement
 	transfers transferPacer
-	// proof is set while state.Unproven is.
+	// proof is set while state.Unproven or state.ShutdownToken is.
 	proof *diskProof
 }
 
@@ -95,7 +95,7 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 	for i, slot := range slots {
 		g.log.putSlot(state.TruncatedIndex+1+uint64(i), slot)
 	}
-	if state.Unproven {
+	if state.Unproven || state.ShutdownToken != nil {
 		g.proof = newDiskProof()
 	}
 	var err error

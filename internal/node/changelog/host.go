@@ -45,6 +45,7 @@ type Host struct {
 	// isDiskStale means that Open found evidence that the disk is old.
 	isDiskStale  bool
 	incarnations incarnationTable
+	heldTokens   heldTokens
 	// isFenced means that the host knows of a later copy of its data. It sends no more messages.
 	isFenced atomic.Bool
 	// Semaphores that bound concurrent snapshot transfers.
@@ -81,6 +82,7 @@ func Open(config Config) (*Host, error) {
 		outgoingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		tombstones:        map[GroupID]*pb.RaftReplicaState{},
+		heldTokens:        heldTokens{byNode: map[NodeID]heldToken{}},
 		groupAdded:        make(chan struct{}, 1),
 		schedule:          tickSchedule{suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)},
 	}

@@ -100,7 +100,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 	sender := memberID(message.FromMemberId)
 	switch {
 	case message.GetQuery() != nil:
-		h.answerQuery(message)
+		h.answerQuery(origin, message)
 	case group != nil && group.memberID == memberID(message.ToMemberId):
 		group.updateWithoutFlush(func() {
 			// Under the group's mutex, no message of a fenced copy can follow the reply to its successor's proof.

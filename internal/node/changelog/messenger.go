@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -157,7 +158,8 @@ func (m *messenger) findAddressLocked(nodeID NodeID) (string, error) {
 	if resolved, isPresent := m.host.config.ResolveAddress(nodeID); isPresent && (address == "" || known.prefersResolver) {
 		address = resolved
 	}
-	if address == "" {
+	// The cluster map drops a replaced identity before its groups do.
+	if address = cmp.Or(address, m.host.incarnations.getLatest(nodeID).GetAddress()); address == "" {
 		return "", fmt.Errorf("node %d has no known address", nodeID)
 	}
 	return address, nil

@@ -40,6 +40,16 @@ func newDiskProof() *diskProof {
 	return &diskProof{nonce: drawNonzeroBits(64), replies: map[memberID]*pb.RaftStateReply{}}
 }
 
+func (p *diskProof) findGreatestLog(voters []uint64) (greatest entryID) {
+	for _, voter := range voters {
+		reply := p.replies[memberID(voter)]
+		if last := (entryID{reply.GetLastTerm(), reply.GetLastIndex()}); greatest.isBefore(last) {
+			greatest = last
+		}
+	}
+	return greatest
+}
+
 // markUnproven returns the records of the changed states.
 func (replicas replayedReplicas) markUnproven(isStale bool) ([]wal.Record, error) {
 	var records []wal.Record
@@ -118,8 +128,11 @@ func (g *Group) findAwaitedVoters() []uint64 {
 func (g *Group) queryPeers() {
 	query := &pb.RaftStateQuery{}
 	if g.proof != nil {
+		if g.tick%retryTicks == 0 {
+			g.acceptSalvagedReplies()
+		}
 		g.evaluateReplies()
-		query.Nonce = g.proof.nonce
+		query.Nonce, query.Token = g.proof.nonce, g.state.ShutdownToken
 	} else if g.tick-g.leaderContactTick < 2*electionTicks {
 		return
 	}
@@ -142,11 +155,14 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 
 // answerQuery replies for this node's replica, proven or not. A node without an initialized one replies
 // with an empty log, and with the membership that removed its last one, if it had any.
-func (h *Host) answerQuery(query *pb.RaftMessage) {
+func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
 	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
 	if group != nil && !group.update(func() { sender, reply = group.memberID, group.buildStateReply() }) {
 		return
+	}
+	if token := query.GetQuery().Token; NodeID(token.GetHolderNodeId()) == h.config.NodeID {
+		reply.IsTokenRedeemed = h.heldTokens.redeemToken(origin, token)
 	}
 	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
 		// The asker's incarnation must be durable first.
@@ -182,29 +198,29 @@ func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 				g.proof.replies[member] = &pb.RaftStateReply{IsStale: true}
 			}
 		}
-		g.evaluateReplies()
+		if g.settleToken(sender, reply); !g.isStopped && g.proof != nil {
+			g.evaluateReplies()
+		}
 	}
 }
 
 // evaluateReplies ends the first phase once all replies are in. Later replies can only lower
 // requiredLog: the entries that set it may have been uncommitted, and lost in another crash.
 func (g *Group) evaluateReplies() {
-	if len(g.findAwaitedVoters()) > 0 || g.hasStaleMajority() {
+	if len(g.findAwaitedVoters()) > 0 || g.hasStaleMajority() || g.isAwaitingTokenHolder() {
 		return
 	}
 	if !g.proof.hasAllReplies {
 		g.proof.voters = g.state.Membership.Voters
 	}
-	var greatestLog entryID
+	greatestLog := g.proof.findGreatestLog(g.proof.voters)
 	highestTerm := g.state.Term
-	for member, reply := range g.proof.replies {
+	for _, reply := range g.proof.replies {
 		highestTerm = max(highestTerm, reply.Term)
-		if last := (entryID{reply.LastTerm, reply.LastIndex}); greatestLog.isBefore(last) && slices.Contains(g.proof.voters, uint64(member)) {
-			greatestLog = last
-		}
 	}
 	if !g.proof.hasAllReplies {
 		g.proof.hasAllReplies, g.proof.requiredLog = true, greatestLog
+		g.state.ShutdownToken, g.state.Unproven = nil, true
 		g.adoptTermAsVoted(highestTerm + 1)
 	} else if greatestLog.isBefore(g.proof.requiredLog) {
 		g.proof.requiredLog = greatestLog

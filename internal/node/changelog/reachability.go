@@ -1,8 +1,11 @@
 package changelog
 
 import (
+	"context"
 	"slices"
 	"sync"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // reachability holds the nodes that are being probed because a group found them silent. Followers
@@ -10,6 +13,8 @@ import (
 type reachability struct {
 	// hasFailed maps a NodeID to whether it has failed a probe.
 	hasFailed sync.Map
+	// salvagedLogs maps a NodeID to the *pb.RaftSalvagedLog with which its successor answered a probe.
+	salvagedLogs sync.Map
 }
 
 func (r *reachability) countUnreachable(members []uint64) (count uint32) {
@@ -28,7 +33,7 @@ func (h *Host) startProbing(nodeID NodeID) {
 	}
 	h.startGoroutine(func() {
 		defer h.reachability.hasFailed.Delete(nodeID)
-		for !h.isNodeReachable(nodeID) && slices.Contains(h.listOtherVoterNodes(), nodeID) {
+		for h.probeMember(h.context, nodeID) == nil && slices.Contains(h.listOtherVoterNodes(), nodeID) {
 			if h.reachability.hasFailed.Store(nodeID, true); !h.waitForTicks(electionTicks) {
 				return
 			}
@@ -36,13 +41,18 @@ func (h *Host) startProbing(nodeID NodeID) {
 	})
 }
 
-// isNodeReachable takes up to an election timeout.
-func (h *Host) isNodeReachable(nodeID NodeID) bool {
+// probeMember returns nil unless the node is running and answers within an election timeout.
+func (h *Host) probeMember(ctx context.Context, nodeID NodeID) *pb.RaftProbeResponse {
 	address, err := h.messenger.findAddress(nodeID)
-	if err == nil {
-		_, err = h.probeNode(nodeID, address)
+	if err != nil {
+		return nil
 	}
-	return err == nil
+	response, _ := h.probeNode(ctx, nodeID, address)
+	if salvaged := response.GetSalvagedLog(); salvaged != nil {
+		h.reachability.salvagedLogs.Store(nodeID, salvaged)
+		return nil
+	}
+	return response
 }
 
 // listOtherVoterNodes must be called without any Group.mutex.

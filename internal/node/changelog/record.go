@@ -30,6 +30,8 @@ func encodeEntryRecord(groupID GroupID, entry *raftpb.Entry) wal.Record {
 	return wal.Record{Prefix: append(prefix, byte(entry.GetType())), Data: entry.GetData()}
 }
 
+func decodeGroupID(payload []byte) GroupID { return GroupID(binary.LittleEndian.Uint32(payload[1:])) }
+
 // decodeEntryRecord returns an entry whose data aliases payload.
 func decodeEntryRecord(payload []byte) (*raftpb.Entry, error) {
 	if len(payload) < entryPrefixBytes || payload[0] != entryRecordKind {
@@ -103,7 +105,7 @@ func (l *replayedLog) replayRecord(location wal.Location, payload []byte) error 
 }
 
 func (r replayedReplicas) replayRecord(location wal.Location, payload []byte) error {
-	groupID := GroupID(binary.LittleEndian.Uint32(payload[1:]))
+	groupID := decodeGroupID(payload)
 	replica := r[groupID]
 	if replica == nil {
 		replica = &replayedReplica{slots: map[uint64]logSlot{}}

@@ -93,6 +93,6 @@ func (g *Group) forceMembership(survivors []uint64) {
 	}
 	// The proof makes the survivors compare all their logs before they elect a leader.
 	g.startProof()
-	g.proof.acceptsLoss = true
+	g.proof.acceptsLoss, g.state.ShutdownToken = true, nil
 	g.adoptMembership(&pb.RaftMembership{Excluded: subtractMembers(members, survivors...)})
 }

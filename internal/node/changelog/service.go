@@ -117,8 +117,19 @@ func (s raftService) CreateReplica(_ context.Context, request *pb.RaftCreateRepl
 }
 
 func (s raftService) Probe(_ context.Context, envelope *pb.RaftEnvelope) (*pb.RaftProbeResponse, error) {
+	if salvaged := s.host.config.SalvagedLog; salvaged != nil && salvaged.Owner.GetNodeId() == envelope.RecipientNodeId {
+		return &pb.RaftProbeResponse{SalvagedLog: salvaged}, nil
+	}
 	if err := s.host.openEnvelope(envelope); err != nil {
 		return nil, err
 	}
-	return &pb.RaftProbeResponse{Incarnation: uint64(s.host.incarnations.own)}, nil
+	return &pb.RaftProbeResponse{Incarnation: uint64(s.host.incarnations.own), IsStopping: s.host.isStopping.Load()}, nil
+}
+
+func (s raftService) DepositToken(_ context.Context, request *pb.RaftDepositTokenRequest) (*pb.RaftEmpty, error) {
+	if err := s.host.acceptEnvelope(request.Envelope); err != nil {
+		return nil, err
+	}
+	s.host.heldTokens.storeToken(NodeID(request.Envelope.Sender.GetNodeId()), request.Token)
+	return &pb.RaftEmpty{}, nil
 }

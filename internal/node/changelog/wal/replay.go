@@ -54,21 +54,11 @@ func (l *Log) openSegments() error {
 func (l *Log) replaySegments(visit Visitor) error {
 	var data []byte
 	for i, current := range l.segments {
-		info, err := current.file.Stat()
-		if err != nil {
+		var err error
+		if data, err = l.readSegment(i, data); err != nil {
 			return err
 		}
-		length, isLast := info.Size(), i == len(l.segments)-1
-		if !isLast {
-			length = l.segments[i+1].previousLength
-		}
-		if length > info.Size() || length < segmentHeaderBytes {
-			return current.newDamageError(info.Size())
-		}
-		data = slices.Grow(data[:0], int(length))[:length]
-		if err := current.readAt(data, 0); err != nil {
-			return err
-		}
+		length, isLast := int64(len(data)), i == len(l.segments)-1
 		invalidOffset, err := current.visitRecords(data, visit)
 		if err != nil {
 			return err
@@ -81,6 +71,34 @@ func (l *Log) replaySegments(visit Visitor) error {
 		}
 	}
 	return nil
+}
+
+// readSegment reuses buffer. It omits the torn tail of any segment but the last.
+func (l *Log) readSegment(index int, buffer []byte) ([]byte, error) {
+	current := l.segments[index]
+	info, err := current.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	length := info.Size()
+	if index < len(l.segments)-1 {
+		length = l.segments[index+1].previousLength
+	}
+	if length > info.Size() || length < segmentHeaderBytes {
+		return nil, current.newDamageError(info.Size())
+	}
+	data := slices.Grow(buffer[:0], int(length))[:length]
+	return data, current.readAt(data, 0)
+}
+
+func (s *segment) parseRecord(data []byte, offset int64) (header recordHeader, payload []byte, isValid bool) {
+	header, isValid = decodeRecordHeader(data[offset:], s.salt, offset)
+	end := offset + recordHeaderBytes + int64(header.payloadLength)
+	if !isValid || end > int64(len(data)) {
+		return header, nil, false
+	}
+	payload = data[offset+recordHeaderBytes : end]
+	return header, payload, crc32.Checksum(payload, castagnoliTable) == header.payloadChecksum
 }
 
 // rewriteLastBatch makes the recovered part of last durable. A sync alone would not: after a failed
@@ -104,15 +122,11 @@ func (s *segment) visitRecords(data []byte, visit Visitor) (invalidOffset int64,
 	var records []parsedRecord
 	s.recoveredLength, s.syncedLength = segmentHeaderBytes, segmentHeaderBytes
 	for offset := s.recoveredLength; ; {
-		header, isValid := decodeRecordHeader(data[offset:], s.salt, offset)
-		end := offset + recordHeaderBytes + int64(header.payloadLength)
-		if !isValid || end > int64(len(data)) {
+		header, payload, isValid := s.parseRecord(data, offset)
+		if !isValid {
 			return offset, nil
 		}
-		payload := data[offset+recordHeaderBytes : end]
-		if crc32.Checksum(payload, castagnoliTable) != header.payloadChecksum {
-			return offset, nil
-		}
+		end := offset + recordHeaderBytes + int64(len(payload))
 		records = append(records, parsedRecord{offset, payload})
 		offset = end
 		if !header.endsAppend {
