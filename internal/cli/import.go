@@ -40,6 +40,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&f.compression, "compression", "", compressionUsage)
 	flags.StringVar(&f.encoding, "encoding", "utf-8", "encoding of a file without a byte order mark, such as windows-1252")
 	flags.StringVar(&f.delimiter, "delimiter", "", "CSV field separator (default: the header's comma, semicolon, tab or bar)")
+	flags.BoolVar(&f.options.Unquoted, "unquoted", false, "read quotes in a delimited file as ordinary characters")
 	flags.StringArrayVar(&f.columns, "column", nil, "`NAME=FIELD` reads a CSV column as FIELD, and NAME=- ignores it (repeatable)")
 	flags.IntVar(&f.options.Concurrency, "concurrency", 8, "bulk requests in flight")
 	flags.BoolVar(&f.options.Resume, "resume", false, "continue from the checkpoint of an interrupted import into the same cluster")
@@ -129,7 +130,15 @@ func runImport(ctx context.Context, call clientCall, options transfer.ImportOpti
 		call.command.PrintErrln("Warning: the input has no records.")
 	}
 	if summary.NoReadersCount > 0 {
-		call.command.PrintErrf("Warning: %d documents have no allow list, and nobody finds a document without one. Add it, or pass --allow.\n", summary.NoReadersCount)
+		call.command.PrintErrf("Warning: %d documents have an empty allow list, so nobody finds them.\n", summary.NoReadersCount)
+	}
+	if summary.NoACLCount > 0 {
+		call.command.PrintErrf("Warning: %d documents have no allow list. Those that had an ACL keep it, and nobody finds the others. "+
+			"Add one, or pass --allow.\n", summary.NoACLCount)
+	}
+	if summary.SupersededACLCount > 0 {
+		call.command.PrintErrf("Warning: %d ACLs were not applied, because the cluster has a higher version. "+
+			"Those documents keep their readers.\n", summary.SupersededACLCount)
 	}
 	return printImportSummary(call, summary, options.RefusedPath)
 }
@@ -154,6 +163,7 @@ func printImportSummary(call clientCall, summary transfer.ImportSummary, refused
 		{"Applied", strconv.FormatInt(summary.AppliedCount, 10)},
 		{"Duplicate", strconv.FormatInt(summary.DuplicateCount, 10)},
 		{"Superseded", strconv.FormatInt(summary.SupersededCount, 10)},
+		{"Superseded ACLs", strconv.FormatInt(summary.SupersededACLCount, 10)},
 		{"Refused", strconv.FormatInt(summary.RefusedCount, 10)},
 	}))
 }

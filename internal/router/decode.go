@@ -38,6 +38,10 @@ func decodeJSON(data []byte, target any) error {
 		return typed
 	}
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		if repaired := replaceLoneSurrogates(data); repaired != nil && !bytes.Equal(repaired, data) {
+			reflect.ValueOf(target).Elem().SetZero()
+			return decodeJSON(repaired, target)
+		}
 		return newInvalidError("%s: invalid JSON at byte %d: %.200s", formatField(syntax.JSONPointer), syntax.ByteOffset, syntax.Err)
 	}
 	semantic, ok := errors.AsType[*json.SemanticError](err)

@@ -41,7 +41,7 @@ func TestInvalidRequestsReachNoNode(t *testing.T) {
 		{put, `{"version":1,"title":"t","title":"u"}`, 400, "title"},
 		{put, `{"version":1,"title":5}`, 400, "title must be a string"},
 		{put, "{\"version\":1,\"body\":\"\xff\"}", 400, "body"},
-		{put, `{"version":1,"body":"\ud800"}`, 400, "body"},
+		{put, `{"version":1,"acl":{"version":1,"deny":["user:\ud800"]}}`, 400, "deny"},
 		{put, `{"version":1} x`, 400, "invalid JSON"},
 		{put, `{"version":1,"attributes":{"a":{}}}`, 400, "attributes.a"},
 		{put, `{"version":1,"acl":{"allow":[]}}`, 400, "acl.version"},

@@ -18,7 +18,9 @@ const checkpointMagic statefile.Magic = "GSIC"
 
 // checkpoint describes the prefix of the input whose records are all written or refused.
 type checkpoint struct {
-	Summary ImportSummary `json:"summary"`
+	// ClusterID identifies the cluster that has the records.
+	ClusterID string        `json:"cluster_id"`
+	Summary   ImportSummary `json:"summary"`
 	// Checksum covers the records of the prefix as they were sent, and so the options too.
 	Checksum string `json:"xxh3"`
 	// RefusedBytes is the size of the file of refused lines for the prefix.
@@ -29,12 +31,19 @@ type checkpoint struct {
 func (c *checkpoint) MarshalVT() ([]byte, error)    { return json.Marshal(c) }
 func (c *checkpoint) UnmarshalVT(data []byte) error { return json.Unmarshal(data, c) }
 
-// readCheckpoint returns the empty prefix if path does not exist.
-func readCheckpoint(path string) (saved checkpoint, err error) {
+// readCheckpoint returns the empty prefix if path does not exist, or if the checkpoint names no cluster.
+func readCheckpoint(path, clusterID string) (saved checkpoint, err error) {
 	if err := statefile.Read(vfs.Default, path, checkpointMagic, &saved); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return saved, fmt.Errorf("%w; run without --resume to start again", err)
 	}
-	return saved, nil
+	switch saved.ClusterID {
+	case clusterID:
+		return saved, nil
+	case "":
+		return checkpoint{ClusterID: clusterID}, nil
+	}
+	return saved, fmt.Errorf("the checkpoint %s belongs to cluster %s, but this is cluster %s; run without --resume to import every record",
+		path, saved.ClusterID, clusterID)
 }
 
 func removeFile(path string) error {

@@ -31,8 +31,6 @@ const (
 
 var (
 	fieldColumns = []string{columnID, columnOrg, columnVersion, columnTitle, columnBody, columnAllow, columnDeny, columnACLVersion, columnAttributes}
-	// joinedPrincipals matches two principals with an unsupported separator. Read as one, they would deny nobody.
-	joinedPrincipals = regexp.MustCompile(`[\s/+&](user:|group:|everyone$)`)
 	// groupedNumber matches numbers such as 1.234, in which the point may separate thousands.
 	groupedNumber = regexp.MustCompile(`^-?[1-9]\d{0,2}\.\d{3}$`)
 	// totalLabel matches the first cell of a row of sums.
@@ -42,16 +40,16 @@ var (
 )
 
 type attributeColumn struct {
-	index           int
 	name, valueType string
 }
 
 // rowLayout converts the rows under one header.
 type rowLayout struct {
-	options      *SourceOptions
-	delimiter    rune
-	indexByField map[string]int
-	attributes   []attributeColumn
+	options   *SourceOptions
+	delimiter rune
+	// indexesByField has several indexes only for a list.
+	indexesByField map[string][]int
+	attributes     []attributeColumn
 	// unnamedIndexes are the columns with an empty name, whose cells must be empty too.
 	unnamedIndexes []int
 	// columnCount excludes unnamed columns at the end.
@@ -68,11 +66,30 @@ func (o *SourceOptions) renameColumn(name string) string {
 	return name
 }
 
+func (o *SourceOptions) isIDColumn(name string) bool {
+	return strings.EqualFold(o.renameColumn(name), columnID)
+}
+
+// areMostlyColumnNames reports whether over half of the non-blank cells name a column.
+func (o *SourceOptions) areMostlyColumnNames(cells []string) bool {
+	balance := 0
+	for _, cell := range cells {
+		switch field := strings.ToLower(o.renameColumn(cell)); {
+		case slices.Contains(fieldColumns, field) || strings.HasPrefix(field, attributePrefix):
+			balance++
+		case field != "" && field != ignoredColumn:
+			balance--
+		}
+	}
+	return balance > 0
+}
+
 func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*rowLayout, error) {
-	layout := &rowLayout{options: options, delimiter: delimiter, indexByField: map[string]int{}}
+	layout := &rowLayout{options: options, delimiter: delimiter, indexesByField: map[string][]int{}}
 	for index, original := range header {
 		name := options.renameColumn(original)
 		field := strings.ToLower(name)
+		canRepeat := field == columnAllow || field == columnDeny
 		switch {
 		case name == "":
 			layout.unnamedIndexes = append(layout.unnamedIndexes, index)
@@ -81,23 +98,27 @@ func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*row
 			layout.columnCount = index + 1
 			continue
 		case strings.HasPrefix(field, attributePrefix):
-			column := attributeColumn{index: index}
+			var column attributeColumn
 			column.name, column.valueType, _ = strings.Cut(name[len(attributePrefix):], ":")
 			column.valueType = cmp.Or(strings.ToLower(column.valueType), "string")
 			if column.name == "" || !slices.Contains([]string{"string", "number", "boolean", "list"}, column.valueType) {
 				return nil, fmt.Errorf("column %.80q: expected attributes.NAME, optionally followed by :string, :number, :boolean or :list", name)
 			}
-			layout.attributes, field = append(layout.attributes, column), attributePrefix+column.name
+			field, canRepeat = attributePrefix+column.name, column.valueType == "list" && slices.Contains(layout.attributes, column)
+			if !canRepeat {
+				layout.attributes = append(layout.attributes, column)
+			}
 		case !slices.Contains(fieldColumns, field):
 			return nil, fmt.Errorf("column %.80q is unknown; pass --column %.80q to ignore it, or map it likewise to attributes.NAME or one of %s",
 				name, strings.TrimSpace(original)+"="+ignoredColumn, strings.Join(fieldColumns, ", "))
 		}
-		if previous, isDuplicate := layout.indexByField[field]; isDuplicate {
-			return nil, fmt.Errorf("columns %d and %d are both %.80q; rename or remove one", previous+1, index+1, field)
+		previous := layout.indexesByField[field]
+		if len(previous) > 0 && !canRepeat {
+			return nil, fmt.Errorf("columns %d and %d are both %.80q; rename or remove one, or join them as attributes.NAME:list", previous[0]+1, index+1, field)
 		}
-		layout.indexByField[field], layout.columnCount = index, index+1
+		layout.indexesByField[field], layout.columnCount = append(previous, index), index+1
 	}
-	if _, hasOrg := layout.indexByField[columnOrg]; !hasOrg && options.Org == "" {
+	if _, hasOrg := layout.indexesByField[columnOrg]; !hasOrg && options.Org == "" {
 		return nil, errors.New("the header has no org column; add one, or pass --org")
 	}
 	return layout, nil
@@ -105,8 +126,8 @@ func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*row
 
 // getCell returns the cell of field verbatim, or "" if there is no such column.
 func (l *rowLayout) getCell(cells []string, field string) string {
-	if index, exists := l.indexByField[field]; exists {
-		return cells[index]
+	if indexes, exists := l.indexesByField[field]; exists {
+		return cells[indexes[0]]
 	}
 	return ""
 }
@@ -145,7 +166,7 @@ func (l *rowLayout) convertRow(cells []string, result *record) error {
 	put.Attributes, attributesErr = l.parseAttributes(cells)
 	err := cmp.Or(orgErr, versionErr, aclErr, attributesErr)
 	if err == nil {
-		result.hasNoReaders = put.ACL == nil || len(put.ACL.Allow) == 0
+		result.hasNoACL, result.hasNoReaders = put.ACL == nil, put.ACL != nil && len(put.ACL.Allow) == 0
 		result.line, err = json.Marshal(&put, json.Deterministic(true))
 	}
 	return err
@@ -167,9 +188,9 @@ func (l *rowLayout) parseVersion(cells []string, field string, defaultVersion in
 // allow cell means nobody.
 func (l *rowLayout) parseACL(cells []string, contentVersion int64) (*client.ACL, error) {
 	version, versionErr := l.parseVersion(cells, columnACLVersion, contentVersion)
-	allow, allowErr := parsePrincipals(columnAllow, l.getTrimmedCell(cells, columnAllow))
-	deny, denyErr := parsePrincipals(columnDeny, l.getTrimmedCell(cells, columnDeny))
-	if _, hasAllow := l.indexByField[columnAllow]; !hasAllow {
+	allow, allowErr := l.joinLists(cells, columnAllow, parsePrincipals)
+	deny, denyErr := l.joinLists(cells, columnDeny, parsePrincipals)
+	if _, hasAllow := l.indexesByField[columnAllow]; !hasAllow {
 		if allow = l.options.Allow; len(allow)+len(deny) == 0 {
 			return nil, cmp.Or(versionErr, denyErr)
 		}
@@ -177,26 +198,14 @@ func (l *rowLayout) parseACL(cells []string, contentVersion int64) (*client.ACL,
 	return &client.ACL{Version: version, Allow: allow, Deny: deny}, cmp.Or(versionErr, allowErr, denyErr)
 }
 
-func parsePrincipals(field, cell string) ([]string, error) {
-	principals, err := parseList(field, cell)
-	if index := slices.IndexFunc(principals, joinedPrincipals.MatchString); index >= 0 && cell[0] != '[' {
-		return nil, fmt.Errorf("%s has %.80q, which may be several principals; separate them with commas, or write a JSON array", field, principals[index])
-	}
-	return principals, err
-}
-
-// parseList accepts a JSON array of strings, or items separated by commas, semicolons, bars or line breaks.
-func parseList(field, cell string) (items []string, err error) {
-	if strings.HasPrefix(cell, "[") {
-		if json.Unmarshal([]byte(cell), &items) != nil {
-			return nil, fmt.Errorf(`%s is %.80q, expected a JSON array such as ["a", "b"], or a, b`, field, cell)
+// joinLists concatenates the lists in all columns of field.
+func (l *rowLayout) joinLists(cells []string, field string, parse func(field, cell string) ([]string, error)) (items []string, err error) {
+	for _, index := range l.indexesByField[field] {
+		list, err := parse(field, strings.TrimSpace(cells[index]))
+		if err != nil {
+			return nil, err
 		}
-		return items, nil
-	}
-	for item := range strings.FieldsFuncSeq(cell, func(character rune) bool { return strings.ContainsRune(",;|\r\n", character) }) {
-		if item = strings.TrimSpace(item); item != "" {
-			items = append(items, item)
-		}
+		items = append(items, list...)
 	}
 	return items, nil
 }
@@ -213,14 +222,14 @@ func (l *rowLayout) parseAttributes(cells []string) (client.Attributes, error) {
 		}
 	}
 	for _, column := range l.attributes {
-		cell := strings.TrimSpace(cells[column.index])
-		if cell == "" {
+		field := attributePrefix + column.name
+		if !slices.ContainsFunc(l.indexesByField[field], func(index int) bool { return strings.TrimSpace(cells[index]) != "" }) {
 			continue
 		}
 		if _, isDuplicate := attributes[column.name]; isDuplicate {
 			return nil, fmt.Errorf("attribute %q is in its own column and in attributes; keep one", column.name)
 		}
-		value, err := l.parseAttribute(attributePrefix+column.name, column.valueType, cell)
+		value, err := l.parseAttribute(cells, field, column.valueType)
 		if err != nil {
 			return nil, err
 		}
@@ -229,10 +238,11 @@ func (l *rowLayout) parseAttributes(cells []string) (client.Attributes, error) {
 	return attributes, nil
 }
 
-func (l *rowLayout) parseAttribute(field, valueType, cell string) (any, error) {
+func (l *rowLayout) parseAttribute(cells []string, field, valueType string) (any, error) {
+	cell := l.getTrimmedCell(cells, field)
 	switch valueType {
 	case "list":
-		return parseList(field, cell)
+		return l.joinLists(cells, field, parseList)
 	case "boolean":
 		value, err := strconv.ParseBool(cell)
 		if err != nil {

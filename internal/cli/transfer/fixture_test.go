@@ -38,16 +38,21 @@ func startMockRouter(t *testing.T, handler http.HandlerFunc) *client.Client {
 
 // mockBulk records the lines that it accepts.
 type mockBulk struct {
-	api   *client.Client
-	mutex sync.Mutex
-	lines []string
+	api       *client.Client
+	clusterID string
+	mutex     sync.Mutex
+	lines     []string
 	// getStatus, if not nil, chooses the status of a line under mutex. 401 fails the whole request.
 	getStatus func(line string) int
 }
 
 func startMockBulk(t *testing.T) *mockBulk {
-	mock := &mockBulk{}
+	mock := &mockBulk{clusterID: "1"}
 	mock.api = startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Path == "/readyz" {
+			_ = json.NewEncoder(writer).Encode(map[string]string{"cluster_id": mock.clusterID})
+			return
+		}
 		body, err := io.ReadAll(request.Body)
 		if err != nil {
 			return

@@ -41,7 +41,11 @@ type ImportSummary struct {
 	DuplicateCount  int64 `json:"duplicate_count"`
 	SupersededCount int64 `json:"superseded_count"`
 	RefusedCount    int64 `json:"refused_count"`
-	// NoReadersCount counts the plain documents written without an allow list.
+	// SupersededACLCount counts the records whose ACL lost to one of a higher version, whatever became of their content.
+	SupersededACLCount int64 `json:"superseded_acl_count"`
+	// NoACLCount counts the plain documents without an ACL. Each keeps the one that it had, if any.
+	NoACLCount int64 `json:"no_acl_count"`
+	// NoReadersCount counts the plain documents whose empty allow list took effect.
 	NoReadersCount int64 `json:"no_readers_count"`
 	// ResumedCount is the number of records that were skipped because of the checkpoint.
 	ResumedCount int64 `json:"resumed_count"`
@@ -81,8 +85,14 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 		return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
 	}
 	m := &importer{api: api, options: options, input: countingReader{input: input}, refusals: refusalFile{path: options.RefusedPath}, checkpointTime: time.Now()}
+	if err := retryTransientErrors(ctx, func() (err error) {
+		m.committed.ClusterID, err = api.GetClusterID(ctx)
+		return err
+	}); err != nil {
+		return ImportSummary{}, err
+	}
 	if options.Resume {
-		m.committed, err = readCheckpoint(options.CheckpointPath)
+		m.committed, err = readCheckpoint(options.CheckpointPath, m.committed.ClusterID)
 		m.committed.Summary.ResumedCount = m.committed.Summary.RecordCount
 	} else {
 		err = removeFile(options.CheckpointPath)
@@ -258,7 +268,12 @@ func (m *importer) countRecord(summary *ImportSummary, done *record) error {
 	default:
 		summary.DuplicateCount++
 	}
-	if done.hasNoReaders {
+	switch {
+	case done.outcome.ACLResult == client.ResultSuperseded || done.isACL && done.outcome.Result == client.ResultSuperseded:
+		summary.SupersededACLCount++
+	case done.hasNoACL:
+		summary.NoACLCount++
+	case done.hasNoReaders:
 		summary.NoReadersCount++
 	}
 	return nil

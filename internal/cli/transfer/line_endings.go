@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"io"
+
+	"golang.org/x/text/transform"
 )
 
 // hasCRLineEndings reports whether the first line of text ends with CR alone, as in Excel's "CSV
@@ -34,4 +36,25 @@ func (r crReplacer) Read(destination []byte) (int, error) {
 		}
 	}
 	return count, err
+}
+
+// byteOrderMarkRemover removes a byte order mark at the start of a line, where concatenated files have one.
+type byteOrderMarkRemover struct{ transform.NopResetter }
+
+func (byteOrderMarkRemover) Transform(destination, source []byte, atEOF bool) (writtenCount, readCount int, err error) {
+	marker := []byte("\n\ufeff")
+	for readCount < len(source) && err == nil {
+		text, skippedCount := source[readCount:], 0
+		if index := bytes.Index(text, marker); index >= 0 {
+			text, skippedCount = text[:index+1], len(marker)-1
+		} else if index := bytes.LastIndexByte(text, '\n'); index >= 0 && !atEOF && bytes.HasPrefix(marker, text[index:]) {
+			text, err = text[:index], transform.ErrShortSrc
+		}
+		count := copy(destination[writtenCount:], text)
+		if count < len(text) {
+			skippedCount, err = 0, transform.ErrShortDst
+		}
+		writtenCount, readCount = writtenCount+count, readCount+count+skippedCount
+	}
+	return writtenCount, readCount, err
 }

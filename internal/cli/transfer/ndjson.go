@@ -23,6 +23,13 @@ var commutativeOps = []string{client.OpPut, client.OpDelete, client.OpSetACL, cl
 
 const opPrefix = `{"op":"`
 
+// verbatimStrings leaves it to the router to decide which fields may hold half of a surrogate pair.
+var verbatimStrings = json.JoinOptions(jsontext.AllowInvalidUTF8(true), jsontext.PreserveRawStrings(true))
+
+func (r *record) setOp(op string) {
+	r.isOrdered, r.isACL = !slices.Contains(commutativeOps, op), op == client.OpSetACL
+}
+
 type ndjsonSource struct {
 	options    *SourceOptions
 	input      *bufio.Reader
@@ -38,7 +45,7 @@ type ndjsonSource struct {
 func (s *ndjsonSource) readLine() ([]byte, error) {
 	for {
 		s.lineNumber++
-		line, err := s.readRawLine()
+		line, err := readBoundedLine(s.input)
 		if line = bytes.TrimSpace(line); err == io.EOF && len(line) == 0 {
 			if err = s.verifier.checkEnd(); err == nil {
 				return nil, io.EOF
@@ -58,16 +65,6 @@ func (s *ndjsonSource) readLine() ([]byte, error) {
 		}
 		s.framingCount++
 	}
-}
-
-func (s *ndjsonSource) readRawLine() (line []byte, err error) {
-	for len(line) <= maxRecordBytes {
-		fragment, err := s.input.ReadSlice('\n')
-		if line = append(line, fragment...); !errors.Is(err, bufio.ErrBufferFull) {
-			return line, err
-		}
-	}
-	return nil, errRecordTooLong
 }
 
 // verifyBackup reads input to its end if it starts with the header of a backup.
@@ -126,11 +123,12 @@ func (s *ndjsonSource) convertLine(result *record) (err error) {
 	// The lines of a backup need no decoding. The router rejects a second "op".
 	if rest, hasOp := bytes.CutPrefix(result.text, []byte(opPrefix)); hasOp && s.verifier.digest != nil && s.options.Org == "" {
 		op, _, _ := bytes.Cut(rest, []byte(`"`))
-		result.line, result.isOrdered = result.text, !slices.Contains(commutativeOps, string(op))
+		result.line = result.text
+		result.setOp(string(op))
 		return nil
 	}
 	var line inputLine
-	if err := json.Unmarshal(result.text, &line); err != nil {
+	if err := json.Unmarshal(result.text, &line, verbatimStrings); err != nil {
 		return fmt.Errorf("expected one JSON object: %.300s", err)
 	}
 	if line.Org, err = s.completeOrg(quoteInteger(line.Org)); err != nil {
@@ -140,13 +138,12 @@ func (s *ndjsonSource) convertLine(result *record) (err error) {
 		line.Version = jsontext.Value(trimZeroFraction(string(line.Version)))
 	}
 	if line.Op == "" {
-		if err := s.completeDocument(&line); err != nil {
+		if err := s.completeDocument(&line, result); err != nil {
 			return err
 		}
-		result.hasNoReaders = isAbsent(line.ACL)
 	}
-	result.isOrdered = !slices.Contains(commutativeOps, line.Op)
-	result.line, err = json.Marshal(&line)
+	result.setOp(line.Op)
+	result.line, err = json.Marshal(&line, verbatimStrings)
 	return err
 }
 
@@ -163,7 +160,7 @@ func (s *ndjsonSource) completeOrg(value jsontext.Value) (jsontext.Value, error)
 }
 
 // completeDocument turns a plain document into a put. Its allow and deny become an ACL of the same version.
-func (s *ndjsonSource) completeDocument(line *inputLine) (err error) {
+func (s *ndjsonSource) completeDocument(line *inputLine, result *record) (err error) {
 	line.Op = client.OpPut
 	if isAbsent(line.Version) {
 		line.Version = strconv.AppendInt(nil, s.options.Version, 10)
@@ -172,17 +169,26 @@ func (s *ndjsonSource) completeDocument(line *inputLine) (err error) {
 	if !isAbsent(line.ACL) && hasLists {
 		return errors.New("the document has both acl and allow or deny; keep one of them")
 	}
-	if isAbsent(line.ACL) && (hasLists || len(s.options.Allow) > 0) {
+	// SQL aggregates write an empty list as null, so a null allow list or ACL means nobody.
+	statesReaders := len(line.Allow) > 0 || len(line.ACL) > 0
+	result.hasNoACL = !statesReaders && !hasLists && len(s.options.Allow) == 0
+	if isAbsent(line.ACL) && !result.hasNoACL {
 		acl := struct {
 			Version jsontext.Value `json:"version"`
-			Allow   any            `json:"allow"`
+			Allow   []string       `json:"allow"`
 			Deny    jsontext.Value `json:"deny,omitzero"`
-		}{line.Version, line.Allow, line.Deny}
-		if isAbsent(line.Allow) {
+		}{Version: line.Version, Deny: line.Deny}
+		if !statesReaders {
 			acl.Allow = s.options.Allow
+		} else if !isAbsent(line.Allow) && json.Unmarshal(line.Allow, &acl.Allow) != nil {
+			return fmt.Errorf("allow is %.80s, expected an array of principals", []byte(line.Allow))
 		}
 		line.ACL, err = json.Marshal(acl)
 	}
+	var acl struct {
+		Allow []jsontext.Value `json:"allow"`
+	}
+	result.hasNoReaders = !result.hasNoACL && json.Unmarshal(line.ACL, &acl) == nil && len(acl.Allow) == 0
 	line.Allow, line.Deny = nil, nil
 	return err
 }

@@ -44,6 +44,8 @@ type SourceOptions struct {
 	Allow []string
 	// Delimiter separates CSV fields. If it is 0, the header determines it.
 	Delimiter rune
+	// Unquoted reads the quotes of a delimited file as ordinary characters.
+	Unquoted bool
 	// Columns maps names in a CSV header to documented ones, or to "-" to ignore a column.
 	Columns map[string]string
 }
@@ -58,8 +60,10 @@ type record struct {
 	line []byte
 	// isOrdered marks an operation that does not commute with others, such as a repair.
 	isOrdered bool
-	// hasNoReaders marks a plain document without an allow list.
-	hasNoReaders bool
+	// isACL marks a set_acl line.
+	isACL bool
+	// hasNoACL marks a plain document that leaves its ACL unchanged, and hasNoReaders one with an empty allow list.
+	hasNoACL, hasNoReaders bool
 	// outcome has the status 0 until the record is written or refused.
 	outcome client.BulkItem
 }
@@ -96,7 +100,18 @@ func (o *SourceOptions) openText(input io.Reader) (*bufio.Reader, io.Closer, err
 	if hasCRLineEndings(text) {
 		text = bufio.NewReaderSize(crReplacer{text}, readBufferBytes)
 	}
-	return text, decompressor, nil
+	return bufio.NewReaderSize(transform.NewReader(text, byteOrderMarkRemover{}), readBufferBytes), decompressor, nil
+}
+
+// readBoundedLine returns the next line with its terminator, in a new slice.
+func readBoundedLine(input *bufio.Reader) (line []byte, err error) {
+	for len(line) <= maxRecordBytes {
+		fragment, err := input.ReadSlice('\n')
+		if line = append(line, fragment...); !errors.Is(err, bufio.ErrBufferFull) {
+			return line, err
+		}
+	}
+	return nil, errRecordTooLong
 }
 
 // resolveOrg returns the organization of a record whose own one is org, or empty.
