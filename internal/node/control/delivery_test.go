@@ -9,7 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
-func TestGenerationBecomesReadyWhenAFollowerAppliesEachMapFirst(t *testing.T) {
+func TestGenerationBecomesReadyWhenAFollowerAppliesThatFirst(t *testing.T) {
 	f := startFixture(t)
 	f.log.mutex.Lock()
 	f.log.beforeApply = func(data []byte) {
@@ -17,10 +17,15 @@ func TestGenerationBecomesReadyWhenAFollowerAppliesEachMapFirst(t *testing.T) {
 		requireSuccess(t, command.UnmarshalVT(data))
 		next, err := clustermap.ApplyDelta(f.log.state.getMap(), command.Delta)
 		requireSuccess(t, err)
-		requireSuccess(t, f.log.state.publish(next))
-		// The partitions acknowledge the configuration meanwhile.
-		ctxtime.TrySleep(t.Context(), 300*time.Millisecond)
+		if findGenerationByID(next.Configuration, 2).GetReady() {
+			requireSuccess(t, f.log.state.publish(next))
+			// The partitions acknowledge the configuration meanwhile.
+			ctxtime.TrySleep(t.Context(), 300*time.Millisecond)
+		}
 	}
 	f.log.mutex.Unlock()
-	f.createReadyGeneration("g2")
+	f.changeWorld(func(world *fakeWorld) { world.unbuiltNodes[1] = true })
+	f.expectCode("")(f.createGeneration("g2", false))
+	f.changeWorld(func(world *fakeWorld) { world.unbuiltNodes[1] = false })
+	f.waitForState("g2", stateReady)
 }

@@ -410,3 +410,17 @@ func TestRandomChangesEndInStableBalance(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicasLeaveAFullDiskAndReturnWhenItHasSpace(t *testing.T) {
+	model := newPlannerModel(t, 5, 0, Layout{PartitionCount: 20})
+	model.fullNodes[2] = true
+	model.runUntilStable()
+	for _, partition := range model.m.Partitions {
+		if nodeIDs := partition.Placement.NodeIds; slices.Contains(nodeIDs, 2) || len(nodeIDs) != 3 {
+			t.Errorf("partition %d is on the nodes %v, expected three without node 2", partition.Id, nodeIDs)
+		}
+	}
+	model.fullNodes[2] = false
+	model.runUntilStable()
+	model.expectBalance(5, 5)
+}

@@ -47,8 +47,24 @@ func (p *planner) repairGroup(group *plannedGroup) {
 		if group.isSettled && leaving.outgoingCount < p.movesPerNode {
 			p.replaceVoter(group, leaving, "from a draining node")
 		}
+	case slices.ContainsFunc(group.NodeIds, p.isDiskFull):
+		p.leaveFullDisk(group)
 	default:
 		p.separateZones(group)
+	}
+}
+
+func (p *planner) isDiskFull(nodeID uint64) bool { return p.nodesByID[nodeID].isDiskFull }
+
+// leaveFullDisk moves a voter whose node has no space for builds. A node stops giving up replicas once it
+// has space again, and balancing returns only those that fit.
+func (p *planner) leaveFullDisk(group *plannedGroup) {
+	source := p.nodesByID[group.NodeIds[slices.IndexFunc(group.NodeIds, p.isDiskFull)]]
+	if !p.isMovable(group) || source.outgoingCount >= p.movesPerNode {
+		return
+	}
+	if target, _ := p.findTarget(group, source, true); target != nil {
+		p.startMove(group, source, target, "from a full disk")
 	}
 }
 
