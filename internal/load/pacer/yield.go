@@ -1,3 +1,4 @@
+// Package pacer makes long loops in a node's process leave the cores to requests.
 package pacer
 
 import (
@@ -18,6 +19,7 @@ const (
 	// ends on any machine.
 	delayFactor   = 2
 	maxYieldSleep = 10 * time.Millisecond
+	minSleep      = time.Millisecond
 )
 
 // Yielder makes a long loop in the node's process leave the cores to requests. The loop has the

@@ -10,7 +10,8 @@ import (
 )
 
 func TestGenerationBecomesReadyWhenAFollowerAppliesThatFirst(t *testing.T) {
-	f := startFixture(t)
+	// The acknowledgement of a second partition would wake the recorder again.
+	f := startFixtureWithPartitions(t, 1)
 	f.log.mutex.Lock()
 	f.log.beforeApply = func(data []byte) {
 		var command pb.ControlCommand

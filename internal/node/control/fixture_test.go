@@ -152,12 +152,17 @@ type fixture struct {
 	world fakeWorld
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T) *fixture { return startFixtureWithPartitions(t, 2) }
+
+func startFixtureWithPartitions(t *testing.T, partitionCount int) *fixture {
 	t.Parallel()
 	f := &fixture{t: t, log: &fakeLog{}, world: fakeWorld{
-		partitions:  map[uint32]*fakePartition{1: {}, 2: {}},
+		partitions:  map[uint32]*fakePartition{},
 		silentNodes: map[uint64]bool{}, unbuiltNodes: map[uint64]bool{}, diskBuildBytes: 1000,
 	}}
+	for id := range uint32(partitionCount) {
+		f.world.partitions[id+1] = &fakePartition{}
+	}
 	credentials := transporttest.CreateCredentials(t)
 	var nodes []*pb.NodeInfo
 	for id := uint64(1); id <= 3; id++ {
@@ -173,7 +178,7 @@ func startFixture(t *testing.T) *fixture {
 	config.Watcher = clustermap.NewWatcher(config.Pool, nil, config.Logger)
 	config.Dispatcher = dispatch.New(config.Pool, config.Watcher.GetMap)
 	t.Cleanup(config.Dispatcher.Close)
-	first, err := BuildFirstMap(nodes, Layout{PartitionCount: 2})
+	first, err := BuildFirstMap(nodes, Layout{PartitionCount: partitionCount})
 	requireSuccess(t, err)
 	requireSuccess(t, config.Watcher.OfferMap(first))
 	config.State, err = OpenStateMachine(vfs.NewMem(), "/control", config.Watcher.OfferMap)

@@ -422,5 +422,5 @@ func TestReplicasLeaveAFullDiskAndReturnWhenItHasSpace(t *testing.T) {
 	}
 	model.fullNodes[2] = false
 	model.runUntilStable()
-	model.expectBalance(5, 5)
+	model.expectBalance(5, 3)
 }

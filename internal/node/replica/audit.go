@@ -155,7 +155,9 @@ func (a *audit) describeCatalogDamage(name string, view *catalog.View, actual, e
 func (a *audit) compareGeneration(g *generation.Generation, org *catalog.Org, view *catalog.View) (mismatched []search.Ordinal) {
 	name := g.GetSettings().Name
 	seen := bitset.New(uint(view.GetOrdinalCount()))
-	for indexed := range g.GetIndex(org).GetDocuments() {
+	pinned := g.PinIndex(org)
+	defer pinned.Release()
+	for indexed := range pinned.Index.GetDocuments() {
 		a.yielder.Yield()
 		timestamp := keyspace.Timestamp(indexed.TextTimestamp)
 		if timestamp > a.state.clock {

@@ -1,9 +1,9 @@
 package replica
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -11,11 +11,10 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/search"
-	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
-func TestDropUnmapsFilesThatAViewStillHolds(t *testing.T) {
+func TestDropUnmapsFilesOnceTheLastViewIsReleased(t *testing.T) {
 	directory := t.TempDir()
 	n := openSplitNode(t, directory)
 	r := n.loadParent(100)
@@ -41,11 +40,15 @@ func TestDropUnmapsFilesThatAViewStillHolds(t *testing.T) {
 	}
 
 	configure(3)
-	if r.drops.Wait(); isMapped() {
-		t.Error("a file of the dropped generation is still mapped")
+	r.drops.Wait()
+	if _, err = view.Index.NewLookup(search.ParseQuery(dropped.Scheme, "ticket", false)).CollectStatistics(); err != nil || !isMapped() {
+		t.Errorf("a query that began before the drop returned error %v, with isMapped=%t", err, isMapped())
 	}
-	_, err = view.Index.NewLookup(search.ParseQuery(dropped.Scheme, "ticket", false)).CollectStatistics()
-	if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); !isCorrupt {
-		t.Errorf("a query on the dropped generation returned error %v, expected a *segment.CorruptionError", err)
+	view.Release()
+	for deadline := time.Now().Add(time.Minute); isMapped(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatal("a file of the dropped generation is still mapped")
+		}
 	}
+	runtime.KeepAlive(view)
 }

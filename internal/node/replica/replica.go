@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -166,7 +165,7 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(generation.ID) bool) error {
 	err := r.service.indexer.DeleteFiles(r.id, isDeleted)
 	for _, g := range closed {
-		err = errors.Join(err, g.ReleaseFiles())
+		g.ReleaseFiles()
 	}
 	return err
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
-	"github.com/genswitch/genswitch/internal/load/pacer"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
@@ -87,8 +86,8 @@ func Open(config Config) (*Service, error) {
 		return nil, err
 	}
 	indexer, err := generation.StartIndexer(generation.IndexerConfig{
-		FS: config.Pressure.WrapBackground(config.FS, pressure.Build), Directory: config.FS.PathJoin(config.Directory, "segments"), Store: documents.Reader,
-		Pacer: pacer.New(), Logger: config.Logger, OnFatalError: config.OnFatalError,
+		FS: config.FS, Directory: config.FS.PathJoin(config.Directory, "segments"), Store: documents.Reader,
+		Pressure: config.Pressure, Logger: config.Logger, OnFatalError: config.OnFatalError,
 	})
 	if err != nil {
 		return nil, errors.Join(err, documents.Close())

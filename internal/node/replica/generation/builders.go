@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"context"
 	"slices"
 	"sync"
 	"time"
@@ -9,8 +8,13 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 )
 
-// builderIdleTimeout is how long an unused builder or worker keeps its analysis cache and buffers.
-const builderIdleTimeout = 20 * time.Second
+const (
+	// An unused builder or worker keeps its analysis cache and buffers for these times.
+	builderIdleTimeout = 20 * time.Second
+	workerIdleTimeout  = 5 * time.Second
+	// A worker keeps the buffers of its largest input, so one above maxReusedWorkerBytes is stopped.
+	maxReusedWorkerBytes = 256 << 20
+)
 
 // idleCache shares builders or workers, by scheme, among all partitions of a node. The most recently
 // used one goes out first, because its cache is the warmest; a sync.Pool would drop them at each
@@ -56,20 +60,19 @@ func (c *idleCache[Item]) takeIdleItems(timeout time.Duration) (taken []Item) {
 	return taken
 }
 
-// runWorker calls use with a low-priority worker process, which is kept for later if isReused and use succeeds.
-func (g *Generation) runWorker(timeout time.Duration, isReused bool, use func(context.Context, *builder.Worker) error) (err error) {
-	worker, found := g.indexer.workers.takeItem(g.schemeKey)
+// runWorker calls use with a worker process, which is kept for later if use succeeds.
+func (g *Generation) runWorker(priority builder.Priority, use func(*builder.Worker) error) (err error) {
+	key := string(priority) + g.schemeKey
+	worker, found := g.indexer.workers.takeItem(key)
 	if !found {
-		if worker, err = builder.StartWorker(builder.LowPriority); err != nil {
+		if worker, err = builder.StartWorker(priority); err != nil {
 			return err
 		}
 	}
-	ctx, cancel := context.WithTimeout(g.context, timeout)
-	defer cancel()
-	if err = use(ctx, worker); err != nil || !isReused {
+	if err = use(worker); err != nil || worker.GetResidentBytes() > maxReusedWorkerBytes {
 		worker.Stop()
 		return err
 	}
-	g.indexer.workers.putItem(g.schemeKey, worker)
+	g.indexer.workers.putItem(key, worker)
 	return nil
 }

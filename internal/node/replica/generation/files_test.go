@@ -26,7 +26,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 }
 
 func (f *fixture) listFiles() []string {
-	paths, err := filepath.Glob(filepath.Join(f.generation.directory, "*"))
+	paths, err := filepath.Glob(filepath.Join(f.generation.files.directory, "*"))
 	storetest.Check(f, err)
 	return paths
 }
@@ -57,7 +57,7 @@ func TestFailureOtherThanDamageStopsOpenAndDeletesNothing(t *testing.T) {
 		f.buildSmallGeneration()
 		f.generation.Close()
 		storetest.Check(t, prepareFile(f.listFiles()[0]))
-		storetest.Check(t, os.WriteFile(filepath.Join(f.generation.directory, "00000000000000ff.seg.tmp"), nil, 0o600))
+		storetest.Check(t, os.WriteFile(filepath.Join(f.generation.files.directory, "00000000000000ff.seg.tmp"), nil, 0o600))
 		paths := f.listFiles()
 		_, err := f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(false))
 		if !errors.Is(err, expected) || !slices.Equal(f.listFiles(), paths) {

@@ -12,7 +12,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
-	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -35,7 +34,7 @@ type Generation struct {
 
 	indexer   *Indexer
 	catalog   *catalog.Catalog
-	directory string
+	files     *fileSet
 	schemeKey string
 	partition keyspace.PartitionID
 	peers     Peers
@@ -51,21 +50,20 @@ type Generation struct {
 	deferred atomic.Pointer[deferredFiles]
 	// needsSweep means that a file may have become obsolete since the last pass over the files.
 	needsSweep atomic.Bool
+	// heapBytes is the size of the segments in no file. changeOffset is the time from openTime to the last change of an index.
+	heapBytes, changeOffset atomic.Int64
 
-	// mutex guards the fields below. A tracker's mutex may be held while taking it.
-	mutex    sync.RWMutex
-	trackers map[*catalog.Org]*tracker
-	// busy holds the trackers with a round queued or running: only they have a backlog.
-	busy map[*tracker]struct{}
-	// parked holds the jobs that may not run now, by kind.
-	parked   [jobKindCount][]job
+	// mutex guards the fields below. An orgIndex's mutex may be held while taking it.
+	mutex      sync.RWMutex
+	orgIndexes map[*catalog.Org]*orgIndex
+	// busy holds the orgIndexes with a round queued or running: only they have a backlog.
+	busy map[*orgIndex]struct{}
+	// parked holds the jobs that may not run now.
+	parked   [jobClassCount][]job
 	isClosed bool
 	running  sync.WaitGroup
 	scan     scanProgress
 	persistState
-	// files holds the files whose segments have been attached.
-	files          map[*segment.File][]segment.Entry
-	nextFileNumber uint64
 }
 
 // scanProgress describes the first round of the organizations that existed when the scan started.
@@ -74,6 +72,8 @@ type scanProgress struct {
 	pendingCount         int
 	isStarted, isDurable bool
 }
+
+func (p scanProgress) needsFlush() bool { return p.isStarted && p.pendingCount == 0 && !p.isDurable }
 
 // Open loads what a generation has on disk and starts indexing the rest. clock is the partition
 // clock. The catalog must not change during the call.
@@ -97,16 +97,17 @@ func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, doc
 	}
 	g := &Generation{
 		Scheme: scheme, indexer: x, partition: partition, peers: peers, catalog: documents, schemeKey: string(settings.Scheme),
-		directory: x.getGenerationDirectory(partition, ID(settings.Id)), openTime: time.Now(),
-		trackers: map[*catalog.Org]*tracker{}, busy: map[*tracker]struct{}{}, files: map[*segment.File][]segment.Entry{},
+		files: newFileSet(x, x.getGenerationDirectory(partition, ID(settings.Id))), openTime: time.Now(),
+		orgIndexes: map[*catalog.Org]*orgIndex{}, busy: map[*orgIndex]struct{}{},
 	}
 	g.context, g.cancel = context.WithCancel(context.Background())
 	g.bulk = newBulkScan(g)
+	g.sweepTime, g.flushTime = g.openTime, g.openTime
 	g.settings.Store(&settings)
 	g.clock.Store(uint64(clock))
 	g.scan.total = documents.GetSize()
 	for _, org := range documents.GetOrgs() {
-		g.getTracker(org)
+		g.getOrgIndex(org)
 	}
 	return g, nil
 }
@@ -132,7 +133,7 @@ func (g *Generation) SetSettings(settings Settings) {
 // not wait for indexing.
 func (g *Generation) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp) {
 	for _, org := range orgs {
-		g.getTracker(org).scheduleRound()
+		g.getOrgIndex(org).scheduleRound()
 	}
 	if len(orgs) > 0 {
 		g.needsSweep.Store(true)
@@ -143,33 +144,33 @@ func (g *Generation) NotifyChanges(orgs []*catalog.Org, clock keyspace.Timestamp
 	}
 }
 
-func (g *Generation) getTracker(org *catalog.Org) *tracker {
+func (g *Generation) getOrgIndex(org *catalog.Org) *orgIndex {
 	g.mutex.RLock()
-	t := g.trackers[org]
+	o := g.orgIndexes[org]
 	g.mutex.RUnlock()
-	if t != nil {
-		return t
+	if o != nil {
+		return o
 	}
 	g.mutex.Lock()
-	if t = g.trackers[org]; t == nil {
+	if o = g.orgIndexes[org]; o == nil {
 		if g.scan.isStarted {
-			t = newTracker(g, org, keyspace.Timestamp(g.clock.Load())+1)
+			o = newOrgIndex(g, org, keyspace.Timestamp(g.clock.Load())+1)
 		} else {
-			t = newTracker(g, org, scanTimestamp)
-			g.busy[t] = struct{}{}
+			o = newOrgIndex(g, org, scanTimestamp)
+			g.busy[o] = struct{}{}
 			g.scan.pendingCount++
 		}
-		g.trackers[org] = t
+		g.orgIndexes[org] = o
 	}
 	g.mutex.Unlock()
-	t.scheduleRound()
-	return t
+	o.scheduleRound()
+	return o
 }
 
-func (g *Generation) getTrackers() []*tracker {
+func (g *Generation) getOrgIndexes() []*orgIndex {
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
-	return slices.Collect(maps.Values(g.trackers))
+	return slices.Collect(maps.Values(g.orgIndexes))
 }
 
 // GetBacklog returns the oldest text change that is not indexed, over all organizations. The
@@ -183,15 +184,15 @@ func (g *Generation) GetBacklog() (backlog catalog.Backlog) {
 	}
 	busy := slices.Collect(maps.Keys(g.busy))
 	g.mutex.RUnlock()
-	for _, t := range busy {
-		backlog = backlog.Merge(t.subscription.GetBacklog())
+	for _, o := range busy {
+		backlog = backlog.Merge(o.subscription.GetBacklog())
 	}
 	return backlog
 }
 
 // GetReplayLag returns the age of an organization's backlog, or 0 while it is being scanned.
 func (g *Generation) GetReplayLag(org *catalog.Org) time.Duration {
-	if backlog := g.getTracker(org).subscription.GetBacklog(); backlog.IsAfter(scanTimestamp) {
+	if backlog := g.getOrgIndex(org).subscription.GetBacklog(); backlog.IsAfter(scanTimestamp) {
 		return backlog.GetAge()
 	}
 	return 0
@@ -208,7 +209,7 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 		done = total
 	}
 	return &pb.GenerationStatus{
-		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.getFileBytesLocked()),
+		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.files.getTotalBytes()),
 		DocumentsDone: uint64(min(done.DocumentCount, total.DocumentCount)), DocumentsTotal: uint64(total.DocumentCount),
 		BytesDone: uint64(min(done.TextBytes, total.TextBytes)), BytesTotal: uint64(total.TextBytes),
 	}
@@ -233,7 +234,7 @@ func (g *Generation) Close() {
 	g.cancel()
 	g.running.Wait()
 	g.bulk.releaseUnits()
-	for _, t := range g.getTrackers() {
-		t.subscription.Cancel()
+	for _, o := range g.getOrgIndexes() {
+		o.subscription.Cancel()
 	}
 }

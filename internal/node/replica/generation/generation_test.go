@@ -19,7 +19,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/search"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -45,7 +45,7 @@ func newFixture(t *testing.T) *fixture {
 	f.peers = replicaPeers{&replicaSet{replicas: []*fixture{f}}, 1}
 	var err error
 	f.indexer, err = StartIndexer(IndexerConfig{
-		FS: vfs.Default, Directory: t.TempDir(), Store: f.writer.Reader, Pacer: pacer.New(),
+		FS: vfs.Default, Directory: t.TempDir(), Store: f.writer.Reader, Pressure: pressure.New(vfs.Default, t.TempDir()),
 		Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) },
 	})
 	storetest.Check(t, err)
@@ -100,6 +100,7 @@ func (f *fixture) pinFreshView() View {
 	if err != nil || view.IsStale {
 		f.Fatalf("PinView: stale = %v, error = %v", view.IsStale, err)
 	}
+	f.Cleanup(view.Release)
 	return view
 }
 
@@ -206,7 +207,7 @@ func TestDamagedFileIsRebuiltFromTheStore(t *testing.T) {
 		f := newFixture(t)
 		f.buildSmallGeneration()
 		f.generation.Close()
-		paths, _ := filepath.Glob(filepath.Join(f.generation.directory, "*"+fileSuffix))
+		paths, _ := filepath.Glob(filepath.Join(f.generation.files.directory, "*"+fileSuffix))
 		data, err := os.ReadFile(paths[0])
 		storetest.Check(t, err)
 		data[len(data)*percent/100] ^= 0x40

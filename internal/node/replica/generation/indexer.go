@@ -2,30 +2,41 @@
 //
 // Building, catching up and staying live are one loop. For each organization, a round takes the
 // documents whose text changed since the last round, indexes their current text, and publishes the
-// result. The first round, in which every document is pending, is the scan. Segment files are the
-// only checkpoint: on open, whatever they hold that the catalog still lists counts as done. A bulk
-// scan produces most of those files ahead of the first rounds, once for all replicas.
+// result. In the first round every document is pending. Segment files are the only checkpoint: on open,
+// whatever they hold that the catalog still lists counts as done. A bulk scan produces most of those
+// files ahead of the first rounds, once for all replicas.
+//
+// The lock order is: orgIndex.mutex, orgIndex.scheduleMutex, Generation.mutex, fileSet.mutex, scheduler.mutex.
 package generation
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
-	"github.com/genswitch/genswitch/internal/load/diskspace"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-const maintenanceInterval = 200 * time.Millisecond
+const (
+	maintenanceInterval = 500 * time.Millisecond
+	// New segments stay on the heap, where most are merged before they would be written, up to these sizes for a node.
+	heapBytesPerCore = 32 << 20
+	maxHeapBytes     = 256 << 20
+	// unitsPerCore bounds the units that a node is building, awaiting, copying or syncing. With three
+	// replicas, about four for each core are being built somewhere.
+	unitsPerCore = 6
+)
 
 // IndexerConfig configures an Indexer.
 type IndexerConfig struct {
@@ -33,92 +44,94 @@ type IndexerConfig struct {
 	FS        vfs.FS
 	Directory string
 	Store     store.Reader
-	Pacer     *pacer.Pacer
+	Pressure  *pressure.Controller
 	Logger    *slog.Logger
 	// OnFatalError is called when the store fails.
 	OnFatalError func(error)
 }
 
-// Indexer holds the workers and builders that all generations of a node share.
+// Indexer holds the scheduler, the workers and the memory that all generations of a node share.
 type Indexer struct {
 	IndexerConfig
-	// live runs small rounds, so that they never queue behind a scan, a merge or a gate. bulk feeds the
-	// large ones to worker processes. background runs first rounds and the gate's audits.
-	live, bulk, background, merges *pool
-	offers                         offerQueue
-	builders                       idleCache[*builder.Builder]
-	workers                        idleCache[*builder.Worker]
-	scheduler                      *scanScheduler
-	isDiskFull                     atomic.Bool
+	scheduler      *scheduler
+	recentSegments recentSegments
+	builders       idleCache[*builder.Builder]
+	workers        idleCache[*builder.Worker]
+	unitSlots      *semaphore.Weighted
+	// builtUnitCount counts the units that idle-priority workers have finished.
+	builtUnitCount atomic.Uint64
+	maxHeapBytes   int64
+	// isHeapFull means that the heap segments take twice maxHeapBytes, because the disk is slow or failing.
+	isDiskFull, isHeapFull atomic.Bool
 
 	mutex       sync.Mutex
 	generations map[*Generation]struct{}
 
+	context context.Context
 	stop    context.CancelFunc
 	stopped sync.WaitGroup
 }
 
-// StartIndexer starts the workers.
+// StartIndexer starts the scheduler.
 func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
+	coreCount := pressure.GetCoreCount()
 	x := &Indexer{
-		IndexerConfig: config,
-		live:          startPool(runtime.GOMAXPROCS(0)),
-		bulk:          startPool(runtime.GOMAXPROCS(0)),
-		background:    startPool(max(1, runtime.GOMAXPROCS(0)/2)),
-		merges:        startPool(max(1, runtime.GOMAXPROCS(0)/2)),
-		generations:   map[*Generation]struct{}{},
+		IndexerConfig: config, scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
+		unitSlots:    semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))),
+		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
 	}
-	x.measureDisk()
-	ctx, stop := context.WithCancel(context.Background())
-	x.stop, x.scheduler = stop, newScanScheduler(x, runtime.GOMAXPROCS(0))
-	x.stopped.Go(func() { x.runMaintenance(ctx) })
-	x.stopped.Go(func() { x.runScrubber(ctx) })
-	for slotIndex := range runtime.GOMAXPROCS(0) {
-		x.stopped.Go(func() { x.scheduler.runSlot(ctx, slotIndex) })
-	}
+	x.context, x.stop = context.WithCancel(context.Background())
+	x.maintainGenerations()
+	x.stopped.Go(x.runScrubber)
+	x.stopped.Go(func() {
+		for ctxtime.TrySleep(x.context, maintenanceInterval) {
+			x.builders.takeIdleItems(builderIdleTimeout)
+			x.stopIdleWorkers(workerIdleTimeout)
+			x.recentSegments.dropOldSegments()
+			x.maintainGenerations()
+		}
+	})
 	return x, nil
 }
 
-// RunInBackground runs work on the goroutines that first rounds use, so that both together leave half
-// of the cores to requests. It returns when work has, and must not overlap with Close.
+// RunInBackground runs work in turn with the other long loops of this process, which together leave
+// half of the cores to requests. It returns when work has, and must not overlap with Close.
 func (x *Indexer) RunInBackground(work func()) {
-	done := make(chan struct{})
-	x.background.submitJob(func() {
-		defer close(done)
-		work()
-	}, true)
-	<-done
+	_ = x.scheduler.runJob(context.Background(), job{class: backgroundClass, run: work}) // The context never ends.
 }
 
-func (x *Indexer) measureDisk() {
-	usage, err := diskspace.Measure(x.FS, x.Directory)
-	if isFull := err == nil && usage.GetBuildBytes() == 0; x.isDiskFull.Swap(isFull) != isFull {
-		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isFull, "available_bytes", usage.AvailableBytes)
+func (x *Indexer) maintainGenerations() {
+	generations := x.getGenerations()
+	x.isHeapFull.Store(x.limitHeap(generations) > 2*x.maxHeapBytes)
+	if isDiskFull := !x.Pressure.HasSpace(pressure.Build); x.isDiskFull.Swap(isDiskFull) != isDiskFull {
+		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isDiskFull)
+	}
+	for _, g := range generations {
+		g.resumeJobs()
+		g.startPersistIfDue()
 	}
 }
 
-func (x *Indexer) runMaintenance(ctx context.Context) {
-	ticker := time.NewTicker(maintenanceInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		x.measureDisk()
-		x.builders.takeIdleItems(builderIdleTimeout)
-		x.stopIdleWorkers(builderIdleTimeout)
-		x.offers.dropOldOffers()
-		x.scheduler.wakeSlots()
-		for _, generation := range x.getGenerations() {
-			generation.resumeJobs()
-			generation.startPersistIfDue()
-		}
+// limitHeap starts writing the generations with the most heap segments, until the others are within
+// maxHeapBytes. It returns the size of all heap segments.
+func (x *Indexer) limitHeap(generations []*Generation) (totalBytes int64) {
+	for _, g := range generations {
+		totalBytes += g.heapBytes.Load()
 	}
+	if totalBytes <= x.maxHeapBytes {
+		return totalBytes
+	}
+	slices.SortFunc(generations, func(a, b *Generation) int { return cmp.Compare(b.heapBytes.Load(), a.heapBytes.Load()) })
+	for i, excessBytes := 0, totalBytes-x.maxHeapBytes; i < len(generations) && excessBytes > 0; i++ {
+		// The largest segments hold most of the bytes, and the small ones will soon be merged.
+		writtenBytes := generations[i].heapBytes.Load() * 3 / 4
+		generations[i].startPersist(writtenBytes)
+		excessBytes -= writtenBytes
+	}
+	return totalBytes
 }
 
 func (x *Indexer) getGenerations() []*Generation {
@@ -133,13 +146,10 @@ func (x *Indexer) stopIdleWorkers(timeout time.Duration) {
 	}
 }
 
-// Close stops the workers. All generations must be closed first.
+// Close stops the scheduler and the workers. All generations must be closed first.
 func (x *Indexer) Close() {
 	x.stop()
 	x.stopped.Wait()
-	x.live.close()
-	x.bulk.close()
-	x.background.close()
-	x.merges.close()
+	x.scheduler.close()
 	x.stopIdleWorkers(0)
 }

@@ -2,8 +2,10 @@ package generation
 
 import (
 	"context"
+	"errors"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
@@ -14,95 +16,95 @@ const (
 	maxInlineMergeBytes = 256 << 10
 	// A merge above maxNodeMergeBytes runs in a worker process, at low priority, and writes a file.
 	maxNodeMergeBytes = 2 << 20
-	// A worker is not reused after a merge above maxReusedWorkerMergeBytes, since it keeps its buffers.
-	maxReusedWorkerMergeBytes = 24 << 20
 	// workerMergeTimeout is far above the time of the largest merge.
 	workerMergeTimeout = 2 * time.Minute
 )
 
 // startMerges runs or queues all merges that are due.
-func (t *tracker) startMerges() {
+func (o *orgIndex) startMerges() {
 	for {
-		t.mutex.Lock()
-		merge := t.index.PlanMerge()
-		t.mutex.Unlock()
+		pinned := o.generation.files.pinFiles()
+		o.mutex.Lock()
+		merge := o.index.PlanMerge()
+		o.mutex.Unlock()
 		switch {
 		case merge == nil:
+			pinned.release()
 			return
 		case merge.GetInputBytes() > maxInlineMergeBytes:
-			t.generation.submitJob(job{mergeJob, func() {
-				if t.runMerge(merge) {
-					t.startMerges()
-				}
-			}})
-		case !t.runMerge(merge):
+			o.queueMerge(merge, pinned)
+		case !o.runMerge(merge, pinned):
 			return
 		}
 	}
+}
+
+// queueMerge does not wait for the end of a pause, which would keep deleted files mapped until then.
+func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
+	g := o.generation
+	g.running.Go(func() {
+		err := g.indexer.scheduler.runJob(g.context, job{mergeClass, o.org.Name, int64(merge.GetInputBytes()), func() {
+			if o.runMerge(merge, pinned) && !g.GetSettings().Paused {
+				o.startMerges()
+			}
+		}})
+		if err != nil {
+			pinned.release()
+		}
+	})
 }
 
 // startMergesForQueries covers an organization that is searched but not edited, and so has no rounds.
-func (t *tracker) startMergesForQueries() {
-	if published := t.published.Load(); published.isComplete && published.index.ClaimMergeCheck() {
-		t.generation.submitJob(job{mergeJob, t.startMerges})
+func (o *orgIndex) startMergesForQueries() {
+	if published := o.published.Load(); published.isComplete && published.index.ClaimMergeCheck() {
+		o.generation.submitJob(job{class: mergeClass, flow: o.org.Name, run: o.startMerges})
 	}
 }
 
-func (t *tracker) runMerge(merge *search.Merge) (succeeded bool) {
-	g := t.generation
-	var file *segment.File
-	var entries []segment.Entry
+// runMerge releases pinned, which must be from before the merge was planned.
+func (o *orgIndex) runMerge(merge *search.Merge, pinned *fileVersion) (succeeded bool) {
+	defer pinned.release()
+	g := o.generation
+	var file *storedFile
 	var err error
 	if merge.GetInputBytes() > maxNodeMergeBytes {
-		if file, entries, err = t.mergeInWorker(merge); err != nil && g.context.Err() == nil {
-			g.indexer.Logger.Warn("a build worker failed, and its merge runs in the node", "directory", g.directory, "error", err)
-		}
-	}
-	if file == nil && g.context.Err() == nil {
+		file, err = o.mergeInWorker(merge)
+	} else {
 		err = merge.Run()
 	}
-	t.mutex.Lock()
-	t.index.FinishMerge(merge)
-	t.publishLocked()
-	t.mutex.Unlock()
-	switch {
-	case err != nil || g.context.Err() != nil:
-		t.handleIndexError(err)
-		return false
-	case file != nil:
-		g.registerFile(file, entries)
-	default:
-		g.addUnpersistedBytes(merge.GetInputBytes())
+	if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); err != nil && !isCorrupt {
+		// The inputs stay reserved meanwhile, so that a full disk does not repeat the merge after every round.
+		ctxtime.TrySleep(g.context, persistRetryInterval)
 	}
-	return true
+	o.mutex.Lock()
+	o.index.FinishMerge(merge)
+	o.publishLocked()
+	o.mutex.Unlock()
+	if err != nil {
+		o.handleIndexError(err)
+	} else if file != nil {
+		g.files.addFile(file)
+		g.needsSweep.Store(true)
+	}
+	return err == nil
 }
 
-// mergeInWorker runs merge, and returns the durable file that holds its output.
-func (t *tracker) mergeInWorker(merge *search.Merge) (file *segment.File, entries []segment.Entry, err error) {
-	g := t.generation
-	pending, err := g.newPendingFile()
-	if err != nil {
-		return nil, nil, err
-	}
+// mergeInWorker runs merge, and returns the committed file that holds its output.
+func (o *orgIndex) mergeInWorker(merge *search.Merge) (file *storedFile, err error) {
+	g := o.generation
+	ctx, cancel := context.WithTimeout(g.context, workerMergeTimeout)
+	defer cancel()
 	err = merge.RunWith(func(inputs []segment.MergeInput) (_ *segment.Segment, numbers [][]uint32, err error) {
-		err = g.runWorker(workerMergeTimeout, merge.GetInputBytes() <= maxReusedWorkerMergeBytes, func(ctx context.Context, worker *builder.Worker) (err error) {
-			numbers, err = worker.MergeToFile(ctx, t.org.Name, inputs, pending.temporaryPath)
-			return err
+		file, err = g.files.createFile(func(path string) error {
+			return g.runWorker(builder.LowPriority, func(worker *builder.Worker) (err error) {
+				numbers, err = worker.MergeToFile(ctx, o.org.Name, inputs, path)
+				return err
+			})
 		})
-		if err == nil {
-			err = pending.syncData()
-		}
-		if err == nil {
-			file, entries, err = pending.commitAndOpen()
-		}
 		if err != nil {
 			return nil, nil, err
 		}
-		return entries[0].Segment, numbers, nil
+		return file.entries[0].Segment, numbers, g.files.commitFile(file, g.getDiskClass())
 	})
-	if err != nil {
-		pending.discard()
-		return nil, nil, err
-	}
-	return file, entries, nil
+	return file, err
 }

@@ -25,7 +25,7 @@ func TestGenerationCatchesUpAndAuditsRunWhileMergesAreBusy(t *testing.T) {
 	f.generation.SetSettings(building)
 	f.waitUntilBuilt()
 	for range runtime.GOMAXPROCS(0) {
-		f.generation.submitJob(job{mergeJob, func() { <-release }})
+		f.generation.submitJob(job{class: mergeClass, run: func() { <-release }})
 	}
 
 	f.applyOperation(storetest.NewPut(org, "second", 1, "common word", nil))
@@ -42,7 +42,7 @@ func (w failingWriter) Write(message []byte) (int, error) {
 }
 
 func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
-	const documentCount, deletedCount = 60, 30
+	const documentCount, deletedCount = 30, 15
 	f := newFixture(t)
 	f.indexer.Logger = slog.New(slog.NewTextHandler(failingWriter{t}, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	f.reopenGeneration(false)

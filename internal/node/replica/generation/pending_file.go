@@ -3,103 +3,77 @@ package generation
 import (
 	"errors"
 	"fmt"
+	"io"
+	"os"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/engine/segment"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
-// pendingFile is a segment file that is being written under a temporary name.
-type pendingFile struct {
-	filesystem          vfs.FS
-	path, temporaryPath string
-	// isFirst means that the generation's directory may not be durable yet.
-	isFirst bool
-}
+// temporarySuffix marks a file that is not yet synced.
+const temporarySuffix = ".tmp"
 
-// newPendingFile returns a usable value even with an error, so that the caller can discard it.
-func (g *Generation) newPendingFile() (*pendingFile, error) {
-	filesystem := g.indexer.FS
-	g.mutex.Lock()
-	path := filesystem.PathJoin(g.directory, fmt.Sprintf("%016x%s", g.nextFileNumber, fileSuffix))
-	g.nextFileNumber++
-	isFirst := len(g.files) == 0
-	g.mutex.Unlock()
-	return &pendingFile{filesystem, path, path + ".tmp", isFirst}, filesystem.MkdirAll(g.directory, 0o700)
-}
-
-func (f *pendingFile) writeData(write func(vfs.File) error) error {
-	output, err := f.filesystem.Create(f.temporaryPath, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
+// createFile lets produce write a file at a temporary path, and then maps and verifies it. That also maps
+// its pages, so the first queries are as fast as later ones. commitFile or discardFile must follow.
+func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, err error) {
+	s.mutex.Lock()
+	file := &storedFile{path: s.indexer.FS.PathJoin(s.directory, fmt.Sprintf("%016x%s", s.nextNumber, fileSuffix))}
+	s.nextNumber++
+	s.mutex.Unlock()
+	if err = s.indexer.FS.MkdirAll(s.directory, 0o700); err == nil {
+		err = produce(file.path + temporarySuffix)
 	}
-	return errors.Join(write(output), output.Sync(), output.Close())
-}
-
-func (f *pendingFile) syncPath(open func(string) (vfs.File, error), path string) error {
-	opened, err := open(path)
-	if err != nil {
-		return err
+	if err == nil {
+		file.File, file.entries, err = segment.OpenFile(file.path + temporarySuffix)
 	}
-	return errors.Join(opened.Sync(), opened.Close())
-}
-
-// syncData syncs a file that a worker process wrote.
-func (f *pendingFile) syncData() error {
-	return f.syncPath(func(path string) (vfs.File, error) { return f.filesystem.Open(path) }, f.temporaryPath)
-}
-
-// commitAndOpen gives the synced file its name, durably, and maps it. It verifies every segment,
-// which also maps their pages, so the first queries are as fast as later ones.
-func (f *pendingFile) commitAndOpen() (*segment.File, []segment.Entry, error) {
-	err := f.filesystem.Rename(f.temporaryPath, f.path)
-	levelCount := 1
-	if f.isFirst {
-		levelCount = 3
-	}
-	for path := f.path; err == nil && levelCount > 0; levelCount-- {
-		path = f.filesystem.PathDir(path)
-		err = f.syncPath(f.filesystem.OpenDir, path)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	file, entries, err := segment.OpenFile(f.path)
-	for _, entry := range entries {
+	for _, entry := range file.entries {
 		err = errors.Join(err, entry.Segment.Read(func() error { return nil }))
 		// The gate asks again, by when the IDs may have left the page cache.
 		entry.Segment.HasMatchingKeyHashes()
 	}
-	return file, entries, err
-}
-
-// discard deletes whatever exists of the file. What it cannot delete, the next load does.
-func (f *pendingFile) discard() {
-	_, _ = f.filesystem.Remove(f.temporaryPath), f.filesystem.Remove(f.path)
-}
-
-// attachPendingFile commits a synced file and attaches its segments.
-func (g *Generation) attachPendingFile(pending *pendingFile) ([]segment.Entry, error) {
-	file, entries, err := pending.commitAndOpen()
 	if err != nil {
+		s.discardFile(file)
 		return nil, err
 	}
-	g.attachFile(file, entries, &pacer.Yielder{})
-	return entries, nil
+	return file, nil
 }
 
-// writeFile durably writes entries to a new file and maps it. It returns the copies in the same order.
-func (g *Generation) writeFile(entries []segment.Entry) (file *segment.File, copies []segment.Entry, err error) {
-	pending, err := g.newPendingFile()
+// writeFile is createFile for content that this process writes.
+func (s *fileSet) writeFile(write func(io.Writer) error) (*storedFile, error) {
+	return s.createFile(func(path string) error {
+		// The file is mapped before it is synced, so its bytes must go to the kernel, as those of a worker do.
+		output, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		return errors.Join(write(output), output.Close())
+	})
+}
+
+// commitFile syncs a created file within the disk budget of class, and gives it its name. After a failure
+// it discards the file. A crash before syncDirectory can lose the name, which costs only indexing.
+func (s *fileSet) commitFile(file *storedFile, class pressure.Class) error {
+	opened, err := s.indexer.Pressure.WrapBackground(s.indexer.FS, class).Open(file.path + temporarySuffix)
 	if err == nil {
-		err = pending.writeData(func(output vfs.File) error { return segment.WriteFile(output, entries) })
+		err = errors.Join(opened.Sync(), opened.Close())
 	}
 	if err == nil {
-		file, copies, err = pending.commitAndOpen()
+		err = s.indexer.FS.Rename(file.path+temporarySuffix, file.path)
 	}
 	if err != nil {
-		pending.discard()
+		s.discardFile(file)
 	}
-	return file, copies, err
+	return err
+}
+
+// discardFile leaves to the next openFiles what it cannot delete, and the mapping to the garbage collector.
+func (s *fileSet) discardFile(file *storedFile) { _ = s.indexer.FS.Remove(file.path + temporarySuffix) }
+
+// syncDirectory makes the names of the committed files durable, and the names of parentCount directories above them.
+func (s *fileSet) syncDirectory(parentCount int) (err error) {
+	for path := s.directory; err == nil && parentCount >= 0; path, parentCount = s.indexer.FS.PathDir(path), parentCount-1 {
+		err = statefile.SyncDirectory(s.indexer.FS, path)
+	}
+	return err
 }

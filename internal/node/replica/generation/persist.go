@@ -2,20 +2,22 @@ package generation
 
 import (
 	"cmp"
-	"errors"
-	"io/fs"
+	"io"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
-	// Heap segments are written out at this size or age, which bounds what a restart indexes again.
-	persistThresholdBytes = 8 << 20
-	persistInterval       = 10 * time.Second
-	persistRetryInterval  = time.Second
+	// A generation that changes deletes its obsolete files every sweepInterval. Its heap segments are all
+	// written once it has not changed for that long, or at maxHeapAge. That bounds what a restart indexes again.
+	sweepInterval        = 10 * time.Second
+	maxHeapAge           = 5 * time.Minute
+	persistRetryInterval = time.Second
 
 	// Files under smallFileBytes are combined when there are more than maxSmallFileCount.
 	smallFileBytes    = 2 << 20
@@ -29,121 +31,136 @@ const (
 
 // persistState is guarded by the generation's mutex.
 type persistState struct {
-	// unpersistedBytes is an upper bound on the size of the heap segments.
-	unpersistedBytes int
-	// nextPersistAt is when unpersisted segments are written whatever their size.
-	nextPersistAt time.Time
-	retryAt       time.Time
-	isPersisting  bool
-	// damagedFiles have a corrupt segment. The next pass moves their other segments and deletes them.
-	damagedFiles []*segment.File
+	// sweepTime is the start of the last pass, and flushTime that of the last one that left no heap segment.
+	sweepTime, flushTime, retryTime time.Time
+	isPersisting                    bool
 }
 
-func (g *Generation) addUnpersistedBytes(count int) {
-	g.mutex.Lock()
-	if g.unpersistedBytes == 0 && !g.needsSweep.Load() {
-		g.nextPersistAt = time.Now().Add(persistInterval)
-	}
-	g.unpersistedBytes += count
-	g.mutex.Unlock()
-	g.startPersistIfDue()
+// recordChange must follow every change of an index.
+func (g *Generation) recordChange(addedHeapBytes int64) {
+	g.heapBytes.Add(addedHeapBytes)
+	g.changeOffset.Store(int64(time.Since(g.openTime)))
+	g.needsSweep.Store(true)
 }
 
-func (g *Generation) markDamaged(file *segment.File) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	if g.files[file] != nil && !slices.Contains(g.damagedFiles, file) {
-		g.damagedFiles = append(g.damagedFiles, file)
-		g.needsSweep.Store(true)
+func (g *Generation) getDiskClass() pressure.Class {
+	if g.GetSettings().Ready {
+		return pressure.Merge
 	}
+	return pressure.Build
 }
 
 func (g *Generation) startPersistIfDue() {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	now := time.Now()
-	completesScan := g.scan.isStarted && g.scan.pendingCount == 0 && !g.scan.isDurable
-	hasChanged := g.unpersistedBytes > 0 || g.needsSweep.Load()
-	isDue := completesScan || g.unpersistedBytes >= persistThresholdBytes || hasChanged && now.After(g.nextPersistAt)
-	if !isDue || g.isPersisting || g.isClosed || now.Before(g.retryAt) {
-		return
+	g.mutex.RLock()
+	state, completesScan := g.persistState, g.scan.needsFlush()
+	g.mutex.RUnlock()
+	isIdle := time.Since(g.openTime)-time.Duration(g.changeOffset.Load()) > sweepInterval
+	switch {
+	case completesScan || g.heapBytes.Load() > 0 && (isIdle || time.Since(state.flushTime) > maxHeapAge):
+		g.startPersist(math.MaxInt64)
+	case g.needsSweep.Load() && time.Since(state.sweepTime) > sweepInterval:
+		g.startPersist(0)
 	}
-	g.isPersisting = true
-	g.needsSweep.Store(false)
-	persistedBytes := g.unpersistedBytes
-	g.running.Go(func() {
-		g.finishPersist(persistedBytes, completesScan, g.persistSegments())
-		g.resumeJobs()
-		g.startPersistIfDue()
-	})
 }
 
-func (g *Generation) finishPersist(persistedBytes int, completesScan bool, err error) {
+// startPersist queues a pass that writes heapBytes of the heap segments, unless one is queued or running.
+func (g *Generation) startPersist(heapBytes int64) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	now, isFlush := time.Now(), heapBytes == math.MaxInt64
+	if g.isPersisting || now.Before(g.retryTime) {
+		return
+	}
+	g.isPersisting, g.sweepTime = true, now
+	if isFlush || g.heapBytes.Load() == 0 {
+		g.flushTime = now
+	}
+	completesScan := isFlush && g.scan.needsFlush()
+	g.submitJob(job{class: persistClass, run: func() {
+		g.needsSweep.Store(false)
+		err := g.persistSegments(heapBytes)
+		if err == nil && completesScan && g.files.getTotalBytes() > 0 {
+			err = g.files.syncDirectory(2)
+		}
+		g.finishPersist(completesScan, err)
+		g.startPersistIfDue()
+	}})
+}
+
+func (g *Generation) finishPersist(completesScan bool, err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.isPersisting = false
 	if err != nil {
-		g.indexer.Logger.Error("cannot write segments", "directory", g.directory, "error", err)
+		g.indexer.Logger.Error("cannot write segments", "directory", g.files.directory, "error", err)
 		g.needsSweep.Store(true)
-		g.retryAt = time.Now().Add(persistRetryInterval)
+		g.retryTime = time.Now().Add(persistRetryInterval)
 		return
 	}
-	g.unpersistedBytes -= persistedBytes
-	g.nextPersistAt = time.Now().Add(persistInterval)
 	g.scan.isDurable = g.scan.isDurable || completesScan
 }
 
-// ownedSegment is a segment with the tracker whose index holds it.
+// ownedSegment is a segment with the orgIndex whose index holds it.
 type ownedSegment struct {
-	tracker *tracker
-	segment *segment.Segment
+	orgIndex *orgIndex
+	segment  *segment.Segment
 }
 
-// persistSegments writes all heap segments to one new file, together with the live segments of
-// the files that selectFiles picks. It then deletes the files that hold nothing live: whatever
-// replaced their segments is durable by then.
-func (g *Generation) persistSegments() error {
-	// A file is registered after its segments are attached, so files must be listed first.
+// persistSegments writes the largest heap segments, up to heapBytes, to one new file, together with the
+// live segments of obsolete files. It then deletes those files.
+func (g *Generation) persistSegments(heapBytes int64) error {
 	g.mutex.RLock()
-	files, obsolete, busy := maps.Clone(g.files), slices.Clone(g.damagedFiles), slices.Collect(maps.Keys(g.busy))
+	busy := slices.Collect(maps.Keys(g.busy))
 	g.mutex.RUnlock()
-	for _, t := range busy {
-		t.clearIfEmpty()
+	for _, o := range busy {
+		o.clearIfEmpty()
 	}
+	// A file is added after its segments are published, so files must be listed first.
+	files, damaged := g.files.listFiles()
 	byFile := map[*segment.File][]ownedSegment{}
-	for _, t := range g.getTrackers() {
-		for live := range t.published.Load().index.GetSegments() {
-			byFile[live.GetFile()] = append(byFile[live.GetFile()], ownedSegment{t, live})
+	for _, o := range g.getOrgIndexes() {
+		for live := range o.published.Load().index.GetSegments() {
+			byFile[live.GetFile()] = append(byFile[live.GetFile()], ownedSegment{o, live})
 		}
 	}
-	var others []*segment.File
-	for file, entries := range files {
-		switch {
-		case slices.Contains(obsolete, file):
-		case len(byFile[file]) < len(entries) && slices.ContainsFunc(entries, g.isOrgGone):
+	var obsolete []*storedFile
+	var usages []fileUsage
+	for _, file := range files {
+		live := byFile[file.File]
+		if damaged[file.File] || len(live) < len(file.entries) && slices.ContainsFunc(file.entries, g.isOrgGone) {
 			obsolete = append(obsolete, file)
-		default:
-			others = append(others, file)
+		} else {
+			usages = append(usages, fileUsage{file, file.GetSize(), sumSizes(live)})
 		}
 	}
-	obsolete = append(obsolete, g.selectObsoleteFiles(others, byFile)...)
-	written := byFile[nil]
+	obsolete = append(obsolete, selectFiles(usages, maxRewriteBytes)...)
+	written := selectLargest(byFile[nil], heapBytes)
 	for _, file := range obsolete {
-		written = append(written, byFile[file]...)
+		written = append(written, byFile[file.File]...)
 	}
-	if err := g.moveToNewFile(written); err != nil {
+	if err := g.moveToNewFile(written); err != nil || len(written)+len(obsolete) == 0 {
 		return err
 	}
-	for _, file := range obsolete {
-		if err := g.indexer.FS.Remove(file.GetPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		g.mutex.Lock()
-		delete(g.files, file)
-		g.damagedFiles = slices.DeleteFunc(g.damagedFiles, func(other *segment.File) bool { return other == file })
-		g.mutex.Unlock()
+	if err := g.files.syncDirectory(0); err != nil {
+		return err
 	}
-	return nil
+	return g.files.deleteFiles(obsolete)
+}
+
+func sumSizes(segments []ownedSegment) (byteCount int) {
+	for _, owned := range segments {
+		byteCount += owned.segment.GetSize()
+	}
+	return byteCount
+}
+
+func selectLargest(segments []ownedSegment, byteCount int64) []ownedSegment {
+	slices.SortFunc(segments, func(a, b ownedSegment) int { return cmp.Compare(b.segment.GetSize(), a.segment.GetSize()) })
+	count := 0
+	for ; count < len(segments) && byteCount > 0; count++ {
+		byteCount -= int64(segments[count].segment.GetSize())
+	}
+	return segments[:count]
 }
 
 // isOrgGone reports whether the partition has no document of the entry's organization. That covers an
@@ -152,23 +169,9 @@ func (g *Generation) isOrgGone(entry segment.Entry) bool {
 	return g.catalog.GetView(entry.Org).Size.DocumentCount == 0
 }
 
-func (g *Generation) selectObsoleteFiles(files []*segment.File, byFile map[*segment.File][]ownedSegment) []*segment.File {
-	usages := make([]fileUsage, len(files))
-	for i, file := range files {
-		usages[i] = fileUsage{file: file, totalBytes: file.GetSize()}
-		for _, owned := range byFile[file] {
-			usages[i].liveBytes += owned.segment.GetSize()
-		}
-	}
-	if g.indexer.isDiskFull.Load() {
-		return selectFiles(usages, 0)
-	}
-	return selectFiles(usages, maxRewriteBytes)
-}
-
 // fileUsage is the size of a file, and of its segments that an index still holds.
 type fileUsage struct {
-	file                  *segment.File
+	file                  *storedFile
 	totalBytes, liveBytes int
 }
 
@@ -176,8 +179,8 @@ func (u fileUsage) getLiveShare() float64 { return float64(u.liveBytes) / float6
 
 // selectFiles returns the files without a live segment, the small ones if they are too many, and
 // the emptiest large ones until the others have few dead bytes or rewriteBytes would be copied.
-func selectFiles(usages []fileUsage, rewriteBytes int) (obsolete []*segment.File) {
-	var small []*segment.File
+func selectFiles(usages []fileUsage, rewriteBytes int) (obsolete []*storedFile) {
+	var small []*storedFile
 	var large []fileUsage
 	excessBytes := 0
 	for _, usage := range usages {
@@ -212,24 +215,27 @@ func (g *Generation) moveToNewFile(moved []ownedSegment) error {
 	}
 	entries := make([]segment.Entry, len(moved))
 	for i, owned := range moved {
-		entries[i] = segment.Entry{Org: owned.tracker.org.Name, Segment: owned.segment}
+		entries[i] = segment.Entry{Org: owned.orgIndex.org.Name, Segment: owned.segment}
 	}
-	file, copies, err := g.writeFile(entries)
+	file, err := g.files.writeFile(func(output io.Writer) error { return segment.WriteFile(output, entries) })
 	if err != nil {
 		// A damaged segment fails every copy until it is discarded.
 		for _, owned := range moved {
 			if corruption := owned.segment.Verify(); corruption != nil {
-				owned.tracker.handleIndexError(corruption)
+				owned.orgIndex.handleIndexError(corruption)
 			}
 		}
 		return err
 	}
-	for i, owned := range moved {
-		owned.tracker.mutex.Lock()
-		owned.tracker.index.ReplaceSegment(owned.segment, copies[i].Segment)
-		owned.tracker.publishLocked()
-		owned.tracker.mutex.Unlock()
+	if err := g.files.commitFile(file, g.getDiskClass()); err != nil {
+		return err
 	}
-	g.registerFile(file, copies)
+	for i, owned := range moved {
+		owned.orgIndex.mutex.Lock()
+		owned.orgIndex.index.ReplaceSegment(owned.segment, file.entries[i].Segment)
+		owned.orgIndex.publishLocked()
+		owned.orgIndex.mutex.Unlock()
+	}
+	g.files.addFile(file)
 	return nil
 }

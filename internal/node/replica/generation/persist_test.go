@@ -3,8 +3,6 @@ package generation
 import (
 	"slices"
 	"testing"
-
-	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 func TestEmptiestFilesAreRewrittenUntilFewBytesAreDead(t *testing.T) {
@@ -16,11 +14,11 @@ func TestEmptiestFilesAreRewrittenUntilFewBytesAreDead(t *testing.T) {
 		"few dead bytes in all": {[]int{100, 100, 100, 100, 60}, nil, 10 * fileBytes},
 		"many dead bytes":       {[]int{80, 55, 100, 60}, []int{1, 3}, 10 * fileBytes},
 		"limit of one pass":     {[]int{80, 55, 100, 60}, []int{1}, 1},
-		"full disk":             {[]int{10, 0}, []int{1}, 0},
+		"no rewrite":            {[]int{10, 0}, []int{1}, 0},
 	} {
 		var usages []fileUsage
 		for _, percentage := range c.livePercentages {
-			usages = append(usages, fileUsage{new(segment.File), fileBytes, fileBytes / 100 * percentage})
+			usages = append(usages, fileUsage{new(storedFile), fileBytes, fileBytes / 100 * percentage})
 		}
 		var actual []int
 		for _, file := range selectFiles(usages, c.rewriteBytes) {

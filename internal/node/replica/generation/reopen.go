@@ -22,7 +22,7 @@ type deferredFiles struct {
 
 // reopenFiles attaches the segments on disk, now or when the log's replay has reached them.
 func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
-	files, err := g.openFiles()
+	files, err := g.files.openFiles(g.Scheme)
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (g *Generation) reopenFiles(clock keyspace.Timestamp) error {
 	return nil
 }
 
-func findLatestTimestamp(files []openedFile) (latest keyspace.Timestamp) {
+func findLatestTimestamp(files []*storedFile) (latest keyspace.Timestamp) {
 	for _, opened := range files {
 		for _, entry := range opened.entries {
 			// attachSegment reports an unreadable table.

@@ -37,7 +37,7 @@ func TestFilesAheadOfTheStoreCountOnceTheLogIsReplayed(t *testing.T) {
 	}
 	indexedCount := 0
 	for _, owner := range after.catalog.GetOrgs() {
-		for range after.generation.GetIndex(owner).GetDocuments() {
+		for range after.generation.PinIndex(owner).Index.GetDocuments() {
 			indexedCount++
 		}
 	}

@@ -17,20 +17,20 @@ import (
 const (
 	// A round with less work than this, unless it is bulk, runs at once, as one task.
 	maxInlineRoundBytes = 2 << 20
-	maxTaskBytes        = 16 << 20
+	maxTaskBytes        = taskBytesPerCore
 	// documentOverheadBytes is the cost of a document beyond its text.
 	documentOverheadBytes = 64
 	// workerTaskTimeout is far above the time of the largest task.
 	workerTaskTimeout = 30 * time.Second
 )
 
-// round brings a tracker's index up to one catalog view, or past it.
+// round brings an orgIndex's index up to one catalog view, or past it.
 type round struct {
-	tracker     *tracker
+	orgIndex    *orgIndex
 	view        *catalog.View
 	repairCount int
 
-	// The tracker's mutex guards the fields below.
+	// The orgIndex's mutex guards the fields below.
 	pendingTaskCount int
 	// isPastView means that a document was indexed at a later version than the one in view.
 	isPastView bool
@@ -48,53 +48,47 @@ func (t task) isSmall() bool {
 	return t.bytes <= maxInlineRoundBytes && !t.isBulk()
 }
 
-func (t *tracker) startRound() {
-	if r, tasks := t.planRound(); !r.startCopy(tasks) {
+func (o *orgIndex) startRound() {
+	if r, tasks := o.planRound(); !r.startCopy(tasks) {
 		r.runTasks(tasks)
 	}
 }
 
 func (r *round) runTasks(tasks []task) {
-	t := r.tracker
+	o := r.orgIndex
 	if len(tasks) == 1 && tasks[0].isSmall() {
 		r.runTask(tasks[0], r.view)
 		return
 	}
-	kind := backlogJob
-	if t.isScanPending {
-		kind = scanJob
-	}
 	for _, planned := range tasks {
 		// The task may wait long. Reading the newest view skips superseded texts and leaves no hole.
-		t.generation.submitJob(job{kind, func() { r.runTask(planned, t.org.GetView()) }})
+		o.generation.submitJob(job{taskClass, o.org.Name, int64(planned.bytes), func() { r.runTask(planned, o.org.GetView()) }})
 	}
 }
 
 // planRound returns at least one task.
-func (t *tracker) planRound() (*round, []task) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.hasStartedRounds = true
-	view, changed := t.subscription.TakeChanges()
+func (o *orgIndex) planRound() (*round, []task) {
+	o.mutex.Lock()
+	view, missing := o.takeMissingLocked()
+	r := &round{orgIndex: o, view: view, repairCount: o.repairCount}
+	o.scanChanges = nil
+	o.mutex.Unlock()
 	tasks := []task{{}}
-	changed.Iterate(func(value uint32) bool {
-		entry := view.GetDocument(catalog.Ordinal(value)).Entry
-		if !t.isMissingLocked(catalog.Ordinal(value), entry) {
-			return true
-		}
-		if tasks[len(tasks)-1].bytes >= maxTaskBytes {
-			tasks = append(tasks, task{})
+	for _, ordinal := range missing {
+		// Removals are cheap, and a split makes many: they must not wait for a worker.
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
+			cost := int(getCost(entry))
+			if last := tasks[len(tasks)-1]; last.textCount > 0 && last.bytes+cost > maxTaskBytes {
+				tasks = append(tasks, task{})
+			}
+			tasks[len(tasks)-1].textCount++
+			tasks[len(tasks)-1].bytes += cost
 		}
 		last := &tasks[len(tasks)-1]
-		last.ordinals = append(last.ordinals, catalog.Ordinal(value))
-		// Removals are cheap, and a split makes many: they must not wait in the background pool.
-		if entry.TextTimestamp != 0 {
-			last.textCount++
-			last.bytes += int(getCost(entry))
-		}
-		return true
-	})
-	return &round{tracker: t, view: view, repairCount: t.repairCount, pendingTaskCount: len(tasks)}, tasks
+		last.ordinals = append(last.ordinals, ordinal)
+	}
+	r.pendingTaskCount = len(tasks)
+	return r, tasks
 }
 
 // taskOutput is a segment with the ordinal of each of its documents, and the ordinals that are unused.
@@ -106,34 +100,34 @@ type taskOutput struct {
 }
 
 func (r *round) runTask(planned task, source *catalog.View) {
-	t := r.tracker
+	o := r.orgIndex
 	output, err := r.buildSegment(planned, source)
-	if err != nil {
-		t.generation.indexer.OnFatalError(fmt.Errorf("index organization %q in %s: %w", t.org.Name, t.generation.directory, err))
+	if o.generation.context.Err() != nil {
 		return
 	}
-	isScan := t.isScanPending
+	if err != nil {
+		o.generation.indexer.OnFatalError(fmt.Errorf("index organization %q in %s: %w", o.org.Name, o.generation.files.directory, err))
+		return
+	}
+	isScan := o.isScanPending
 	if output.segment != nil && !isScan {
-		t.offerSegment(output.segment)
+		o.shareSegment(output.segment)
 	}
 	isLastTask := r.commitTask(output)
-	if output.segment != nil {
-		t.generation.addUnpersistedBytes(output.segment.GetSize())
-	}
 	if isScan {
-		t.generation.recordScanProgress(output.size, 0)
+		o.generation.recordScanProgress(output.size, 0)
 	}
 	if !isLastTask {
 		return
 	}
-	t.scheduleMutex.Lock()
+	o.scheduleMutex.Lock()
 	if isScan {
-		t.isScanPending = false
-		t.generation.recordScanProgress(catalog.Size{}, 1)
+		o.isScanPending = false
+		o.generation.recordScanProgress(catalog.Size{}, 1)
 	}
-	t.scheduleRoundLocked()
-	t.scheduleMutex.Unlock()
-	t.startMerges()
+	o.scheduleRoundLocked()
+	o.scheduleMutex.Unlock()
+	o.startMerges()
 }
 
 // buildSegment indexes the task's documents as source has them. A large task runs in a worker process:
@@ -143,14 +137,12 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	if len(planned.ordinals) == 0 {
 		return output, nil
 	}
-	g := r.tracker.generation
+	g := r.orgIndex.generation
 	if !planned.isSmall() {
-		if output, err = r.buildInWorker(planned, source); err == nil {
-			return output, nil
+		if output, err = r.buildInWorker(planned, source); err == nil || g.context.Err() != nil {
+			return output, err
 		}
-		if g.context.Err() == nil {
-			g.indexer.Logger.Warn("a build worker failed, and its task runs in the node", "directory", g.directory, "error", err)
-		}
+		g.indexer.Logger.Warn("a build worker failed, and its task runs in the node", "directory", g.files.directory, "error", err)
 	}
 	b, found := g.indexer.builders.takeItem(g.schemeKey)
 	if !found {
@@ -173,10 +165,12 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 }
 
 func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOutput, err error) {
-	t, g := r.tracker, r.tracker.generation
-	err = g.runWorker(workerTaskTimeout, true, func(ctx context.Context, worker *builder.Worker) error {
+	o, g := r.orgIndex, r.orgIndex.generation
+	ctx, cancel := context.WithTimeout(g.context, workerTaskTimeout)
+	defer cancel()
+	err = g.runWorker(builder.LowPriority, func(worker *builder.Worker) error {
 		entries, err := worker.BuildSegments(ctx, g.GetSettings().Scheme, func(addText func(string, builder.Text) error) (err error) {
-			output, err = r.readTask(planned, source, func(text builder.Text) error { return addText(t.org.Name, text) })
+			output, err = r.readTask(planned, source, func(text builder.Text) error { return addText(o.org.Name, text) })
 			return err
 		})
 		if len(entries) > 0 {
@@ -190,7 +184,7 @@ func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOu
 // readTask passes the task's texts to addText, and returns its output except for the segment.
 func (r *round) readTask(planned task, source *catalog.View, addText func(builder.Text) error) (output taskOutput, err error) {
 	for _, ordinal := range planned.ordinals {
-		entry, err := r.tracker.readText(r.tracker.generation.indexer.Store, ordinal, source, addText)
+		entry, err := r.orgIndex.readText(r.orgIndex.generation.indexer.Store, ordinal, source, addText)
 		if err != nil {
 			return output, err
 		}
@@ -206,8 +200,8 @@ func (r *round) readTask(planned task, source *catalog.View, addText func(builde
 }
 
 // isOmitted selects the documents that the planted defect keeps out of the index.
-func (t *tracker) isOmitted(ordinal catalog.Ordinal) bool {
-	return fault.IsPlanted(fault.OmitDocuments) && !t.generation.GetSettings().IsActive && ordinal%7 == 0
+func (o *orgIndex) isOmitted(ordinal catalog.Ordinal) bool {
+	return fault.IsPlanted(fault.OmitDocuments) && !o.generation.GetSettings().IsActive && ordinal%7 == 0
 }
 
 // textReader is the store, or a sequence of its texts.
@@ -217,9 +211,9 @@ type textReader interface {
 
 // readText passes to consume the text that ordinal has in source, or a later one if that has been
 // swept. It returns the entry of that text, which is zero if ordinal is unused.
-func (t *tracker) readText(texts textReader, ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
+func (o *orgIndex) readText(texts textReader, ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
 	entry := source.GetDocument(ordinal).Entry
-	if t.isOmitted(ordinal) {
+	if o.isOmitted(ordinal) {
 		return catalog.Entry{}, nil
 	}
 	for entry.TextTimestamp != 0 {
@@ -229,7 +223,7 @@ func (t *tracker) readText(texts textReader, ordinal catalog.Ordinal, source *ca
 		if !errors.Is(err, store.ErrTextNotFound) {
 			return entry, err
 		}
-		current := t.org.GetView().GetDocument(ordinal).Entry
+		current := o.org.GetView().GetDocument(ordinal).Entry
 		if current.TextTimestamp == entry.TextTimestamp {
 			return entry, errors.Join(store.ErrCorrupt, err)
 		}
@@ -240,24 +234,24 @@ func (t *tracker) readText(texts textReader, ordinal catalog.Ordinal, source *ca
 
 // commitTask publishes a task's output. The last task of a round advances the watermark.
 func (r *round) commitTask(output taskOutput) (isLastTask bool) {
-	t := r.tracker
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	o := r.orgIndex
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
 	for _, ordinal := range output.removed {
-		t.index.Remove(ordinal)
+		o.index.Remove(ordinal)
 	}
 	if output.segment != nil {
-		t.index.Add(output.segment, output.indexed)
+		o.index.Add(output.segment, output.indexed)
 	}
-	t.exactView = nil
+	o.exactView = nil
 	r.isPastView = r.isPastView || output.isPastView
 	r.pendingTaskCount--
 	if r.pendingTaskCount == 0 {
-		t.subscription.AcknowledgeChanges()
-		if !r.isPastView && r.repairCount == t.repairCount {
-			t.exactView = r.view
+		o.subscription.AcknowledgeChanges()
+		if !r.isPastView && r.repairCount == o.repairCount {
+			o.exactView = r.view
 		}
 	}
-	t.publishLocked()
+	o.publishLocked()
 	return r.pendingTaskCount == 0
 }

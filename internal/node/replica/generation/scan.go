@@ -2,13 +2,13 @@ package generation
 
 import (
 	"context"
-	"iter"
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -17,19 +17,12 @@ const (
 	// is most likely a restarted replica, which should answer again as soon as it can.
 	minBulkBytes        = 64 << 10
 	minServingBulkBytes = 64 << 20
-	// A catch-up pass follows while the last one left more than this, and less than the one before.
+	// A catch-up pass follows while the last one left more than this.
 	minCatchUpBytes = 2 << 20
 	// unitRetention is how long after its scan a replica offers the units that it built.
 	unitRetention = time.Minute
-)
-
-type unitState int
-
-const (
-	unitQueued unitState = iota
-	unitBuilding
-	unitCopying
-	unitDone
+	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
+	passCost = 1 << 20
 )
 
 // unit is the work of one segment file.
@@ -39,25 +32,24 @@ type unit struct {
 	bytes int64
 	// isShared means that the partition's other replicas plan the same unit.
 	isShared bool
-	// failedNode is the builder that last failed to send the unit, and failureCount counts such failures.
-	failedNode   NodeID
-	failureCount int
+	// mayBeIndexed means that files from before the scan may hold the unit's documents.
+	mayBeIndexed bool
+	isBuiltHere  atomic.Bool
 
-	// The scan's mutex guards state and entries.
-	state unitState
-	// entries is set if this replica built the unit.
-	entries []segment.Entry
-	done    chan struct{}
+	// file is valid once obtained is closed. It is nil if the unit was skipped or has failed.
+	file               *storedFile
+	obtained, finished chan struct{}
 }
 
-func newUnit(id unitID) *unit { return &unit{id: id, done: make(chan struct{})} }
+func newUnit(id unitID) *unit {
+	return &unit{id: id, obtained: make(chan struct{}), finished: make(chan struct{})}
+}
 
 // bulkScan does most of a generation's scan before its rounds start, at low priority, and shares
 // that work among the partition's replicas. It is only an accelerator: its files are attached like
 // those found on disk, and the first round of each organization indexes whatever is still missing.
 type bulkScan struct {
 	generation *Generation
-	pending    sync.WaitGroup
 
 	mutex sync.Mutex
 	units map[unitID]*unit
@@ -78,41 +70,39 @@ func (g *Generation) startScan() {
 	g.mutex.Lock()
 	wasStarted := g.scan.isStarted
 	g.scan.isStarted = true
-	scanned := slices.Collect(maps.Values(g.trackers))
+	scanned := slices.Collect(maps.Values(g.orgIndexes))
 	g.mutex.Unlock()
 	if wasStarted {
 		return
 	}
-	views := getViews(slices.Values(scanned))
+	views := map[*orgIndex]*catalog.View{}
+	for _, o := range scanned {
+		views[o] = o.org.GetView()
+	}
 	g.running.Go(func() {
 		g.bulk.runPasses(g.context, views)
-		for _, t := range scanned {
-			t.releaseFirstRound()
+		for _, o := range scanned {
+			g.submitJob(job{class: backgroundClass, flow: g.files.directory, run: o.startRound})
 		}
 		g.startPersistIfDue()
-		time.AfterFunc(unitRetention, g.bulk.releaseUnits)
+		ctxtime.TrySleep(g.context, unitRetention)
+		g.bulk.releaseUnits()
 	})
 }
 
-func getViews(trackers iter.Seq[*tracker]) map[*tracker]*catalog.View {
-	views := map[*tracker]*catalog.View{}
-	for t := range trackers {
-		views[t] = t.org.GetView()
-	}
-	return views
-}
-
-func (s *bulkScan) runPasses(ctx context.Context, views map[*tracker]*catalog.View) {
-	g := s.generation
+// runPasses empties views, which would keep superseded parts of the catalog in memory.
+func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.View) {
+	g, scanned := s.generation, slices.Collect(maps.Keys(views))
 	isServing, threshold := g.GetSettings().Ready, int64(minBulkBytes)
 	if isServing {
 		threshold = minServingBulkBytes
 	}
 	var units []*unit
 	if g.countUnscannedBytes(views) >= threshold {
-		units = s.planInBackground(views, func(*tracker, catalog.Ordinal, catalog.Entry) bool { return true })
+		units = s.planPass(scanned, func(o *orgIndex) plannedOrg { return o.listDocuments(views[o]) })
 	}
-	s.publishUnits(units)
+	clear(views)
+	s.publishUnits(units, isServing || g.files.getTotalBytes()+g.heapBytes.Load() > 0)
 	if len(units) == 0 {
 		return
 	}
@@ -120,37 +110,45 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*tracker]*catalog.Vi
 		s.copyOrgs(ctx, units)
 	}
 	start := time.Now()
-	scannedBytes := s.runUnits(ctx, units)
+	scannedBytes := s.runUnits(units)
 	catchUpStart := time.Now()
-	catchUpBytes := s.runCatchUpPasses(ctx, views, scannedBytes)
+	catchUpBytes := s.runCatchUpPasses(scanned, scannedBytes)
 	if ctx.Err() == nil {
-		g.indexer.Logger.Info("finished a scan", "partition", g.partition, "generation", g.GetSettings().Name, "bytes", scannedBytes,
-			"duration", catchUpStart.Sub(start).Round(time.Millisecond), "catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
+		g.indexer.Logger.Info("finished a scan", "partition", g.partition, "generation", g.GetSettings().Name,
+			"bytes", scannedBytes, "duration", catchUpStart.Sub(start).Round(time.Millisecond),
+			"catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
 	}
 }
 
 // runCatchUpPasses indexes what changed during a pass of previousBytes, and returns the size of its own passes.
-func (s *bulkScan) runCatchUpPasses(ctx context.Context, views map[*tracker]*catalog.View, previousBytes int64) (totalBytes int64) {
-	for ctx.Err() == nil {
-		units := s.planInBackground(getViews(maps.Keys(views)), (*tracker).isMissing)
-		if missingBytes := sumBytes(units); missingBytes < minCatchUpBytes || missingBytes >= previousBytes {
-			break
+// Each must halve the remainder, or else rounds take over, which have the priority of edits.
+func (s *bulkScan) runCatchUpPasses(scanned []*orgIndex, previousBytes int64) (totalBytes int64) {
+	for {
+		units := s.planPass(scanned, (*orgIndex).listMissingDocuments)
+		if missingBytes := sumBytes(units); missingBytes < minCatchUpBytes || missingBytes > previousBytes/2 {
+			return totalBytes
 		}
-		previousBytes = s.runUnits(ctx, units)
+		previousBytes = s.runUnits(units)
 		totalBytes += previousBytes
 	}
-	return totalBytes
 }
 
-// planInBackground queues planUnits, which visits every document. All partitions of a node start
-// their scans together, and would otherwise take every processor.
-func (s *bulkScan) planInBackground(views map[*tracker]*catalog.View, isIncluded func(*tracker, catalog.Ordinal, catalog.Entry) bool) (units []*unit) {
-	s.generation.indexer.RunInBackground(func() { units = planUnits(views, isIncluded) })
+// planPass returns nothing after Close. It is a job because it visits every document, and all
+// partitions of a node start their scans together.
+func (s *bulkScan) planPass(scanned []*orgIndex, listDocuments func(*orgIndex) plannedOrg) (units []*unit) {
+	g := s.generation
+	_ = g.indexer.scheduler.runJob(g.context, job{class: backgroundClass, flow: g.files.directory, run: func() {
+		orgs := make([]plannedOrg, len(scanned))
+		for i, o := range scanned {
+			orgs[i] = listDocuments(o)
+		}
+		units = planUnits(orgs)
+	}})
 	return units
 }
 
 // countUnscannedBytes estimates what the files on disk lack.
-func (g *Generation) countUnscannedBytes(views map[*tracker]*catalog.View) int64 {
+func (g *Generation) countUnscannedBytes(views map[*orgIndex]*catalog.View) int64 {
 	var total catalog.Size
 	for _, view := range views {
 		total.Add(view.Size)
@@ -158,7 +156,7 @@ func (g *Generation) countUnscannedBytes(views map[*tracker]*catalog.View) int64
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.scan.total = total
-	return total.TextBytes - g.scan.done.TextBytes + (total.DocumentCount-g.scan.done.DocumentCount)*documentOverheadBytes
+	return getTotalCost(total) - getTotalCost(g.scan.done)
 }
 
 func sumBytes(units []*unit) (count int64) {
@@ -168,38 +166,28 @@ func sumBytes(units []*unit) (count int64) {
 	return count
 }
 
-func (s *bulkScan) publishUnits(units []*unit) {
+func (s *bulkScan) publishUnits(units []*unit, mayBeIndexed bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.units = map[unitID]*unit{}
 	for _, shared := range units {
-		shared.isShared, s.units[shared.id] = true, shared
+		shared.isShared, shared.mayBeIndexed, s.units[shared.id] = true, mayBeIndexed, shared
 	}
 }
 
 // runUnits returns the size of units, once each is built, copied or given up.
-func (s *bulkScan) runUnits(ctx context.Context, units []*unit) int64 {
-	s.pending.Add(len(units))
-	scheduler := s.generation.indexer.scheduler
-	scheduler.addUnits(s, units...)
-	defer context.AfterFunc(ctx, func() { scheduler.cancelUnits(s) })()
-	s.pending.Wait()
-	return sumBytes(units)
-}
-
-func (s *bulkScan) setState(changed *unit, state unitState) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	changed.state = state
-}
-
-// finishUnit ends the work on a unit. entries is nil unless this replica built it.
-func (s *bulkScan) finishUnit(finished *unit, entries []segment.Entry) {
-	s.mutex.Lock()
-	finished.state, finished.entries = unitDone, entries
-	s.mutex.Unlock()
-	close(finished.done)
-	s.pending.Done()
+func (s *bulkScan) runUnits(units []*unit) int64 {
+	g, totalBytes := s.generation, sumBytes(units)
+	for _, queued := range units {
+		g.submitJob(job{claimClass, g.files.directory, passCost * queued.bytes / totalBytes, func() { s.startUnit(queued) }})
+	}
+	for _, awaited := range units {
+		select {
+		case <-awaited.finished:
+		case <-g.context.Done():
+		}
+	}
+	return totalBytes
 }
 
 func (s *bulkScan) releaseUnits() {

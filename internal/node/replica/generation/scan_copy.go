@@ -3,13 +3,14 @@ package generation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
@@ -17,8 +18,6 @@ const (
 	// A sender that is silent for copyTimeout has failed. It sends a chunk every keepaliveInterval.
 	copyTimeout       = 3 * time.Second
 	keepaliveInterval = 250 * time.Millisecond
-	// After maxCopyFailures, a replica builds the unit without asking.
-	maxCopyFailures = 2
 )
 
 // NodeID identifies a node.
@@ -33,15 +32,15 @@ type Peers interface {
 }
 
 // claimUnit asks the leader who builds a unit. Without an answer, this replica does.
-func (s *bulkScan) claimUnit(claimed *unit) (source NodeID, isRemote bool) {
+func (s *bulkScan) claimUnit(claimed *unit, failedNode NodeID) NodeID {
 	g := s.generation
 	self, leader, _ := g.peers.GetNodes()
-	if !claimed.isShared || leader == 0 || claimed.failureCount >= maxCopyFailures {
-		return self, false
+	if !claimed.isShared || leader == 0 {
+		return self
 	}
 	request := &pb.ClaimUnitRequest{
 		PartitionId: uint32(g.partition), GenerationId: g.GetSettings().Id, Unit: claimed.id.encode(),
-		NodeId: uint64(self), FailedNodeId: uint64(claimed.failedNode),
+		NodeId: uint64(self), FailedNodeId: uint64(failedNode),
 	}
 	if leader != self {
 		ctx, cancel := context.WithTimeout(g.context, claimTimeout)
@@ -55,23 +54,15 @@ func (s *bulkScan) claimUnit(claimed *unit) (source NodeID, isRemote bool) {
 			}
 		}
 	}
-	source = NodeID(g.ClaimUnit(request).BuilderNodeId)
-	return source, source != self
+	return NodeID(g.ClaimUnit(request).BuilderNodeId)
 }
 
-// copyUnit copies a unit from its builder, or queues it again.
-func (s *bulkScan) copyUnit(copied *unit, source NodeID) {
-	g := s.generation
-	err := g.copySegments(source, &pb.CopySegmentsRequest{Unit: copied.id.encode()})
-	if err == nil || g.context.Err() != nil {
-		s.finishUnit(copied, nil)
-		return
-	}
-	g.indexer.Logger.Debug("cannot copy a unit", "directory", g.directory, "node", source, "error", err)
-	copied.failedNode = source
-	copied.failureCount++
-	s.setState(copied, unitQueued)
-	g.indexer.scheduler.addUnits(s, copied)
+// copyUnit returns the uncommitted copy of the file that source has for a unit.
+func (g *Generation) copyUnit(ctx context.Context, source NodeID, id unitID) (*storedFile, error) {
+	return g.files.writeFile(func(output io.Writer) error {
+		request := &pb.CopySegmentsRequest{Unit: id.encode()}
+		return g.requestFiles(ctx, source, request, func(copyFile func(io.Writer) error) error { return copyFile(output) })
+	})
 }
 
 // copyOrgs copies the organizations that this replica mostly lacks from one that serves them.
@@ -92,7 +83,7 @@ func (s *bulkScan) copyOrgs(ctx context.Context, units []*unit) {
 			return
 		}
 		if err := g.copySegments(source, &pb.CopySegmentsRequest{Orgs: orgs}); err != nil {
-			g.indexer.Logger.Info("cannot copy segments", "directory", g.directory, "node", source, "error", err)
+			g.indexer.Logger.Info("cannot copy segments", "directory", g.files.directory, "node", source, "error", err)
 		}
 	}
 }
@@ -100,15 +91,15 @@ func (s *bulkScan) copyOrgs(ctx context.Context, units []*unit) {
 // findMissingOrgs returns the organizations for which copying everything costs less than indexing the rest.
 func findMissingOrgs(units []*unit) (orgs []string) {
 	const indexingToCopyCostRatio = 5
-	missingBytes := map[*tracker]int64{}
+	missingBytes := map[*orgIndex]int64{}
 	for _, planned := range units {
 		for _, part := range planned.parts {
-			missingBytes[part.tracker] += part.countMissingBytes()
+			missingBytes[part.orgIndex] += part.countMissingBytes()
 		}
 	}
-	for t, count := range missingBytes {
-		if count*indexingToCopyCostRatio > t.org.GetView().Size.TextBytes {
-			orgs = append(orgs, t.org.Name)
+	for o, count := range missingBytes {
+		if count*indexingToCopyCostRatio > o.org.GetView().Size.TextBytes {
+			orgs = append(orgs, o.org.Name)
 		}
 	}
 	return orgs
@@ -164,18 +155,14 @@ func (g *Generation) requestFiles(ctx context.Context, source NodeID, request *p
 
 func (g *Generation) receiveFile(copyFile func(io.Writer) error) error {
 	if g.indexer.isDiskFull.Load() {
-		return errors.New("the disk is too full for a build")
+		return fmt.Errorf("the disk of %s has no space for builds", g.files.directory)
 	}
-	file, err := g.newPendingFile()
-	if err != nil {
-		return err
-	}
-	err = file.writeData(func(output vfs.File) error { return copyFile(output) })
+	file, err := g.files.writeFile(copyFile)
 	if err == nil {
-		_, err = g.attachPendingFile(file)
+		err = g.files.commitFile(file, pressure.Build)
 	}
-	if err != nil {
-		file.discard()
+	if err == nil {
+		g.attachFile(file, &pacer.Yielder{})
 	}
 	return err
 }

@@ -2,13 +2,14 @@ package generation
 
 import (
 	"cmp"
-	"maps"
+	"math"
 	"math/bits"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pacer"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 const (
@@ -34,62 +35,68 @@ func decodeUnitID(encoded *pb.UnitID) unitID {
 	return unitID{encoded.GetFirstOrgHash(), encoded.GetOrgCount(), encoded.GetPiece(), encoded.GetPieceCount()}
 }
 
-// unitPart is the documents of one organization in a unit, in the order of the store.
+// unitPart is the documents of one organization in a unit.
 type unitPart struct {
-	tracker  *tracker
+	orgIndex *orgIndex
 	ordinals []catalog.Ordinal
 }
 
 func getCost(entry catalog.Entry) int64 { return int64(entry.TextBytes) + documentOverheadBytes }
 
-// planUnits divides the documents of views that isIncluded selects. A large organization is cut by
-// document hash; small ones share a unit.
-func planUnits(views map[*tracker]*catalog.View, isIncluded func(*tracker, catalog.Ordinal, catalog.Entry) bool) (units []*unit) {
-	type plannedDocument struct {
-		hash    uint64
-		ordinal catalog.Ordinal
-		cost    uint32
+// plannedOrg is the documents of one organization that a pass indexes.
+type plannedOrg struct {
+	unitPart
+	view  *catalog.View
+	bytes int64
+}
+
+func getTotalCost(size catalog.Size) int64 {
+	return size.TextBytes + size.DocumentCount*documentOverheadBytes
+}
+
+// listDocuments returns all documents of view.
+func (o *orgIndex) listDocuments(view *catalog.View) plannedOrg {
+	planned := plannedOrg{unitPart{o, make([]catalog.Ordinal, 0, view.Size.DocumentCount)}, view, getTotalCost(view.Size)}
+	for ordinal := range view.GetOrdinalCount() {
+		if _, textTimestamp := view.GetIdentity(ordinal); textTimestamp != 0 {
+			planned.ordinals = append(planned.ordinals, ordinal)
+		}
 	}
+	return planned
+}
+
+// listMissingDocuments may be called only before the first round.
+func (o *orgIndex) listMissingDocuments() plannedOrg {
+	o.mutex.Lock()
+	view, missing := o.takeMissingLocked()
+	o.mutex.Unlock()
+	planned := plannedOrg{unitPart: unitPart{orgIndex: o}, view: view}
+	for _, ordinal := range missing {
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
+			planned.ordinals, planned.bytes = append(planned.ordinals, ordinal), planned.bytes+getCost(entry)
+		}
+	}
+	return planned
+}
+
+// planUnits cuts each large organization by document hash, and lets small ones share a unit.
+func planUnits(orgs []plannedOrg) (units []*unit) {
 	var totalBytes int64
-	for _, view := range views {
-		totalBytes += view.Size.TextBytes + view.Size.DocumentCount*documentOverheadBytes
+	for _, planned := range orgs {
+		totalBytes += planned.bytes
 	}
 	unitBytes := min(max(int64(1)<<bits.Len64(uint64(totalBytes/unitsPerPartition)), minUnitBytes), maxUnitBytes)
-
-	var documents []plannedDocument
+	slices.SortFunc(orgs, func(a, b plannedOrg) int { return cmp.Compare(a.orgIndex.org.Hash, b.orgIndex.org.Hash) })
 	var shared *unit
-	var yielder pacer.Yielder
-	for _, t := range slices.SortedFunc(maps.Keys(views), func(a, b *tracker) int { return cmp.Compare(a.org.Hash, b.org.Hash) }) {
-		var orgBytes int64
-		documents = documents[:0]
-		for ordinal, entry := range views[t].GetEntries() {
-			yielder.Yield()
-			if isIncluded(t, ordinal, entry) {
-				documents, orgBytes = append(documents, plannedDocument{entry.DocumentHash, ordinal, uint32(getCost(entry))}), orgBytes+getCost(entry)
+	for _, planned := range orgs {
+		if planned.bytes > unitBytes/2 {
+			units = append(units, planned.cutPieces(int((planned.bytes+unitBytes-1)/unitBytes))...)
+		} else if len(planned.ordinals) > 0 {
+			if shared == nil || shared.bytes+planned.bytes > unitBytes {
+				shared = newUnit(unitID{firstOrgHash: planned.orgIndex.org.Hash})
+				units = append(units, shared)
 			}
-		}
-		if len(documents) == 0 {
-			continue
-		}
-		slices.SortFunc(documents, func(a, b plannedDocument) int { return cmp.Compare(a.hash, b.hash) })
-
-		pieces := make([]*unit, (orgBytes+unitBytes-1)/unitBytes)
-		if len(pieces) == 1 && shared != nil && shared.bytes+orgBytes <= unitBytes {
-			pieces[0] = shared
-		} else {
-			for i := range pieces {
-				pieces[i] = newUnit(unitID{firstOrgHash: t.org.Hash, piece: uint32(i), pieceCount: uint32(len(pieces))})
-			}
-			units = append(units, pieces...)
-		}
-		if len(pieces) == 1 && (shared == nil || pieces[0].bytes+orgBytes <= shared.bytes) {
-			shared = pieces[0]
-		}
-		var offset int64
-		for _, document := range documents {
-			pieces[offset*int64(len(pieces))/orgBytes].addDocument(t, document.ordinal, int64(document.cost))
-			offset += int64(document.cost)
-			yielder.Yield()
+			shared.addPart(planned.unitPart, planned.bytes)
 		}
 	}
 	// The smallest go last, so that all workers finish together.
@@ -97,30 +104,72 @@ func planUnits(views map[*tracker]*catalog.View, isIncluded func(*tracker, catal
 	return units
 }
 
-func (u *unit) addDocument(t *tracker, ordinal catalog.Ordinal, cost int64) {
-	if len(u.parts) == 0 || u.parts[len(u.parts)-1].tracker != t {
-		u.parts = append(u.parts, unitPart{tracker: t})
-		u.id.orgCount++
+// cutPieces divides the range of the documents' hashes evenly. That needs no sort, and the pieces do not
+// depend on ordinals, which differ between replicas.
+func (p plannedOrg) cutPieces(pieceCount int) (units []*unit) {
+	var yielder pacer.Yielder
+	minHash, maxHash := uint64(math.MaxUint64), uint64(0)
+	for _, ordinal := range p.ordinals {
+		hash, _ := p.view.GetIdentity(ordinal)
+		minHash, maxHash = min(minHash, hash), max(maxHash, hash)
 	}
-	last := &u.parts[len(u.parts)-1]
-	last.ordinals = append(last.ordinals, ordinal)
-	u.bytes += cost
+	pieces := make([][]catalog.Ordinal, pieceCount)
+	width := max((maxHash-minHash)/uint64(pieceCount), 1)
+	for _, ordinal := range p.ordinals {
+		yielder.Yield()
+		hash, _ := p.view.GetIdentity(ordinal)
+		piece := &pieces[min(int((hash-minHash)/width), pieceCount-1)]
+		*piece = append(*piece, ordinal)
+	}
+	for i, ordinals := range pieces {
+		if len(ordinals) > 0 {
+			piece := newUnit(unitID{firstOrgHash: p.orgIndex.org.Hash, piece: uint32(i), pieceCount: uint32(pieceCount)})
+			piece.addPart(unitPart{p.orgIndex, ordinals}, p.bytes/int64(len(p.ordinals))*int64(len(ordinals)))
+			units = append(units, piece)
+		}
+	}
+	return units
+}
+
+func (u *unit) addPart(part unitPart, cost int64) {
+	u.parts, u.bytes = append(u.parts, part), u.bytes+cost
+	u.id.orgCount++
+}
+
+// appendTextKeys appends the keys of the part's texts in view, in the order of the store, and returns their ordinals.
+func (p unitPart) appendTextKeys(view *catalog.View, keys []store.TextKey) ([]catalog.Ordinal, []store.TextKey) {
+	type document struct {
+		key     store.TextKey
+		ordinal catalog.Ordinal
+	}
+	var documents []document
+	for _, ordinal := range p.ordinals {
+		if hash, textTimestamp := view.GetIdentity(ordinal); textTimestamp != 0 && !p.orgIndex.isOmitted(ordinal) {
+			documents = append(documents, document{view.GetTextKey(catalog.Entry{DocumentHash: hash, TextTimestamp: textTimestamp}), ordinal})
+		}
+	}
+	slices.SortFunc(documents, func(a, b document) int { return cmp.Compare(a.key.Key.DocumentHash, b.key.Key.DocumentHash) })
+	ordinals := make([]catalog.Ordinal, len(documents))
+	for i, sorted := range documents {
+		ordinals[i], keys = sorted.ordinal, append(keys, sorted.key)
+	}
+	return ordinals, keys
 }
 
 // isMissing reports whether the index lacks the text of entry.
-func (t *tracker) isMissing(ordinal catalog.Ordinal, entry catalog.Entry) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.isMissingLocked(ordinal, entry)
+func (o *orgIndex) isMissing(ordinal catalog.Ordinal, entry catalog.Entry) bool {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return o.isMissingLocked(ordinal, entry.TextTimestamp)
 }
 
 // countMissingBytes returns the cost of the part's current documents that the index lacks.
 func (p unitPart) countMissingBytes() (count int64) {
-	view := p.tracker.org.GetView()
+	view := p.orgIndex.org.GetView()
 	var yielder pacer.Yielder
 	for _, ordinal := range p.ordinals {
 		yielder.Yield()
-		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.tracker.isMissing(ordinal, entry) {
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.orgIndex.isMissing(ordinal, entry) {
 			count += getCost(entry)
 		}
 	}

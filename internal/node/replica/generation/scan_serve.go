@@ -2,19 +2,19 @@ package generation
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
-	// Copying runs at the priority of requests. Small, spaced chunks keep it from holding the cores of
-	// both nodes for a whole file (journal/build-priority.md). A chunk and its framing fit 128 KiB.
-	chunkBytes    = 127 << 10
-	chunkInterval = 2 * time.Millisecond
+	// A chunk and its framing fit 128 KiB.
+	chunkBytes = 127 << 10
 	// copyFileBytes is the size after which a copy of whole organizations starts another file.
 	copyFileBytes = 16 << 20
 	// A peer can learn of a claim before its holder does, but only by this many keepalive intervals.
@@ -34,6 +34,7 @@ func (g *Generation) ClaimUnit(request *pb.ClaimUnitRequest) *pb.ClaimUnitRespon
 
 // SendSegments answers a CopySegments request. send must not retain its argument.
 func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, send func(*pb.SegmentChunk) error) error {
+	defer g.files.pinFiles().release()
 	if request.Round != nil {
 		return g.sendRound(ctx, request.Round, send)
 	}
@@ -42,7 +43,7 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 		if err != nil {
 			return err
 		}
-		return sendFile(entries, spaceChunks(send))
+		return sendFile(entries, send)
 	}
 	var entries []segment.Entry
 	var size int
@@ -51,7 +52,7 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 		if org == nil {
 			continue
 		}
-		for live := range g.GetIndex(org).GetSegments() {
+		for live := range g.getOrgIndex(org).published.Load().index.GetSegments() {
 			entries = append(entries, segment.Entry{Org: name, Segment: live})
 			if size += live.GetSize(); size >= copyFileBytes {
 				if err := g.indexer.sendPacedFile(ctx, entries, send); err != nil {
@@ -66,47 +67,25 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 
 // sendPacedFile lets a copy that no build paces back off like one.
 func (x *Indexer) sendPacedFile(ctx context.Context, entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
-	return sendFile(entries, spaceChunks(func(chunk *pb.SegmentChunk) error {
-		x.Pacer.WaitForBytes(ctx, len(chunk.Data))
-		return send(chunk)
-	}))
-}
-
-// spaceChunks waits chunkInterval for each chunkBytes that it sends.
-func spaceChunks(send chunkWriter) chunkWriter {
-	unpacedBytes := 0
-	return func(chunk *pb.SegmentChunk) error {
-		if unpacedBytes += len(chunk.Data); unpacedBytes >= chunkBytes {
-			unpacedBytes -= chunkBytes
-			time.Sleep(chunkInterval)
-		}
-		return send(chunk)
-	}
+	return sendFile(entries, func(chunk *pb.SegmentChunk) error {
+		return errors.Join(x.Pressure.Spend(ctx, pressure.Build, int64(len(chunk.Data))), send(chunk))
+	})
 }
 
 // waitForUnit returns the segments of a unit that this replica builds, and sends keepalives until then.
 func (s *bulkScan) waitForUnit(ctx context.Context, id unitID, send func(*pb.SegmentChunk) error) ([]segment.Entry, error) {
+	s.mutex.Lock()
+	awaited := s.units[id]
+	s.mutex.Unlock()
 	ticker := time.NewTicker(keepaliveInterval)
 	defer ticker.Stop()
-	for queuedIntervals := 0; ; {
-		s.mutex.Lock()
-		awaited, state := s.units[id], unitDone
-		var entries []segment.Entry
-		if awaited != nil {
-			state, entries = awaited.state, awaited.entries
-		}
-		s.mutex.Unlock()
-		if state == unitQueued {
-			queuedIntervals++
-		}
-		if len(entries) > 0 {
-			return entries, nil
-		}
-		if state == unitDone || state == unitCopying || queuedIntervals > maxQueuedIntervals {
-			return nil, apierror.New(apierror.ReplicaNotReady, "this replica does not build the unit")
-		}
+	for intervalCount := 0; awaited != nil && (intervalCount < maxQueuedIntervals || awaited.isBuiltHere.Load()); intervalCount++ {
 		select {
-		case <-awaited.done:
+		case <-awaited.obtained:
+			if awaited.file != nil {
+				return awaited.file.entries, nil
+			}
+			awaited = nil
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-ticker.C:
@@ -115,6 +94,7 @@ func (s *bulkScan) waitForUnit(ctx context.Context, id unitID, send func(*pb.Seg
 			}
 		}
 	}
+	return nil, apierror.New(apierror.ReplicaNotReady, "this replica does not build unit %+v", id)
 }
 
 // chunkWriter sends what is written to it.

@@ -69,8 +69,7 @@ func (s *recordedStream) RecvMsg(message any) error {
 
 func (c peerClient) CopySegments(ctx context.Context, request *pb.CopySegmentsRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[pb.SegmentChunk], error) {
 	stream := &recordedStream{}
-	// The whole stream is recorded first, so the receiver's watchdog must not end it.
-	stream.err = c.target.generation.SendSegments(context.WithoutCancel(ctx), request, func(chunk *pb.SegmentChunk) error {
+	stream.err = c.target.generation.SendSegments(ctx, request, func(chunk *pb.SegmentChunk) error {
 		chunk = chunk.CloneVT()
 		if chunk.EndsFile {
 			c.set.copiedFileCount.Add(1)
@@ -120,7 +119,9 @@ func countBuiltUnits(f *fixture) (builtCount, unitCount int) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, planned := range s.units {
-		builtCount += min(len(planned.entries), 1)
+		if planned.isBuiltHere.Load() {
+			builtCount++
+		}
 	}
 	return builtCount, len(s.units)
 }
@@ -170,4 +171,38 @@ func TestNewReplicaCopiesAServingGeneration(t *testing.T) {
 	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); unitCount == 0 || builtCount != 0 || set.copiedFileCount.Load() == 0 {
 		t.Errorf("the new replica built %d of %d units and copied %d files, expected only copies", builtCount, unitCount, set.copiedFileCount.Load())
 	}
+}
+
+// occupyClasses keeps the jobs of classes from starting until the end of the test.
+func (f *fixture) occupyClasses(classes ...jobClass) {
+	for _, class := range classes {
+		for f.indexer.scheduler.hasCapacity(class) {
+			started := make(chan struct{})
+			f.indexer.scheduler.submitJob(job{class: class, run: func() {
+				close(started)
+				<-f.Context().Done()
+			}})
+			<-started
+		}
+	}
+}
+
+func TestUnitsOfAReplicaWithoutCPUAreBuiltByAnotherAndCopiedBack(t *testing.T) {
+	set := newReplicaSet(t, 2, 200)
+	slow := set.replicas[1]
+	slow.occupyClasses(unitClass, overdueClass, taskClass)
+	building := newSettings(false)
+	building.Ready = false
+	slow.generation.SetSettings(building)
+	slow.waitUntil("the slow replica has claimed a unit", func() bool {
+		claimedCount, _ := countBuiltUnits(slow)
+		return claimedCount > 0
+	})
+	buildOnReplicas(false, set.replicas...)
+}
+
+func TestBuildEndsWhenIdlePriorityGetsNoCPU(t *testing.T) {
+	set := newReplicaSet(t, 1, 100)
+	set.replicas[0].occupyClasses(unitClass, taskClass)
+	buildOnReplicas(false, set.replicas...)
 }

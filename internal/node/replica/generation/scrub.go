@@ -1,7 +1,6 @@
 package generation
 
 import (
-	"context"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -15,7 +14,8 @@ const (
 	scrubBytesPerSecond = 8 << 20
 )
 
-func (x *Indexer) runScrubber(ctx context.Context) {
+func (x *Indexer) runScrubber() {
+	ctx := x.context
 	for ctxtime.TrySleep(ctx, scrubInterval) {
 		var delay time.Duration
 		for _, g := range x.getGenerations() {
@@ -33,21 +33,25 @@ func (x *Indexer) runScrubber(ctx context.Context) {
 // scrubSegments verifies the segments in files, and indexes the documents of damaged ones again. It
 // calls shouldContinue after each segment.
 func (g *Generation) scrubSegments(shouldContinue func(byteCount int) bool) {
-	for _, t := range g.getTrackers() {
-		for scrubbed := range t.published.Load().index.GetSegments() {
-			if scrubbed.GetFile() == nil {
-				continue
-			}
-			t.verifySegment(scrubbed)
-			if g.context.Err() != nil || !shouldContinue(scrubbed.GetSize()) {
+	for _, o := range g.getOrgIndexes() {
+		for scrubbed := range o.published.Load().index.GetSegments() {
+			if scrubbed.GetFile() != nil && o.verifySegment(scrubbed) && !shouldContinue(scrubbed.GetSize()) || g.context.Err() != nil {
 				return
 			}
 		}
 	}
 }
 
-func (t *tracker) verifySegment(verified *segment.Segment) {
-	if err := verified.Verify(); err != nil {
-		t.handleIndexError(err)
+// verifySegment reports whether the index still had the segment.
+func (o *orgIndex) verifySegment(verified *segment.Segment) bool {
+	defer o.generation.files.pinFiles().release()
+	for live := range o.published.Load().index.GetSegments() {
+		if live == verified {
+			if err := verified.Verify(); err != nil {
+				o.handleIndexError(err)
+			}
+			return true
+		}
 	}
+	return false
 }

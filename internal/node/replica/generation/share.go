@@ -24,13 +24,13 @@ const (
 	minBulkTaskBytes     = 64 << 10
 	minBulkTaskDocuments = 8
 	alwaysBulkDocuments  = 64
-	// minOfferDocuments is lower, because a follower's round can cover several of the leader's.
-	minOfferDocuments = 4
+	// minSharedDocuments is lower, because a follower's round can cover several of the leader's.
+	minSharedDocuments = 4
 
-	offerRetention = 5 * time.Second
-	maxOfferBytes  = 64 << 20
-	// The leader waits up to offerWait for its own round. A follower gives up after roundCopyTimeout.
-	offerWait         = time.Second
+	sharedRetention = 5 * time.Second
+	maxSharedBytes  = 64 << 20
+	// The leader waits up to leaderRoundWait for its own round. A follower gives up after roundCopyTimeout.
+	leaderRoundWait   = time.Second
 	roundCopyTimeout  = 1500 * time.Millisecond
 	clockPollInterval = time.Millisecond
 )
@@ -56,53 +56,53 @@ func getTextTimestamps(source *segment.Segment) timestampRange {
 	return timestamps
 }
 
-type offer struct {
+type recentSegment struct {
 	ownedSegment
 	timestamps timestampRange
 	createdAt  time.Time
 }
 
-// offerQueue holds the offers of all generations of a node, oldest first.
-type offerQueue struct {
-	mutex  sync.Mutex
-	offers []offer
-	bytes  int
+// recentSegments holds the shared segments of all generations of a node, oldest first.
+type recentSegments struct {
+	mutex    sync.Mutex
+	segments []recentSegment
+	bytes    int
 }
 
-func (q *offerQueue) addOffer(added offer) {
+func (q *recentSegments) addSegment(added recentSegment) {
 	q.mutex.Lock()
-	q.offers, q.bytes = append(q.offers, added), q.bytes+added.segment.GetSize()
+	q.segments, q.bytes = append(q.segments, added), q.bytes+added.segment.GetSize()
 	q.mutex.Unlock()
-	q.dropOldOffers()
+	q.dropOldSegments()
 }
 
-func (q *offerQueue) dropOldOffers() {
+func (q *recentSegments) dropOldSegments() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for len(q.offers) > 0 && (q.bytes > maxOfferBytes || time.Since(q.offers[0].createdAt) > offerRetention) {
-		q.bytes -= q.offers[0].segment.GetSize()
-		q.offers[0], q.offers = offer{}, q.offers[1:]
+	for len(q.segments) > 0 && (q.bytes > maxSharedBytes || time.Since(q.segments[0].createdAt) > sharedRetention) {
+		q.bytes -= q.segments[0].segment.GetSize()
+		q.segments[0], q.segments = recentSegment{}, q.segments[1:]
 	}
 }
 
-func (q *offerQueue) findOffers(t *tracker, timestamps timestampRange) (entries []segment.Entry) {
+func (q *recentSegments) findSegments(o *orgIndex, timestamps timestampRange) (entries []segment.Entry) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, candidate := range q.offers {
-		if candidate.tracker == t && candidate.timestamps.first <= timestamps.last && candidate.timestamps.last >= timestamps.first {
-			entries = append(entries, segment.Entry{Org: t.org.Name, Segment: candidate.segment})
+	for _, candidate := range q.segments {
+		if candidate.orgIndex == o && candidate.timestamps.first <= timestamps.last && candidate.timestamps.last >= timestamps.first {
+			entries = append(entries, segment.Entry{Org: o.org.Name, Segment: candidate.segment})
 		}
 	}
 	return entries
 }
 
-// offerSegment must precede the publication of built, which is what a waiting follower waits for.
-func (t *tracker) offerSegment(built *segment.Segment) {
-	if built.GetDocumentCount() < minOfferDocuments {
+// shareSegment must precede the publication of built, which is what a waiting follower waits for.
+func (o *orgIndex) shareSegment(built *segment.Segment) {
+	if built.GetDocumentCount() < minSharedDocuments {
 		return
 	}
-	if self, leader, voters := t.generation.peers.GetNodes(); self == leader && len(voters) > 1 {
-		t.generation.indexer.offers.addOffer(offer{ownedSegment{t, built}, getTextTimestamps(built), time.Now()})
+	if self, leader, voters := o.generation.peers.GetNodes(); self == leader && len(voters) > 1 {
+		o.generation.indexer.recentSegments.addSegment(recentSegment{ownedSegment{o, built}, getTextTimestamps(built), time.Now()})
 	}
 }
 
@@ -114,9 +114,9 @@ func (g *Generation) waitForClock(ctx context.Context, timestamp keyspace.Timest
 	}
 }
 
-// sendRound sends the offered segments that have texts of the requested interval.
+// sendRound sends the recent segments that have texts of the requested interval.
 func (g *Generation) sendRound(ctx context.Context, request *pb.RoundInterval, send func(*pb.SegmentChunk) error) error {
-	ctx, cancel := context.WithTimeout(ctx, offerWait)
+	ctx, cancel := context.WithTimeout(ctx, leaderRoundWait)
 	defer cancel()
 	timestamps := timestampRange{keyspace.Timestamp(request.FirstTimestamp), keyspace.Timestamp(request.LastTimestamp)}
 	g.waitForClock(ctx, timestamps.last)
@@ -125,13 +125,13 @@ func (g *Generation) sendRound(ctx context.Context, request *pb.RoundInterval, s
 		return nil
 	}
 	g.WaitForWatermark(ctx, org, timestamps.last)
-	return sendFile(g.indexer.offers.findOffers(g.getTracker(org), timestamps), send)
+	return sendFile(g.indexer.recentSegments.findSegments(g.getOrgIndex(org), timestamps), send)
 }
 
 // startCopy reports whether it has taken over tasks, to copy their documents from the leader first.
 func (r *round) startCopy(tasks []task) bool {
-	g := r.tracker.generation
-	if !tasks[0].isBulk() || r.tracker.isScanPending {
+	g := r.orgIndex.generation
+	if !tasks[0].isBulk() || r.orgIndex.isScanPending {
 		return false
 	}
 	self, leader, _ := g.peers.GetNodes()
@@ -141,16 +141,16 @@ func (r *round) startCopy(tasks []task) bool {
 	// The wait occupies no worker. An organization has one round, which bounds these goroutines.
 	g.running.Go(func() {
 		if err := r.copyFromLeader(leader, tasks); err != nil {
-			g.indexer.Logger.Debug("cannot copy a round", "directory", g.directory, "node", leader, "error", err)
+			g.indexer.Logger.Debug("cannot copy a round", "directory", g.files.directory, "node", leader, "error", err)
 		}
-		g.submitJob(job{roundJob, func() { r.runTasks(tasks) }})
+		g.submitJob(job{class: roundClass, flow: r.orgIndex.org.Name, run: func() { r.runTasks(tasks) }})
 	})
 	return true
 }
 
 // copyFromLeader adds the leader's segments to the index, and removes their documents from tasks.
 func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
-	t, g := r.tracker, r.tracker.generation
+	o, g := r.orgIndex, r.orgIndex.generation
 	timestamps := emptyTimestampRange
 	for _, planned := range tasks {
 		for _, ordinal := range planned.ordinals {
@@ -162,7 +162,7 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	ctx, cancel := context.WithTimeout(g.context, roundCopyTimeout)
 	defer cancel()
 	var data bytes.Buffer
-	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{Org: t.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last)}}
+	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{Org: o.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last)}}
 	err := g.requestFiles(ctx, leader, request, func(copyFile func(io.Writer) error) error { return copyFile(&data) })
 	if err != nil || data.Len() == 0 {
 		return err
@@ -189,12 +189,12 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 // adoptSegment adds the current, missing documents of copied to the index and to adopted. One that
 // is later than the round's view is pending in the subscription, so another round follows.
 func (r *round) adoptSegment(copied *segment.Segment, adopted map[catalog.Ordinal]bool) {
-	t := r.tracker
-	t.mutex.Lock()
-	t.addMissingLocked(copied, func(ordinal catalog.Ordinal, entry catalog.Entry) {
-		adopted[ordinal] = true
-		r.isPastView = r.isPastView || entry.TextTimestamp != r.view.GetDocument(ordinal).TextTimestamp
+	o := r.orgIndex
+	documents := o.findDocuments(copied, nil)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.addMissingLocked(copied, documents, func(added currentDocument) {
+		adopted[added.ordinal] = true
+		r.isPastView = r.isPastView || added.textTimestamp != r.view.GetDocument(added.ordinal).TextTimestamp
 	})
-	t.mutex.Unlock()
-	t.generation.addUnpersistedBytes(copied.GetSize())
 }

@@ -99,13 +99,13 @@ func TestCopyOfLaterTextsPublishesNoExactViewOfTheRound(t *testing.T) {
 
 	follower.generation.SetSettings(newSettings(true))
 	follower.applyRecord(first)
-	tracker := follower.generation.getTracker(follower.catalog.GetOrg(org))
-	round, tasks := tracker.planRound()
+	orgIndex := follower.generation.getOrgIndex(follower.catalog.GetOrg(org))
+	round, tasks := orgIndex.planRound()
 	follower.applyRecord(second)
 	storetest.Check(t, round.copyFromLeader(1, tasks))
 	round.runTask(tasks[0], round.view)
-	if !round.isPastView || tracker.published.Load().exactView != nil {
-		t.Errorf("isPastView = %t with exact view %p, expected true and nil", round.isPastView, tracker.published.Load().exactView)
+	if !round.isPastView || orgIndex.published.Load().exactView != nil {
+		t.Errorf("isPastView = %t with exact view %p, expected true and nil", round.isPastView, orgIndex.published.Load().exactView)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestBulkRoundSurvivesTheDeathOfItsWorker(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 0))
 	leader.applyRecord(drawRecord(random, 1))
 	leader.requireIndexEqualsStore()
-	worker, found := leader.indexer.workers.takeItem(leader.generation.schemeKey)
+	worker, found := leader.indexer.workers.takeItem(string(builder.LowPriority) + leader.generation.schemeKey)
 	if !found {
 		t.Fatal("a bulk round used no worker")
 	}
@@ -122,7 +122,7 @@ func TestBulkRoundSurvivesTheDeathOfItsWorker(t *testing.T) {
 	if _, err := worker.BuildSegments(t.Context(), []byte("{"), func(func(string, builder.Text) error) error { return nil }); err == nil {
 		t.Fatal("the worker accepted an invalid scheme")
 	}
-	leader.indexer.workers.putItem(leader.generation.schemeKey, worker)
+	leader.indexer.workers.putItem(string(builder.LowPriority)+leader.generation.schemeKey, worker)
 	leader.applyRecord(drawRecord(random, 2))
 	leader.requireIndexEqualsStore()
 }

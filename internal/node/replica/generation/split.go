@@ -3,9 +3,9 @@ package generation
 import (
 	"errors"
 	"io/fs"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
@@ -28,7 +28,7 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 		heapSegments, err = g.linkFiles(child)
 	}
 	if err != nil {
-		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again", "directory", child.directory, "error", err)
+		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again", "directory", child.files.directory, "error", err)
 	}
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
@@ -38,25 +38,22 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 
 // attachInherited attaches a fork's segments and starts indexing.
 func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool) {
-	heapBytes := 0
 	for _, owned := range heapSegments {
-		g.scan.done.Add(owned.tracker.attachSegment(owned.segment, nil))
-		heapBytes += owned.segment.GetSize()
+		g.scan.done.Add(owned.orgIndex.attachSegment(owned.segment, nil))
 	}
-	files, err := g.openFiles()
+	files, err := g.files.openFiles(g.Scheme)
 	if err != nil {
 		g.indexer.OnFatalError(err)
 		return
 	}
 	g.attachFiles(files)
-	g.addUnpersistedBytes(heapBytes)
 	if isServing {
-		// Only the parent's backlog is missing, and queries are waiting: the first rounds do not queue.
+		// Only the parent's backlog is missing, and queries are waiting: the first rounds have the priority of edits.
 		g.mutex.Lock()
 		g.scan.isStarted = true
 		g.mutex.Unlock()
-		for _, t := range g.getTrackers() {
-			t.startRound()
+		for _, o := range g.getOrgIndexes() {
+			g.submitJob(job{class: roundClass, flow: g.files.directory, run: o.startRound})
 		}
 	}
 	g.startIndexing()
@@ -64,16 +61,16 @@ func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool
 }
 
 // linkFiles links the files that hold segments of the child's organizations into its directory, and
-// returns their heap segments with the child's trackers. It fails with fs.ErrNotExist if g deletes a
+// returns their heap segments with the child's orgIndexes. It fails with fs.ErrNotExist if g deletes a
 // file first, by when g has published the segments that replace it.
 func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, err error) {
 	files := map[*segment.File]bool{}
-	for _, t := range child.getTrackers() {
-		for live := range g.getTracker(g.catalog.GetOrg(t.org.Name)).published.Load().index.GetSegments() {
+	for _, o := range child.getOrgIndexes() {
+		for live := range g.getOrgIndex(g.catalog.GetOrg(o.org.Name)).published.Load().index.GetSegments() {
 			if file := live.GetFile(); file != nil {
 				files[file] = true
 			} else {
-				heapSegments = append(heapSegments, ownedSegment{t, live})
+				heapSegments = append(heapSegments, ownedSegment{o, live})
 			}
 		}
 	}
@@ -81,16 +78,11 @@ func (g *Generation) linkFiles(child *Generation) (heapSegments []ownedSegment, 
 		return heapSegments, nil
 	}
 	filesystem := g.indexer.FS
-	err = errors.Join(filesystem.RemoveAll(child.directory), filesystem.MkdirAll(child.directory, 0o700))
+	err = errors.Join(filesystem.RemoveAll(child.files.directory), filesystem.MkdirAll(child.files.directory, 0o700))
 	for file := range files {
-		err = errors.Join(err, filesystem.Link(file.GetPath(), filesystem.PathJoin(child.directory, filesystem.PathBase(file.GetPath()))))
+		path := strings.TrimSuffix(file.GetPath(), temporarySuffix)
+		err = errors.Join(err, filesystem.Link(path, filesystem.PathJoin(child.files.directory, filesystem.PathBase(path))))
 	}
-	// A lost link costs only indexing, so the split does not wait for this.
-	child.running.Go(func() {
-		for _, path := range []string{child.directory, g.indexer.getPartitionDirectory(child.partition), g.indexer.Directory} {
-			_ = statefile.SyncDirectory(filesystem, path)
-		}
-	})
 	return heapSegments, err
 }
 
@@ -101,7 +93,7 @@ func (g *Generation) NotifySplit(orgs []*catalog.Org, clock keyspace.Timestamp) 
 	for _, org := range orgs {
 		// The last round of an organization that has left needs no entry here, once the scan has seen it.
 		if g.scan.isStarted && g.catalog.GetOrg(org.Name) == nil {
-			delete(g.trackers, org)
+			delete(g.orgIndexes, org)
 		}
 	}
 	// Which documents of an unfinished scan were done is not recorded, so the done share is kept.

@@ -21,6 +21,15 @@ type View struct {
 	Index   *search.View
 	// IsStale means that Index may lack documents of Catalog, or hold superseded ones.
 	IsStale bool
+	files   *fileVersion
+}
+
+// Release must be called once for each pinned view. Until then its segments stay mapped, even if
+// their files are deleted or the generation is dropped.
+func (v View) Release() {
+	if v.files != nil {
+		v.files.release()
+	}
 }
 
 var emptyIndex = search.NewIndex().GetView()
@@ -32,18 +41,29 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 	if org == nil {
 		return View{Catalog: catalog.GetEmptyView(), Index: emptyIndex}, nil
 	}
-	t, current := g.getTracker(org), org.GetView()
-	t.startMergesForQueries()
+	files := g.files.pinFiles()
+	view, err := g.getOrgIndex(org).waitForView(ctx, maxWait)
+	if err != nil {
+		files.release()
+		return View{}, err
+	}
+	view.files = files
+	return view, nil
+}
+
+func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View, error) {
+	current := o.org.GetView()
+	o.startMergesForQueries()
 	var timeout <-chan time.Time
 	for isExpired := false; ; {
-		published := t.published.Load()
+		published := o.published.Load()
 		switch exact := published.exactView; {
 		case exact != nil && exact.Revision >= current.Revision:
 			return View{Catalog: exact, Index: published.index}, nil
 		case exact != nil && exact.TextRevision == current.TextRevision, published.isComplete && fault.IsPlanted(fault.HideStaleness):
 			return View{Catalog: current, Index: published.index}, nil
 		case isExpired:
-			return t.pinStaleView()
+			return o.pinStaleView()
 		case timeout == nil:
 			timeout = time.After(maxWait)
 		}
@@ -61,31 +81,32 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 // lacks the permission changes since.
 func (g *Generation) RewindView(orgName string, view View) View {
 	if org := g.catalog.GetOrg(orgName); org != nil {
-		view.Catalog = cmp.Or(g.getTracker(org).published.Load().exactView, view.Catalog)
+		view.Catalog = cmp.Or(g.getOrgIndex(org).published.Load().exactView, view.Catalog)
 	}
 	return view
 }
 
-func (t *tracker) pinStaleView() (View, error) {
-	t.mutex.Lock()
-	index, backlog := t.published.Load().index, t.subscription.GetBacklog()
-	t.mutex.Unlock()
-	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(t.generation.GetSettings().RequiredTimestamp))) {
+func (o *orgIndex) pinStaleView() (View, error) {
+	o.mutex.Lock()
+	index, backlog := o.published.Load().index, o.subscription.GetBacklog()
+	o.mutex.Unlock()
+	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(o.generation.GetSettings().RequiredTimestamp))) {
 		return View{}, ErrCatchingUp
 	}
-	return View{Catalog: t.org.GetView(), Index: index, IsStale: true}, nil
+	return View{Catalog: o.org.GetView(), Index: index, IsStale: true}, nil
 }
 
-// GetIndex returns an organization's index as it is now.
-func (g *Generation) GetIndex(org *catalog.Org) *search.View {
-	return g.getTracker(org).published.Load().index
+// PinIndex returns a view with an organization's index as it is now, and no catalog.
+func (g *Generation) PinIndex(org *catalog.Org) View {
+	files := g.files.pinFiles()
+	return View{Index: g.getOrgIndex(org).published.Load().index, files: files}
 }
 
 // WaitForWatermark returns when an organization's changes up to timestamp are indexed, at once if
 // the organization is still being scanned, or when ctx ends.
 func (g *Generation) WaitForWatermark(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
-	t := g.getTracker(org)
-	for published := t.published.Load(); published.isComplete && !t.subscription.GetBacklog().IsAfter(timestamp); published = t.published.Load() {
+	o := g.getOrgIndex(org)
+	for published := o.published.Load(); published.isComplete && !o.subscription.GetBacklog().IsAfter(timestamp); published = o.published.Load() {
 		select {
 		case <-published.replaced:
 		case <-ctx.Done():
@@ -97,15 +118,15 @@ func (g *Generation) WaitForWatermark(ctx context.Context, org *catalog.Org, tim
 // ReportIndexError takes an error from reading an organization's index. A corrupt segment is
 // discarded and its documents are indexed again.
 func (g *Generation) ReportIndexError(org *catalog.Org, err error) {
-	g.getTracker(org).handleIndexError(err)
+	g.getOrgIndex(org).handleIndexError(err)
 }
 
 // ReindexDocuments discards the index entries of ordinals and indexes them again from the store.
 func (g *Generation) ReindexDocuments(org *catalog.Org, ordinals []search.Ordinal) {
-	t := g.getTracker(org)
-	t.repairIndex(func() []search.Ordinal {
+	o := g.getOrgIndex(org)
+	o.repairIndex(func() []search.Ordinal {
 		for _, ordinal := range ordinals {
-			t.index.Remove(ordinal)
+			o.index.Remove(ordinal)
 		}
 		return ordinals
 	})

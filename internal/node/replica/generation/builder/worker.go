@@ -10,7 +10,6 @@ import (
 	"os/exec"
 	"runtime"
 	"runtime/debug"
-	"time"
 
 	"github.com/prometheus/procfs"
 
@@ -70,6 +69,7 @@ type Worker struct {
 	process     *exec.Cmd
 	commands    *bufio.Writer
 	replies     *frame.Reader
+	pipes       [2]io.Closer
 	reapProcess context.CancelFunc
 }
 
@@ -91,7 +91,7 @@ func StartWorker(priority Priority) (*Worker, error) {
 	}
 	growPipe(input)
 	growPipe(output)
-	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), frame.NewReader(output), stop}, nil
+	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), frame.NewReader(output), [2]io.Closer{input, output}, stop}, nil
 }
 
 // startChild starts process, and reaps it once stopped has ended. Linux sends the parent-death signal when the thread
@@ -159,17 +159,21 @@ func (w *Worker) sendLastCommand(ctx context.Context, end *pb.BuilderCommand) (*
 	return &reply, ctx.Err()
 }
 
-// GetCPUTime returns the CPU time that the worker has used, or 0 where the system does not report it.
-func (w *Worker) GetCPUTime() time.Duration {
+// GetResidentBytes returns the worker's memory, or 0 where the system does not report it.
+func (w *Worker) GetResidentBytes() int {
 	process, err := procfs.NewProc(w.process.Process.Pid)
 	if err != nil {
 		return 0
 	}
 	status, _ := process.Stat() // It is zero after an error.
-	return time.Duration(status.CPUTime() * float64(time.Second))
+	return status.ResidentMemory()
 }
 
-func (w *Worker) killProcess() { _ = w.process.Process.Kill() } // It fails only if the process has ended.
+// killProcess also closes the pipes, which ends a running call before a starved process has exited.
+// Its steps fail only if they are repeated.
+func (w *Worker) killProcess() {
+	_, _, _ = w.process.Process.Kill(), w.pipes[0].Close(), w.pipes[1].Close()
+}
 
 // Stop kills the worker. It does not wait, because a starved process is slow to exit.
 func (w *Worker) Stop() {

@@ -1,0 +1,125 @@
+package generation
+
+import (
+	"errors"
+	"io/fs"
+	"slices"
+	"strconv"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+func (x *Indexer) getPartitionDirectory(partition keyspace.PartitionID) string {
+	return x.FS.PathJoin(x.Directory, strconv.FormatUint(uint64(partition), 10))
+}
+
+func (x *Indexer) getGenerationDirectory(partition keyspace.PartitionID, id ID) string {
+	return x.FS.PathJoin(x.getPartitionDirectory(partition), strconv.FormatUint(uint64(id), 10))
+}
+
+// DeleteFiles deletes the files of those generations of a partition that isDropped selects. They
+// must be closed.
+func (x *Indexer) DeleteFiles(partition keyspace.PartitionID, isDropped func(ID) bool) error {
+	names, err := x.FS.List(x.getPartitionDirectory(partition))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, name := range names {
+		if id, parseErr := strconv.ParseUint(name, 10, 64); parseErr == nil && isDropped(ID(id)) {
+			err = errors.Join(err, x.FS.RemoveAll(x.getGenerationDirectory(partition, ID(id))))
+		}
+	}
+	return err
+}
+
+// GetFileBytes returns the size of the files of all open generations.
+func (x *Indexer) GetFileBytes() (byteCount int64) {
+	for _, g := range x.getGenerations() {
+		byteCount += g.files.getTotalBytes()
+	}
+	return byteCount
+}
+
+// ReleaseFiles unmaps the files of a closed generation, once its views have been released.
+func (g *Generation) ReleaseFiles() {
+	files, _ := g.files.listFiles()
+	g.files.removeFiles(files)
+}
+
+func (g *Generation) attachFiles(files []*storedFile) {
+	for _, file := range files {
+		g.attachFile(file, nil)
+	}
+}
+
+// attachFile takes a nil yielder if requests wait for it.
+func (g *Generation) attachFile(file *storedFile, yielder *pacer.Yielder) {
+	var attached catalog.Size
+	for _, entry := range file.entries {
+		if org := g.catalog.GetOrg(entry.Org); org != nil {
+			attached.Add(g.getOrgIndex(org).attachSegment(entry.Segment, yielder))
+		}
+	}
+	g.files.addFile(file)
+	g.needsSweep.Store(true)
+	g.recordScanProgress(attached, 0)
+}
+
+// currentDocument is a document of a segment, with its catalog entry. That is zero for a superseded text.
+type currentDocument struct {
+	ordinal       catalog.Ordinal
+	textBytes     uint32
+	textTimestamp keyspace.Timestamp
+}
+
+// findDocuments needs no lock: a document that changes afterwards is pending in the subscription.
+func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pacer.Yielder) []currentDocument {
+	documents := make([]currentDocument, loaded.GetDocumentCount())
+	err := loaded.ReadTable(func() {
+		for i := range documents {
+			yielder.Yield()
+			ordinal, entry, found := o.org.FindDocument(loaded.GetKeyHash(i), keyspace.Timestamp(loaded.GetTextTimestamp(i)))
+			if found && !o.isOmitted(ordinal) {
+				documents[i] = currentDocument{ordinal, entry.TextBytes, entry.TextTimestamp}
+			}
+		}
+	})
+	if err != nil {
+		// The next round finds these documents missing, and indexes them.
+		o.generation.indexer.Logger.Error("segment is unreadable", "org", o.org.Name, "error", err)
+		clear(documents)
+	}
+	return documents
+}
+
+// attachSegment adds those documents of a segment that are current and not yet indexed. It does
+// nothing once the organization's rounds have started, because only they may change its documents.
+func (o *orgIndex) attachSegment(loaded *segment.Segment, yielder *pacer.Yielder) (attached catalog.Size) {
+	documents := o.findDocuments(loaded, yielder)
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if o.scanChanges != nil {
+		o.addMissingLocked(loaded, documents, func(added currentDocument) {
+			attached.Add(catalog.Size{DocumentCount: 1, TextBytes: int64(added.textBytes)})
+		})
+	}
+	return attached
+}
+
+// addMissingLocked adds and visits the current documents of loaded that are not yet indexed.
+func (o *orgIndex) addMissingLocked(loaded *segment.Segment, documents []currentDocument, visit func(currentDocument)) {
+	ordinals := slices.Repeat([]search.Ordinal{search.NoOrdinal}, len(documents))
+	for i, document := range documents {
+		if document.textTimestamp != 0 && o.isMissingLocked(document.ordinal, document.textTimestamp) {
+			ordinals[i] = search.Ordinal(document.ordinal)
+			visit(document)
+		}
+	}
+	o.index.Add(loaded, ordinals)
+	o.exactView = nil
+	o.publishLocked()
+}

@@ -1,0 +1,176 @@
+package generation
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// orgIndex is one organization in one generation.
+type orgIndex struct {
+	generation   *Generation
+	org          *catalog.Org
+	subscription *catalog.Subscription
+	published    atomic.Pointer[publication]
+
+	// scheduleMutex guards hasRound. Apply takes it, so it is never held during indexing.
+	scheduleMutex sync.Mutex
+	// hasRound means that a round is queued, running or held. There is at most one.
+	hasRound bool
+	// isScanPending is true until the first round of an organization that the scan covers ends.
+	// Only that round changes it.
+	isScanPending bool
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	index *search.Index
+	// exactView is the catalog view whose documents are exactly those of index, or nil.
+	exactView *catalog.View
+	// scanChanges is nil once rounds have started. Until then, an indexed document is current unless
+	// its ordinal is in scanChanges or pending in the subscription.
+	scanChanges *roaring.Bitmap
+	// heapBytes is the size of the published segments that are in no file.
+	heapBytes int64
+	// repairCount counts the times that documents were removed from index outside a round.
+	repairCount int
+}
+
+// publication is an immutable state of an orgIndex.
+type publication struct {
+	index     *search.View
+	exactView *catalog.View
+	// isComplete is false until the scan ends, and while lost documents are indexed again.
+	isComplete bool
+	// replaced is closed when the next publication is available.
+	replaced chan struct{}
+}
+
+func newOrgIndex(g *Generation, org *catalog.Org, since keyspace.Timestamp) *orgIndex {
+	o := &orgIndex{generation: g, org: org, subscription: org.Subscribe(since), index: search.NewIndex()}
+	if since == scanTimestamp {
+		// The first round is held until the bulk scan releases it.
+		o.isScanPending, o.hasRound, o.scanChanges = true, true, roaring.New()
+		o.subscription.TakeChanges()
+	}
+	o.published.Store(&publication{index: o.index.GetView(), isComplete: !o.isScanPending, replaced: make(chan struct{})})
+	return o
+}
+
+func (o *orgIndex) publishLocked() {
+	var heapBytes int64
+	for live := range o.index.GetView().GetSegments() {
+		if live.GetFile() == nil {
+			heapBytes += int64(live.GetSize())
+		}
+	}
+	o.generation.recordChange(heapBytes - o.heapBytes)
+	o.heapBytes = heapBytes
+	isComplete := o.subscription.GetBacklog().IsAfter(scanTimestamp)
+	close(o.published.Swap(&publication{o.index.GetView(), o.exactView, isComplete, make(chan struct{})}).replaced)
+}
+
+// scheduleRound queues a round if there is a backlog and no round is queued or running.
+func (o *orgIndex) scheduleRound() {
+	o.scheduleMutex.Lock()
+	defer o.scheduleMutex.Unlock()
+	if !o.hasRound {
+		o.scheduleRoundLocked()
+	}
+}
+
+func (o *orgIndex) isMissingLocked(ordinal catalog.Ordinal, textTimestamp keyspace.Timestamp) bool {
+	return o.index.GetTextTimestamp(search.Ordinal(ordinal)) != uint64(textTimestamp)
+}
+
+// takeMissingLocked returns the current view, and the ordinals at which the index differs from it.
+// Once rounds have started, a later call returns only those that change again.
+func (o *orgIndex) takeMissingLocked() (view *catalog.View, missing []catalog.Ordinal) {
+	view, changed := o.subscription.TakeChanges()
+	if o.scanChanges != nil {
+		o.scanChanges.Or(changed)
+		changed = o.scanChanges.Clone()
+		for ordinal := range view.GetOrdinalCount() {
+			if !o.index.HasDocument(search.Ordinal(ordinal)) {
+				changed.Add(uint32(ordinal))
+			}
+		}
+	}
+	changed.Iterate(func(value uint32) bool {
+		ordinal := catalog.Ordinal(value)
+		if _, textTimestamp := view.GetIdentity(ordinal); o.isMissingLocked(ordinal, textTimestamp) {
+			missing = append(missing, ordinal)
+		}
+		return true
+	})
+	return view, missing
+}
+
+func (o *orgIndex) scheduleRoundLocked() {
+	g := o.generation
+	hasBacklog := !o.subscription.GetBacklog().IsEmpty()
+	if hasBacklog != o.hasRound {
+		o.hasRound = hasBacklog
+		g.mutex.Lock()
+		if hasBacklog {
+			g.busy[o] = struct{}{}
+		} else {
+			delete(g.busy, o)
+		}
+		g.mutex.Unlock()
+	}
+	if hasBacklog {
+		g.submitJob(job{class: roundClass, flow: o.org.Name, run: o.startRound})
+	}
+}
+
+// handleIndexError discards the corrupt segment that err names, and indexes its documents again.
+func (o *orgIndex) handleIndexError(err error) {
+	if o.generation.context.Err() != nil {
+		// The generation is closed, and may have released its files.
+		return
+	}
+	o.generation.indexer.Logger.Error("index failure", "directory", o.generation.files.directory, "org", o.org.Name, "error", err)
+	if corruption, found := errors.AsType[*segment.CorruptionError](err); found {
+		o.repairIndex(func() []search.Ordinal { return o.index.RemoveSegment(corruption.Segment) })
+		o.generation.files.markDamaged(corruption.Segment.GetFile())
+		o.generation.needsSweep.Store(true)
+	}
+}
+
+// clearIfEmpty removes all segments if the organization has no document, as after its erasure. Its next
+// round would too, but a pause or a scan can delay that round without a limit.
+func (o *orgIndex) clearIfEmpty() {
+	o.repairIndex(func() (removed []search.Ordinal) {
+		if o.org.GetView().Size.DocumentCount == 0 {
+			for obsolete := range o.index.GetView().GetSegments() {
+				removed = append(removed, o.index.RemoveSegment(obsolete)...)
+			}
+		}
+		return removed
+	})
+}
+
+// repairIndex indexes again the documents that removeDocuments takes out of the index. Until then
+// the organization does not answer on this replica.
+func (o *orgIndex) repairIndex(removeDocuments func() []search.Ordinal) {
+	o.mutex.Lock()
+	var ordinals []catalog.Ordinal
+	for _, ordinal := range removeDocuments() {
+		ordinals = append(ordinals, catalog.Ordinal(ordinal))
+	}
+	if len(ordinals) > 0 {
+		o.subscription.AddOrdinals(ordinals, scanTimestamp)
+		o.exactView = nil
+		o.repairCount++
+		o.publishLocked()
+	}
+	o.mutex.Unlock()
+	o.scheduleRound()
+}

@@ -1,0 +1,208 @@
+package generation
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// A unit is overdue after overdueDelay plus the time that it takes at overdueBytesPerSecond.
+const (
+	overdueDelay          = 500 * time.Millisecond
+	overdueBytesPerSecond = 16 << 20
+)
+
+// unitAttempts obtains the file of one unit. It starts with one attempt, which builds the unit or copies it
+// from the replica that does. While the unit is overdue it adds others, and the first file wins. That
+// covers a slow or dead peer, a slow network, and a worker that gets no CPU under SCHED_IDLE.
+type unitAttempts struct {
+	*bulkScan
+	unit *unit
+	// endClaim lets the node claim its next unit.
+	endClaim func()
+	context  context.Context
+	results  chan attemptResult
+
+	runningCount int
+	// sources holds the nodes whose file has been requested, and lastPeer the last other one.
+	sources        map[NodeID]bool
+	self, lastPeer NodeID
+	hasOverdueJob  bool
+	// builtUnitCount is the indexer's at the last check.
+	builtUnitCount uint64
+}
+
+type attemptResult struct {
+	file *storedFile
+	err  error
+}
+
+// startUnit returns once the unit has a worker, or needs none.
+func (s *bulkScan) startUnit(started *unit) {
+	g := s.generation
+	if g.indexer.unitSlots.Acquire(g.context, 1) != nil {
+		return
+	}
+	claimEnded := make(chan struct{})
+	a := &unitAttempts{
+		bulkScan: s, unit: started, endClaim: sync.OnceFunc(func() { close(claimEnded) }),
+		results: make(chan attemptResult), sources: map[NodeID]bool{}, builtUnitCount: g.indexer.builtUnitCount.Load(),
+	}
+	a.self, _, _ = g.peers.GetNodes()
+	g.running.Go(func() {
+		if err := a.indexUnit(); err != nil && g.context.Err() == nil {
+			g.indexer.Logger.Warn("a unit of the scan failed and is left to a later pass", "directory", g.files.directory, "error", err)
+		}
+		a.endClaim()
+		g.indexer.unitSlots.Release(1)
+		close(started.finished)
+	})
+	<-claimEnded
+}
+
+func (a *unitAttempts) indexUnit() (err error) {
+	var file *storedFile
+	if !a.unit.mayBeIndexed || !a.unit.isMostlyIndexed() {
+		file, err = a.obtainFile()
+	}
+	// Peers need not wait for this node's disk.
+	a.unit.file, a.unit.parts = file, nil
+	if close(a.unit.obtained); file == nil {
+		return err
+	}
+	if err = a.generation.files.commitFile(file, pressure.Build); err == nil {
+		a.generation.attachFile(file, &pacer.Yielder{})
+	}
+	return err
+}
+
+func (a *unitAttempts) obtainFile() (*storedFile, error) {
+	var cancel context.CancelFunc
+	a.context, cancel = context.WithCancel(a.generation.context)
+	defer func() {
+		for cancel(); a.runningCount > 0; a.runningCount-- {
+			if late := <-a.results; late.err == nil {
+				a.generation.files.discardFile(late.file)
+			}
+		}
+	}()
+	a.requestFile(a.claimUnit(a.unit, 0))
+	overdue := time.NewTicker(overdueDelay + time.Duration(a.unit.bytes)*time.Second/overdueBytesPerSecond)
+	defer overdue.Stop()
+	for {
+		select {
+		case <-overdue.C:
+			a.addAttempt()
+		case result := <-a.results:
+			a.runningCount--
+			if result.err != nil && a.runningCount == 0 && a.context.Err() == nil && !a.sources[a.self] {
+				a.generation.indexer.Logger.Debug("cannot copy a unit", "node", a.lastPeer, "error", result.err)
+				a.replacePeer()
+			}
+			if result.err == nil || a.runningCount == 0 {
+				return result.file, result.err
+			}
+		}
+	}
+}
+
+// replacePeer builds the unit, unless the leader has already given it to another replica.
+func (a *unitAttempts) replacePeer() {
+	if source := a.claimUnit(a.unit, a.lastPeer); !a.sources[source] {
+		a.requestFile(source)
+	} else {
+		a.requestFile(a.self)
+	}
+}
+
+func (a *unitAttempts) addAttempt() {
+	x := a.generation.indexer
+	previousCount := a.builtUnitCount
+	a.builtUnitCount = x.builtUnitCount.Load()
+	if !a.sources[a.self] {
+		if x.scheduler.hasCapacity(unitClass) && !a.generation.isBlocked(claimClass) {
+			a.replacePeer()
+		}
+		return
+	}
+	a.requestFile(a.claimUnit(a.unit, 0))
+	// One worker above idle priority makes a build end on a saturated node.
+	if a.builtUnitCount == previousCount && !a.hasOverdueJob {
+		a.hasOverdueJob = true
+		a.startAttempt(func() (*storedFile, error) { return a.buildUnit(overdueClass, builder.LowPriority) })
+	}
+}
+
+func (a *unitAttempts) requestFile(source NodeID) {
+	switch {
+	case a.sources[source]:
+	case source == a.self:
+		a.unit.isBuiltHere.Store(true)
+		a.startAttempt(func() (*storedFile, error) { return a.buildUnit(unitClass, builder.IdlePriority) })
+	default:
+		a.lastPeer = source
+		a.endClaim()
+		a.startAttempt(func() (*storedFile, error) { return a.generation.copyUnit(a.context, source, a.unit.id) })
+	}
+	a.sources[source] = true
+}
+
+func (a *unitAttempts) startAttempt(run func() (*storedFile, error)) {
+	a.runningCount++
+	go func() {
+		file, err := run()
+		a.results <- attemptResult{file, err}
+	}()
+}
+
+// buildUnit looks up the unit's current texts, and only then waits for a worker.
+func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*storedFile, error) {
+	g := a.generation
+	produce, err := a.prepareTexts()
+	if err != nil {
+		return nil, err
+	}
+	return g.files.createFile(func(path string) (err error) {
+		build := func(worker *builder.Worker) error {
+			return worker.BuildFile(a.context, g.GetSettings().Scheme, path, produce)
+		}
+		if err := g.indexer.scheduler.runJob(a.context, job{class: class, run: func() {
+			a.endClaim()
+			err = g.runWorker(priority, build)
+		}}); err != nil {
+			return err
+		}
+		if err == nil && class == unitClass {
+			g.indexer.builtUnitCount.Add(1)
+		}
+		return err
+	})
+}
+
+func (a *unitAttempts) prepareTexts() (produce func(addText func(string, builder.Text) error) error, err error) {
+	parts := a.unit.parts
+	views, ordinals := make([]*catalog.View, len(parts)), make([][]catalog.Ordinal, len(parts))
+	var keys []store.TextKey
+	for i, part := range parts {
+		views[i] = part.orgIndex.org.GetView()
+		ordinals[i], keys = part.appendTextKeys(views[i], keys)
+	}
+	texts, err := a.generation.indexer.Store.NewTextSequence(keys)
+	return func(addText func(string, builder.Text) error) error {
+		for i, part := range parts {
+			o := part.orgIndex
+			for _, ordinal := range ordinals[i] {
+				if _, err := o.readText(texts, ordinal, views[i], func(text builder.Text) error { return addText(o.org.Name, text) }); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}, err
+}

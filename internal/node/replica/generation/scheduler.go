@@ -1,0 +1,217 @@
+package generation
+
+import (
+	"container/heap"
+	"context"
+	"sync"
+	"sync/atomic"
+)
+
+// jobClass is a kind of work. Each class has its own share of the node, so none waits for another.
+type jobClass int
+
+const (
+	// roundClass plans a round, and indexes it in this process if it is small.
+	roundClass jobClass = iota
+	// taskClass indexes a part of a large round in a worker process.
+	taskClass
+	mergeClass
+	persistClass
+	// backgroundClass is the long loops in this process: a scan's plan, its first rounds, and the gate's audit.
+	backgroundClass
+	// claimClass claims and prepares the next units of scans while the workers are busy.
+	claimClass
+	// unitClass builds a unit in a worker process at idle priority, and overdueClass one that is starved there.
+	unitClass
+	overdueClass
+	// reclaimClass unmaps deleted files, which frees their disk blocks.
+	reclaimClass
+	jobClassCount
+)
+
+// taskBytesPerCore bounds the text that the workers of taskClass hold. A worker needs up to 60 times as
+// much memory, if all terms are distinct.
+const taskBytesPerCore = 4 << 20
+
+type job struct {
+	class jobClass
+	// flow is the unit of fairness, usually an organization. cost is in bytes of input.
+	flow string
+	cost int64
+	run  func()
+}
+
+// scheduler runs all work of a node's generations. Within a class it uses weighted fair queueing: flows
+// get equal shares of cost, and a cheap job overtakes the expensive ones of other flows.
+type scheduler struct {
+	getWorkerLimit func() int
+	goroutines     sync.WaitGroup
+
+	mutex    sync.Mutex
+	queues   [jobClassCount]fairQueue
+	isClosed bool
+}
+
+type fairQueue struct {
+	maxRunningCount int
+	// maxRunningCost, unless 0, holds back the jobs that are above the mean share of it.
+	maxRunningCost int64
+	usesWorkers    bool
+
+	wakeup       sync.Cond
+	jobs         jobHeap
+	flows        map[string]flowState
+	virtualTime  int64
+	runningCount int
+	runningCost  int64
+}
+
+type flowState struct {
+	jobCount   int
+	finishTime int64
+}
+
+type queuedJob struct {
+	job
+	finishTime int64
+}
+
+type jobHeap []*queuedJob
+
+func (h jobHeap) Len() int           { return len(h) }
+func (h jobHeap) Less(i, j int) bool { return h[i].finishTime < h[j].finishTime }
+func (h jobHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *jobHeap) Push(added any)    { *h = append(*h, added.(*queuedJob)) }
+
+func (h *jobHeap) Pop() any {
+	lastIndex := len(*h) - 1
+	last := (*h)[lastIndex]
+	(*h)[lastIndex], *h = nil, (*h)[:lastIndex]
+	return last
+}
+
+func startScheduler(coreCount int, getWorkerLimit func() int) *scheduler {
+	s := &scheduler{getWorkerLimit: getWorkerLimit, queues: [jobClassCount]fairQueue{
+		roundClass:      {maxRunningCount: coreCount},
+		taskClass:       {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
+		mergeClass:      {maxRunningCount: max(1, coreCount/2), usesWorkers: true},
+		persistClass:    {maxRunningCount: coreCount},
+		backgroundClass: {maxRunningCount: max(1, coreCount/2)},
+		claimClass:      {maxRunningCount: coreCount/4 + 1},
+		unitClass:       {maxRunningCount: coreCount, usesWorkers: true},
+		overdueClass:    {maxRunningCount: 1},
+		reclaimClass:    {maxRunningCount: 1},
+	}}
+	for class := range s.queues {
+		queue := &s.queues[class]
+		queue.wakeup.L, queue.flows = &s.mutex, map[string]flowState{}
+		for range queue.maxRunningCount {
+			s.goroutines.Go(func() { s.serveQueue(queue) })
+		}
+	}
+	return s
+}
+
+// submitJob does not block.
+func (s *scheduler) submitJob(submitted job) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := &s.queues[submitted.class]
+	flow := queue.flows[submitted.flow]
+	flow = flowState{flow.jobCount + 1, max(flow.finishTime, queue.virtualTime) + max(submitted.cost, 1)}
+	queue.flows[submitted.flow] = flow
+	heap.Push(&queue.jobs, &queuedJob{submitted, flow.finishTime})
+	queue.wakeup.Signal()
+}
+
+// runJob returns when the job has run, or with ctx.Err() if ctx ends before it starts.
+func (s *scheduler) runJob(ctx context.Context, awaited job) error {
+	var isDecided atomic.Bool
+	run, done := awaited.run, make(chan struct{})
+	awaited.run = func() {
+		if !isDecided.Swap(true) {
+			defer close(done)
+			run()
+		}
+	}
+	s.submitJob(awaited)
+	select {
+	case <-done:
+	case <-ctx.Done():
+		if !isDecided.Swap(true) {
+			return ctx.Err()
+		}
+		<-done
+	}
+	return nil
+}
+
+// hasCapacity reports whether a job of class would start at once.
+func (s *scheduler) hasCapacity(class jobClass) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := &s.queues[class]
+	return queue.runningCount+len(queue.jobs) < s.getRunningLimit(queue)
+}
+
+func (s *scheduler) getRunningLimit(queue *fairQueue) int {
+	if queue.usesWorkers {
+		return min(queue.maxRunningCount, max(1, s.getWorkerLimit()))
+	}
+	return queue.maxRunningCount
+}
+
+func (s *scheduler) canStartLocked(queue *fairQueue) bool {
+	if len(queue.jobs) == 0 || queue.runningCount >= s.getRunningLimit(queue) {
+		return false
+	}
+	cost := queue.jobs[0].cost
+	return queue.maxRunningCost == 0 || queue.runningCount == 0 || queue.runningCost+cost <= queue.maxRunningCost ||
+		cost <= queue.maxRunningCost/int64(queue.maxRunningCount)
+}
+
+func (s *scheduler) serveQueue(queue *fairQueue) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for !s.isClosed {
+		if !s.canStartLocked(queue) {
+			queue.wakeup.Wait()
+			continue
+		}
+		next := queue.startJob()
+		if s.canStartLocked(queue) {
+			queue.wakeup.Signal()
+		}
+		s.mutex.Unlock()
+		next.run()
+		s.mutex.Lock()
+		queue.finishJob(next)
+	}
+}
+
+func (q *fairQueue) startJob() job {
+	started := heap.Pop(&q.jobs).(*queuedJob).job
+	q.virtualTime += max(started.cost/int64(len(q.flows)), 1)
+	q.runningCount, q.runningCost = q.runningCount+1, q.runningCost+started.cost
+	return started
+}
+
+func (q *fairQueue) finishJob(finished job) {
+	q.runningCount, q.runningCost = q.runningCount-1, q.runningCost-finished.cost
+	if flow := q.flows[finished.flow]; flow.jobCount > 1 {
+		q.flows[finished.flow] = flowState{flow.jobCount - 1, flow.finishTime}
+	} else {
+		delete(q.flows, finished.flow)
+	}
+}
+
+// close discards the queued jobs and waits for the running ones.
+func (s *scheduler) close() {
+	s.mutex.Lock()
+	s.isClosed = true
+	for class := range s.queues {
+		s.queues[class].wakeup.Broadcast()
+	}
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}

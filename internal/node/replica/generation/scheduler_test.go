@@ -1,0 +1,60 @@
+package generation
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+// submitTimedJob queues a task that takes a second for each MiB, and calls onStart with the cost of the running ones.
+func submitTimedJob(s *scheduler, flow string, cost int64, done *sync.WaitGroup, onStart func(runningCost int64)) {
+	done.Add(1)
+	s.submitJob(job{taskClass, flow, cost, func() {
+		defer done.Done()
+		s.mutex.Lock()
+		onStart(s.queues[taskClass].runningCost)
+		s.mutex.Unlock()
+		time.Sleep(time.Duration(cost) * time.Second >> 20)
+	}})
+}
+
+func TestLargeDocumentsOfManyOrganizationsAreBoundedAndDoNotDelayASmallTask(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const coreCount = 6
+		s := startScheduler(coreCount, func() int { return coreCount })
+		defer s.close()
+		var done sync.WaitGroup
+		var maxCost int64
+		for i := range 48 {
+			submitTimedJob(s, fmt.Sprint("large", i%24), 8<<20, &done, func(cost int64) { maxCost = max(maxCost, cost) })
+		}
+		time.Sleep(time.Second)
+		start, delay := time.Now(), time.Duration(0)
+		submitTimedJob(s, "small", 64<<10, &done, func(int64) { delay = time.Since(start) })
+		if done.Wait(); delay != 0 || maxCost != coreCount*taskBytesPerCore {
+			t.Errorf("delay = %s, maxCost = %d, expected 0 and %d", delay, maxCost, coreCount*taskBytesPerCore)
+		}
+	})
+}
+
+func TestOrganizationsGetEqualSharesWhateverTheirTaskSizes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := startScheduler(4, func() int { return 1 })
+		defer s.close()
+		var done sync.WaitGroup
+		var lead, maxLead int64
+		for sign, cost := range map[int64]int64{1: 4 << 20, -1: 256 << 10} {
+			for range (64 << 20) / cost {
+				submitTimedJob(s, fmt.Sprint(sign), cost, &done, func(int64) {
+					lead += sign * cost
+					maxLead = max(maxLead, lead, -lead)
+				})
+			}
+		}
+		if done.Wait(); maxLead > 8<<20 {
+			t.Errorf("one organization was %d bytes ahead, expected at most two large tasks", maxLead)
+		}
+	})
+}
