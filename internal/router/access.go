@@ -51,7 +51,7 @@ func (s *server) authenticateRequest(x *exchange) error {
 	if token = strings.TrimLeft(token, " "); strings.EqualFold(scheme, "Bearer") {
 		if x.claims = s.signer.VerifyToken(token); x.claims == nil && s.isRootToken(token) {
 			x.claims = rootClaims
-			return nil
+			return s.checkConnectivity(x)
 		}
 	}
 	switch {
@@ -64,6 +64,17 @@ func (s *server) authenticateRequest(x *exchange) error {
 		return errUnconfirmedRegistry
 	case access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):
 		return apierror.New(apierror.Unauthenticated, "token %s is revoked", x.claims.Id)
+	}
+	return nil
+}
+
+var errNoPartition = apierror.New(apierror.Unavailable, "the router reaches no partition that has a majority")
+
+// checkConnectivity makes a cut-off router refuse the root token as quickly as any other. Admin requests pass, since
+// they are needed during an outage.
+func (s *server) checkConnectivity(x *exchange) error {
+	if x.endpoint != nil && x.endpoint.class != classAdmin && s.lease.IsLost() && !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout) {
+		return errNoPartition
 	}
 	return nil
 }

@@ -21,7 +21,7 @@ const (
 	// classRevokingPut is a refused edit, while the router checks whether it revokes access.
 	classRevokingPut requestClass = "revoking put"
 	classPermission  requestClass = "permission"
-	// classPermissionBulk is a large bulk request whose first line is not a put.
+	// classPermissionBulk is a large ACL, or a large bulk request whose first line is not a put.
 	classPermissionBulk requestClass = "permission bulk"
 	// classExport is the change feed and /v1/analyze, whose responses are large.
 	classExport requestClass = "export"
@@ -51,7 +51,7 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	permission := add(classPermission, 4096, 128<<20, time.Second)
 	edit := add(classEdit, 1024, 96<<20, 500*time.Millisecond, permission)
 	add(classBulk, 64, 192<<20, time.Second, edit, permission)
-	add(classPermissionBulk, 32, 192<<20, time.Second, permission)
+	add(classPermissionBulk, 32, 192<<20, time.Second)
 	add(classRevokingPut, 4, 4*maxRevokingPutBytes, 250*time.Millisecond)
 	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
 	add(classExport, 32, 512<<20, time.Second)
@@ -86,6 +86,8 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 		x.org, x.class = classifyBulk(x)
 		x.org = x.getChargedOrg()
 		bodyBytes *= bulkExpansion
+	} else if x.class == classPermission && bodyBytes > maxSmallBodyBytes {
+		x.class = classPermissionBulk
 	}
 	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
 	if err != nil && x.class == classEdit && bodyBytes <= maxRevokingPutBytes {

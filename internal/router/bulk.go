@@ -4,7 +4,11 @@ import (
 	"bytes"
 	"context"
 	"net/http"
+	"slices"
 	"sync"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -18,13 +22,15 @@ const (
 	parseBlockBytes = 128 << 10
 )
 
-var byteOrderMark = []byte("\uFEFF")
+var byteOrderMark, newline = []byte("\uFEFF"), []byte("\n")
 
 // bulkItem is one non-blank line and its outcome.
 type bulkItem struct {
 	api.BulkItem
 
-	text []byte
+	// invalidLines, if set, makes the item stand for consecutive invalid or blank lines. They are parsed again while the
+	// response is written, since their errors can take hundreds of times their memory.
+	invalidLines []byte
 	// operation is nil if the line is invalid or has been written. kind outlives it.
 	operation *pb.Operation
 	kind      pb.OperationKind
@@ -45,12 +51,44 @@ func (i *bulkItem) setOutcome(result api.WriteResult, err error) {
 
 type bulkResponseJSON struct {
 	api.BulkResponse
-	Items []bulkItem `json:"items"`
+	Items bulkItemList `json:"items"`
+}
+
+type bulkItemList []bulkItem
+
+// MarshalJSONTo writes an element for each line.
+func (l bulkItemList) MarshalJSONTo(encoder *jsontext.Encoder) error {
+	err := encoder.WriteToken(jsontext.BeginArray)
+	for i := 0; err == nil && i < len(l); i++ {
+		err = l[i].encodeLines(encoder)
+	}
+	if err != nil {
+		return err
+	}
+	return encoder.WriteToken(jsontext.EndArray)
+}
+
+func (i *bulkItem) encodeLines(encoder *jsontext.Encoder) error {
+	if i.invalidLines == nil {
+		return json.MarshalEncode(encoder, &i.BulkItem)
+	}
+	line := *i
+	for text := range bytes.Lines(i.invalidLines) {
+		if !isBlank(text) {
+			_, err := parseLine(text)
+			line.setOutcome(api.WriteResult{}, err)
+			if err := json.MarshalEncode(encoder, &line.BulkItem); err != nil {
+				return err
+			}
+		}
+		line.Line++
+	}
+	return nil
 }
 
 func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) {
-	lineCount := 0
-	forEachLine(x.body, func(int, []byte) { lineCount++ })
+	body := bytes.TrimPrefix(x.body, byteOrderMark)
+	lineCount := countLines(body)
 	if lineCount > maxBulkLines {
 		return response{}, newInvalidError("request body has %d lines, the limit is %d", lineCount, maxBulkLines)
 	}
@@ -61,13 +99,10 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	if err != nil {
 		return response{}, err
 	}
-	items := make([]bulkItem, 0, lineCount)
-	forEachLine(x.body, func(number int, text []byte) {
-		items = append(items, bulkItem{BulkItem: api.BulkItem{Line: number}, text: text})
-	})
 	bodyBytes := len(x.body)
 	x.body = nil
-	if err := s.parseItems(ctx, x, items, bodyBytes); err != nil {
+	items, err := s.parseItems(ctx, x, body)
+	if err != nil {
 		return response{}, err
 	}
 	s.logAdminLines(x, items)
@@ -76,7 +111,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	result := &bulkResponseJSON{Items: items}
 	for i := range items {
 		result.CountItem(operationNames[items[i].kind], items[i].BulkItem)
-		if items[i].Status != http.StatusOK {
+		if items[i].Status != http.StatusOK && items[i].invalidLines == nil {
 			s.metrics.recordFailedLine(items[i].kind, items[i].Status)
 		}
 		if items[i].Status == http.StatusTooManyRequests {
@@ -87,47 +122,74 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 	return response{body: result, isStreamed: true}, nil
 }
 
-// forEachLine visits the non-blank lines. Numbers count from 1, blank lines included.
-func forEachLine(body []byte, visit func(number int, text []byte)) {
-	number := 0
-	for line := range bytes.Lines(bytes.TrimPrefix(body, byteOrderMark)) {
-		if number++; len(bytes.TrimLeft(line, jsonWhitespace)) > 0 {
-			visit(number, line)
+func isBlank(text []byte) bool { return len(bytes.TrimLeft(text, jsonWhitespace)) == 0 }
+
+// countLines leaves out blank lines.
+func countLines(body []byte) (lineCount int) {
+	for line := range bytes.Lines(body) {
+		if !isBlank(line) {
+			lineCount++
 		}
 	}
+	return lineCount
 }
 
 // parseItems parses and compresses blocks of lines in parallel. It fails only with Overloaded.
-func (s *server) parseItems(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) error {
+func (s *server) parseItems(ctx context.Context, x *exchange, body []byte) ([]bulkItem, error) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
-	for len(items) > 0 {
-		count := 0
-		for byteCount := 0; count < len(items) && byteCount < parseBlockBytes; count++ {
-			byteCount += len(items[count].text)
-		}
-		block := items[:count]
-		items = items[count:]
-		release, err := s.acquireParser(ctx, x, bodyBytes)
+	itemsByBlock := make([][]bulkItem, len(body)/parseBlockBytes+1)
+	for index, rest, lineCount := 0, body, 0; len(rest) > 0; index++ {
+		_, following, _ := bytes.Cut(rest[min(parseBlockBytes, len(rest)):], newline)
+		block, precedingCount := rest[:len(rest)-len(following)], lineCount
+		rest, lineCount = following, lineCount+bytes.Count(block, newline)
+		release, err := s.acquireParser(ctx, x, len(body))
 		if err != nil {
-			return err
+			return nil, err
 		}
 		workers.Go(func() {
 			defer release()
-			for i := range block {
-				item := &block[i]
-				operation, err := parseLine(item.text)
-				if err == nil {
-					err = x.authorizeLine(operation)
-				}
-				if err != nil {
-					item.setOutcome(api.WriteResult{}, err)
-				} else {
-					item.operation, item.kind = operation, operation.Kind
-				}
-				item.text = nil
-			}
+			itemsByBlock[index] = s.parseBlock(x, block, precedingCount)
 		})
 	}
-	return nil
+	workers.Wait()
+	return slices.Concat(itemsByBlock...), nil
+}
+
+// parseBlock numbers the lines of block from precedingCount+1, blank lines included.
+func (s *server) parseBlock(x *exchange, block []byte, precedingCount int) (items []bulkItem) {
+	number := precedingCount
+	for line := range bytes.Lines(block) {
+		number++
+		item := bulkItem{BulkItem: api.BulkItem{Line: number}}
+		if !isBlank(line) {
+			item.parseText(x, line)
+		}
+		isInvalid := item.Status == http.StatusBadRequest
+		if isInvalid {
+			s.metrics.recordFailedLine(item.kind, item.Status)
+		}
+		switch last := len(items) - 1; {
+		case (isInvalid || isBlank(line)) && last >= 0 && items[last].invalidLines != nil:
+			items[last].invalidLines = append(items[last].invalidLines, line...)
+		case isInvalid:
+			item.invalidLines = bytes.Clone(line)
+			items = append(items, item)
+		case !isBlank(line):
+			items = append(items, item)
+		}
+	}
+	return items
+}
+
+func (i *bulkItem) parseText(x *exchange, text []byte) {
+	operation, err := parseLine(text)
+	if err == nil {
+		err = x.authorizeLine(operation)
+	}
+	if err != nil {
+		i.setOutcome(api.WriteResult{}, err)
+	} else {
+		i.operation, i.kind = operation, operation.Kind
+	}
 }

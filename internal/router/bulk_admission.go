@@ -72,10 +72,11 @@ func reserveLineBytes(x *exchange, lineCount int) error {
 // puts too. If that class refuses it, only the puts fail, unless a reset depends on their order.
 func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) {
 	isPut := func(item bulkItem) bool { return item.operation.GetKind() == kindPut }
-	if x.class == classBulk || !slices.ContainsFunc(items, isPut) {
+	firstPut := slices.IndexFunc(items, isPut)
+	if x.class == classBulk || firstPut < 0 {
 		return
 	}
-	ticket, err := s.limiters[classBulk].Acquire(ctx, x.org, int64(bodyBytes+len(items)*lineOverheadBytes))
+	ticket, err := s.limiters[classBulk].Acquire(ctx, items[firstPut].operation.Org, int64(bodyBytes+len(items)*lineOverheadBytes))
 	if err == nil {
 		x.ticket.Release()
 		x.ticket, x.class = ticket, classBulk

@@ -26,15 +26,18 @@ func (s *server) handleHealth(context.Context, *exchange) (response, error) {
 	return response{body: map[string]string{"status": "ok"}}, nil
 }
 
-// handleReadiness does not depend on any partition being available now. Otherwise one lost
-// partition would take every router out of its load balancer.
-func (s *server) handleReadiness(context.Context, *exchange) (response, error) {
+// handleReadiness needs only one available partition. Otherwise one lost partition would take every router
+// out of its load balancer.
+func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, error) {
 	current := s.watcher.GetMap()
 	if current == nil {
 		return response{}, errNoClusterMap
 	}
 	if current.Encoded.DeliveredConfiguration == nil {
 		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")
+	}
+	if !s.lease.WaitUntilValid(ctx, leaseTimeout) {
+		return response{}, errNoPartition
 	}
 	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId)}}, nil
 }

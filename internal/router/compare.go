@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/api"
@@ -69,8 +71,36 @@ func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
 	s.mirror.offerQuery(query, answeringID, now)
 }
 
+type compareRequestJSON struct {
+	api.CompareRequest
+	Queries comparedQueryList `json:"queries"`
+}
+
+type comparedQueryList []api.ComparedQuery
+
+// UnmarshalJSONFrom stops at the limit, so that a large body cannot become a far larger slice.
+func (l *comparedQueryList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	token, err := decoder.ReadToken()
+	if err != nil || token.Kind() == 'n' {
+		return err
+	} else if token.Kind() != '[' {
+		return newInvalidError("queries must be an array")
+	}
+	for *l = (comparedQueryList{}); decoder.PeekKind() != ']'; {
+		if len(*l) == maxComparedQueries {
+			return newInvalidError("queries exceeds the limit of %d elements", maxComparedQueries)
+		}
+		*l = append(*l, api.ComparedQuery{})
+		if err := json.UnmarshalDecode(decoder, &(*l)[len(*l)-1]); err != nil {
+			return err
+		}
+	}
+	_, err = decoder.ReadToken()
+	return err
+}
+
 func (s *server) handleCompare(ctx context.Context, x *exchange) (response, error) {
-	var body api.CompareRequest
+	var body compareRequestJSON
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
@@ -113,11 +143,8 @@ func (s *server) handleCompare(ctx context.Context, x *exchange) (response, erro
 }
 
 func (s *server) parseComparedQueries(queries []api.ComparedQuery) ([]*pb.SearchRequest, error) {
-	switch {
-	case len(queries) == 0:
+	if len(queries) == 0 {
 		return nil, newInvalidError("queries is required: there is no recent query to compare")
-	case len(queries) > maxComparedQueries:
-		return nil, newInvalidError("queries has %d elements, the limit is %d", len(queries), maxComparedQueries)
 	}
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {

@@ -57,7 +57,7 @@ func decodeJSON(data []byte, target any) error {
 
 // decodeOptionalJSON is decodeJSON for a body that may be empty.
 func decodeOptionalJSON(data []byte, target any) error {
-	if len(bytes.TrimLeft(data, jsonWhitespace)) == 0 {
+	if isBlank(data) {
 		return nil
 	}
 	return decodeJSON(data, target)
@@ -84,6 +84,8 @@ func describeType(goType reflect.Type) string {
 		return "a string"
 	case goType.Kind() == reflect.Bool:
 		return "true or false"
+	case goType.Kind() == reflect.Slice:
+		return "an array"
 	case goType.Kind() == reflect.Struct:
 		return "a JSON object"
 	case goType.Kind() == reflect.Uint64:

@@ -1,27 +1,15 @@
 package router
 
 import (
-	"errors"
 	"io"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
-)
-
-const (
-	// A client has baseTransferTimeout, plus a second for each minTransferRate bytes, to send a body
-	// or to receive one.
-	baseTransferTimeout = 10 * time.Second
-	minTransferRate     = 512 << 10
-	// The rest of a refused body is read and dropped, up to this size.
-	maxDiscardedBytes = 256 << 20
-	initialBodyBytes  = 4 << 10
 )
 
 // exchange is one request and its response.
@@ -59,27 +47,22 @@ func newExchange(writer http.ResponseWriter, request *http.Request) *exchange {
 	return x
 }
 
-func getTransferDeadline(byteCount int64) time.Time {
-	return time.Now().Add(baseTransferTimeout + time.Duration(byteCount/minTransferRate)*time.Second)
-}
-
-// setReadDeadline can fail only on a closed connection, which the next read reports.
-func (x *exchange) setReadDeadline(byteCount int64) {
-	_ = x.controller.SetReadDeadline(getTransferDeadline(byteCount))
-}
-
 // hasLargeUnreadBody is false for a body that net/http drops by itself, keeping the connection.
 func (x *exchange) hasLargeUnreadBody() bool {
 	return x.bodyReader != nil && (x.request.ContentLength < 0 || x.request.ContentLength > maxSmallBodyBytes)
 }
 
-// finish releases the ticket and drops what is left of the body. Closing the connection instead
-// would reset it, and a client that sends all before it reads would never see the response.
-func (x *exchange) finish() {
+func (x *exchange) releaseTicket() {
 	if x.ticket != nil {
 		x.ticket.Release()
 	}
-	x.body = nil
+	x.ticket, x.body = nil, nil
+}
+
+// finish releases the ticket and drops what is left of the body. Closing the connection instead
+// would reset it, and a client that sends all before it reads would never see the response.
+func (x *exchange) finish() {
+	x.releaseTicket()
 	if x.hasLargeUnreadBody() && x.controller.Flush() == nil {
 		x.setReadDeadline(0)
 		_, _ = io.CopyN(io.Discard, x.bodyReader, maxDiscardedBytes)
@@ -152,40 +135,4 @@ func (x *exchange) checkBodyLength(maxBytes int64) error {
 		return apierror.New(apierror.TooLarge, "request body exceeds the limit of %d bytes", maxBytes)
 	}
 	return nil
-}
-
-// readBody fills x.body. The ticket already covers a declared length, and grows with any other.
-func (x *exchange) readBody(maxBytes int64) error {
-	if x.bodyReader == nil {
-		return nil
-	}
-	capacity := x.request.ContentLength + 1
-	for {
-		if x.request.ContentLength < 0 {
-			capacity = min(max(2*int64(len(x.body)), initialBodyBytes), maxBytes+1)
-			if err := x.ticket.ReserveBytes(capacity - int64(len(x.body))); err != nil {
-				return err
-			}
-		}
-		x.setReadDeadline(capacity)
-		x.body = append(make([]byte, 0, capacity), x.body...)
-		for len(x.body) < cap(x.body) {
-			count, err := x.bodyReader.Read(x.body[len(x.body):cap(x.body)])
-			x.body = x.body[:len(x.body)+count]
-			switch {
-			case err == io.EOF:
-				x.bodyReader = nil
-				// A deadline that expired during the handler would cancel the request's context.
-				_ = x.controller.SetReadDeadline(time.Time{})
-				return x.checkBodyLength(maxBytes)
-			case errors.Is(err, os.ErrDeadlineExceeded):
-				return newInvalidError("request body: timeout after %d bytes", len(x.body))
-			case err != nil:
-				return newInvalidError("request body: %v", err)
-			}
-		}
-		if err := x.checkBodyLength(maxBytes); err != nil {
-			return err
-		}
-	}
 }

@@ -121,6 +121,9 @@ func (n *fakeNode) Cutover(_ context.Context, r *pb.CutoverRequest) (*pb.Cutover
 }
 
 func (n *fakeNode) GetRevision(_ context.Context, r *pb.GetRevisionRequest) (*pb.GetRevisionResponse, error) {
+	if n.onGetRevision == nil {
+		return &pb.GetRevisionResponse{}, nil
+	}
 	return runScript(n, &n.onGetRevision, r)
 }
 

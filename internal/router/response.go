@@ -87,11 +87,13 @@ var responseBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 func (x *exchange) writeResponse(result response) error {
 	if result.isStreamed {
 		x.writeHeader(result)
-		buffered := bufio.NewWriterSize(x, streamBufferBytes)
-		if err := json.MarshalWrite(buffered, result.body, encodeOptions); err != nil {
-			return err
-		}
-		return cmp.Or(buffered.WriteByte('\n'), buffered.Flush())
+		return x.sendBody(func() error {
+			buffered := bufio.NewWriterSize(x, streamBufferBytes)
+			if err := json.MarshalWrite(buffered, result.body, encodeOptions); err != nil {
+				return err
+			}
+			return cmp.Or(buffered.WriteByte('\n'), buffered.Flush())
+		})
 	}
 	buffer := responseBuffers.Get().(*bytes.Buffer)
 	defer func() {
@@ -107,8 +109,13 @@ func (x *exchange) writeResponse(result response) error {
 		x.writer.Header().Set("Content-Length", strconv.Itoa(buffer.Len()))
 	}
 	x.writeHeader(result)
-	_, err := x.Write(buffer.Bytes())
-	return err
+	if buffer.Len() <= progressBytes {
+		x.releaseTicket()
+	}
+	return x.sendBody(func() error {
+		_, err := x.Write(buffer.Bytes())
+		return err
+	})
 }
 
 func (x *exchange) writeHeader(result response) {
@@ -131,12 +138,4 @@ func (x *exchange) writeHeader(result response) {
 		header.Set("Connection", "close")
 	}
 	x.writer.WriteHeader(max(result.status, http.StatusOK))
-}
-
-// Write sends a part of the response body, within a deadline that depends on its size.
-func (x *exchange) Write(data []byte) (int, error) {
-	if err := x.controller.SetWriteDeadline(getTransferDeadline(int64(len(data)))); err != nil {
-		return 0, err
-	}
-	return x.writer.Write(data)
 }

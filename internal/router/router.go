@@ -196,7 +196,7 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 	if err := s.admitRequest(x, endpoint); err != nil {
 		return response{}, err
 	}
-	if err := x.readBody(endpoint.getMaxBodyBytes()); err != nil {
+	if err := x.receiveBody(endpoint.getMaxBodyBytes()); err != nil {
 		return response{}, err
 	}
 	if endpoint.maxBodyBytes == 0 {

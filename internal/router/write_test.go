@@ -170,17 +170,17 @@ func TestOnlyRevokingPutsPassAnOverload(t *testing.T) {
 	checkPuts()
 	// Now the router itself refuses edits, because permission changes are congested.
 	permissions := f.server.limiters[classPermission]
-	for _, org := range []string{"a", "b"} {
+	for _, org := range []string{"a", "o"} {
 		_, err := permissions.Acquire(t.Context(), org, 60<<20)
 		requireNoError(t, err)
 	}
 	checkPuts()
-	f.expectProblem("POST /v1/bulk", strings.NewReader(`{}`), 429, "bulk")
+	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"org":"o"}`), 429, "bulk")
 }
 
 func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
-	for _, org := range []string{"a", "b"} {
+	for _, org := range []string{"a", "o"} {
 		_, err := f.server.limiters[classEdit].Acquire(t.Context(), org, 45<<20)
 		requireNoError(t, err)
 	}

@@ -27,6 +27,8 @@ type Lease struct {
 	// confirmedTime is the start of the last successful confirmation, as a duration since origin.
 	confirmedTime atomic.Int64
 	requested     chan struct{}
+	// hasFailed is the result of the last renewal.
+	hasFailed atomic.Bool
 
 	mutex sync.Mutex
 	// renewed is closed and replaced after each successful confirmation.
@@ -54,6 +56,9 @@ func (l *Lease) checkValidity() bool {
 	}
 	return age < LeaseDuration
 }
+
+// IsLost reports whether the lease has expired and its last renewal failed. It requests a renewal, but does not wait for it.
+func (l *Lease) IsLost() bool { return !l.checkValidity() && l.hasFailed.Load() }
 
 // WaitUntilValid reports whether the lease is valid, waiting up to timeout for a renewal. The caller
 // must read the registry afterward.
@@ -97,7 +102,9 @@ func (l *Lease) renewLease(ctx context.Context) error {
 	startTime := time.Since(l.origin)
 	ctx, cancel := context.WithTimeout(ctx, LeaseDuration)
 	defer cancel()
-	if err := l.confirm(ctx); err != nil {
+	err := l.confirm(ctx)
+	l.hasFailed.Store(err != nil)
+	if err != nil {
 		return err
 	}
 	l.confirmedTime.Store(int64(startTime))

@@ -19,6 +19,8 @@ func (u Usage) add(other Usage) Usage {
 	return Usage{u.RequestCount + other.RequestCount, u.ByteCount + other.ByteCount}
 }
 
+func (u Usage) subtract(other Usage) Usage { return u.add(other.scale(-1, 1)) }
+
 func (u Usage) scale(numerator, denominator int64) Usage {
 	return Usage{u.RequestCount * numerator / denominator, u.ByteCount * numerator / denominator}
 }
@@ -39,9 +41,10 @@ type Config struct {
 	// OrgRequestCount, if not 0, replaces an organization's share of Capacity.RequestCount.
 	OrgRequestCount int64
 	// QueueCapacity bounds the waiting requests. With a ByteCount of 0, waiting holds no bytes.
+	// Organizations with under a sixteenth of it share as much again, so two floods cannot fill the queue.
 	QueueCapacity Usage
 	MaxWait       time.Duration
-	// While any of YieldsTo is congested, the limiter refuses everything.
+	// While any of YieldsTo is congested, the limiter refuses the organizations that cause it.
 	YieldsTo []*Limiter
 }
 
@@ -59,6 +62,9 @@ type Limiter struct {
 	orgs map[string]*orgState
 	// waiting holds the organizations with waiters, least recently served first.
 	waiting []*orgState
+	// transfers holds the running tickets that wait for their clients, and transferring is their part of used.
+	transfers    map[*Ticket]struct{}
+	transferring Usage
 }
 
 type orgState struct {
@@ -72,7 +78,9 @@ type orgState struct {
 // NewLimiter returns an idle limiter.
 func NewLimiter(config Config) *Limiter {
 	limit := float64(config.Capacity.RequestCount)
-	return &Limiter{config: config, requestLimit: limit, maxRequestLimit: limit, orgs: map[string]*orgState{}}
+	return &Limiter{
+		config: config, requestLimit: limit, maxRequestLimit: limit, orgs: map[string]*orgState{}, transfers: map[*Ticket]struct{}{},
+	}
 }
 
 func (l *Limiter) getOrgCapacity() Usage {
@@ -83,11 +91,25 @@ func (l *Limiter) getOrgCapacity() Usage {
 	return capacity
 }
 
-// isCongested needs more than one organization can hold, so that one flood blocks no other class.
-func (l *Limiter) isCongested() bool {
+// isCongestedFor reports whether the limiter is congested, and the organization contributes: it holds an eighth of the
+// capacity, or those with less hold half of it together. So a few floods block no other organization's lower classes.
+func (l *Limiter) isCongestedFor(name string) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.waiting) > 1 || l.used.exceeds(l.getOrgCapacity().add(l.config.Capacity).scale(1, 2))
+	capacity := l.config.Capacity
+	if len(l.waiting) <= 1 && !l.used.subtract(l.transferring).exceeds(l.getOrgCapacity().add(capacity).scale(1, 2)) {
+		return false
+	}
+	smallUsage := l.used.subtract(l.transferring)
+	for _, org := range l.orgs {
+		if org.used.exceeds(capacity.scale(1, 8)) {
+			if org.name == name {
+				return true
+			}
+			smallUsage = smallUsage.subtract(org.used)
+		}
+	}
+	return smallUsage.exceeds(capacity.scale(1, 2))
 }
 
 // HasWaiters reports whether the capacity is holding a request back.
@@ -120,7 +142,7 @@ func (l *Limiter) buildRefusal() error {
 // Acquire admits a request of org that holds byteCount bytes, or fails with Overloaded within
 // Config.MaxWait. A request is charged at most an organization's capacity, so any can run alone.
 func (l *Limiter) Acquire(ctx context.Context, org string, byteCount int64) (*Ticket, error) {
-	if slices.ContainsFunc(l.config.YieldsTo, (*Limiter).isCongested) {
+	if slices.ContainsFunc(l.config.YieldsTo, func(other *Limiter) bool { return other.isCongestedFor(org) }) {
 		return nil, l.buildRefusal()
 	}
 	t := l.enqueueTicket(org, byteCount)
@@ -130,11 +152,19 @@ func (l *Limiter) Acquire(ctx context.Context, org string, byteCount int64) (*Ti
 	if t.admitted == nil {
 		return t, nil
 	}
-	select {
-	case <-t.admitted:
-		return t, nil
-	case <-time.After(l.config.MaxWait):
-	case <-ctx.Done():
+	// Every transfer that began before this request is old enough for the second eviction.
+	for range 2 {
+		l.mutex.Lock()
+		if len(l.transfers) > 0 && ctx.Err() == nil && slices.Contains(t.org.waiters, t) {
+			l.evictForWaiters(t.org)
+		}
+		l.mutex.Unlock()
+		select {
+		case <-t.admitted:
+			return t, nil
+		case <-time.After(l.config.MaxWait / 2):
+		case <-ctx.Done():
+		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -158,13 +188,12 @@ func (l *Limiter) enqueueTicket(name string, byteCount int64) *Ticket {
 		l.orgs[name] = org
 	}
 	t := &Ticket{limiter: l, org: org, byteCount: byteCount}
-	if charge := t.getRunningUsage(); len(l.waiting) == 0 && l.hasOrgRoom(org, charge) && l.hasRoom(charge) {
+	if charge := t.getRunningUsage(); len(l.waiting) == 0 && l.hasOrgCapacity(org, charge) && l.hasCapacity(org, charge) {
 		l.startTicket(t)
 		return t
 	}
-	// The first waiter of an organization is exempt from its share, so a request of any size can wait.
-	amount, limit := t.getQueuedUsage(), l.config.QueueCapacity
-	if l.queued.add(Usage{RequestCount: 1}).exceeds(limit) || len(org.waiters) > 0 && org.queued.add(amount).exceeds(limit.scale(1, 2)) {
+	amount := t.getQueuedUsage()
+	if !l.hasQueueCapacity(org, amount) {
 		l.forgetIfIdle(org)
 		return nil
 	}
@@ -177,11 +206,30 @@ func (l *Limiter) enqueueTicket(name string, byteCount int64) *Ticket {
 	return t
 }
 
-func (l *Limiter) hasRoom(amount Usage) bool { return !l.used.add(amount).exceeds(l.config.Capacity) }
+// hasQueueCapacity exempts the first waiter of an organization from its share, so a request of any size can wait.
+func (l *Limiter) hasQueueCapacity(org *orgState, amount Usage) bool {
+	limit, orgQueued := l.config.QueueCapacity, org.queued.add(amount)
+	if len(org.waiters) > 0 && orgQueued.exceeds(limit.scale(1, 2)) {
+		return false
+	}
+	if !orgQueued.exceeds(limit.scale(1, 16)) {
+		limit = limit.scale(2, 1)
+	}
+	return !l.queued.add(Usage{RequestCount: 1}).exceeds(limit)
+}
 
-func (l *Limiter) hasOrgRoom(org *orgState, amount Usage) bool {
-	used := org.used.add(amount)
-	return used.RequestCount <= int64(org.requestLimit) && !used.exceeds(l.getOrgCapacity())
+// hasCapacity lets an organization with under a quarter of an equal share pass an adaptive request limit. Others may
+// hold more than that limit for seconds after it has fallen.
+func (l *Limiter) hasCapacity(org *orgState, amount Usage) bool {
+	used, capacity := l.used.add(amount), l.config.Capacity
+	isGuaranteed := l.config.MinRequestCount > 0 && org.used.RequestCount < capacity.RequestCount/int64(4*len(l.orgs))
+	return used.ByteCount <= capacity.ByteCount && (amount.RequestCount == 0 || used.RequestCount <= capacity.RequestCount || isGuaranteed)
+}
+
+func (l *Limiter) hasOrgCapacity(org *orgState, amount Usage) bool {
+	used, capacity := org.used.add(amount), l.getOrgCapacity()
+	return used.ByteCount <= capacity.ByteCount &&
+		(amount.RequestCount == 0 || used.RequestCount <= min(capacity.RequestCount, int64(org.requestLimit)))
 }
 
 func (l *Limiter) addUsage(org *orgState, amount Usage) {
@@ -212,18 +260,22 @@ func (l *Limiter) admitWaiters() {
 	for {
 		var next *orgState
 		for _, org := range l.waiting {
-			if (next == nil || org.used.RequestCount < next.used.RequestCount) && l.hasOrgRoom(org, org.waiters[0].getRunningUsage()) {
+			if (next == nil || org.used.RequestCount < next.used.RequestCount) && l.hasOrgCapacity(org, org.waiters[0].getRunningUsage()) {
 				next = org
 			}
 		}
-		if next == nil || !l.hasRoom(next.waiters[0].getRunningUsage()) {
+		if next == nil || !l.hasCapacity(next, next.waiters[0].getRunningUsage()) {
 			return
 		}
-		t := next.waiters[0]
-		l.removeWaiter(next, 0)
-		l.startTicket(t)
-		close(t.admitted)
+		l.admitFirstWaiter(next)
 	}
+}
+
+func (l *Limiter) admitFirstWaiter(org *orgState) {
+	t := org.waiters[0]
+	l.removeWaiter(org, 0)
+	l.startTicket(t)
+	close(t.admitted)
 }
 
 func (l *Limiter) forgetIfIdle(org *orgState) {

@@ -25,9 +25,15 @@ type Ticket struct {
 	byteCount           int64
 	startTime           time.Time
 	isRefused, isFailed bool
+	transfer            transfer
+	// isEvicted means that the limiter no longer counts the ticket.
+	isEvicted bool
 	// admitted is closed when a waiting request may run.
 	admitted chan struct{}
 }
+
+// getUsage returns what a running ticket holds.
+func (t *Ticket) getUsage() Usage { return Usage{1, t.byteCount} }
 
 func (t *Ticket) getRunningUsage() Usage {
 	return Usage{1, min(t.byteCount, t.limiter.getOrgCapacity().ByteCount)}
@@ -43,12 +49,15 @@ func (t *Ticket) ReserveBytes(byteCount int64) error {
 	l := t.limiter
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	orgByteCapacity := l.getOrgCapacity().ByteCount
-	amount := Usage{ByteCount: min(byteCount, orgByteCapacity-t.byteCount)}
-	if l.used.ByteCount+amount.ByteCount > l.config.Capacity.ByteCount || t.org.used.ByteCount+amount.ByteCount > orgByteCapacity {
+	amount := Usage{ByteCount: min(byteCount, l.getOrgCapacity().ByteCount-t.byteCount)}
+	l.evictTransfers(t.org, amount)
+	if t.isEvicted || !l.hasOrgCapacity(t.org, amount) || !l.hasCapacity(t.org, amount) {
 		return l.buildRefusal()
 	}
 	l.addUsage(t.org, amount)
+	if _, isTransferring := l.transfers[t]; isTransferring {
+		l.transferring = l.transferring.add(amount)
+	}
 	t.byteCount += amount.ByteCount
 	return nil
 }
@@ -79,6 +88,9 @@ func (t *Ticket) Release() {
 	l, org := t.limiter, t.org
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if t.isEvicted {
+		return
+	}
 	l.adaptRequestLimit(t)
 	if t.isRefused {
 		org.requestLimit = max(orgDecreaseFactor*min(org.requestLimit, float64(org.used.RequestCount)), minOrgRequestLimit)
