@@ -35,6 +35,7 @@ var allowedImports = map[string][]string{
 	"internal/testing":                 {"client", "internal/cli/localcluster", "internal/engine"},
 	"internal/cli":                     {"internal/node", "internal/router", "internal/testing", "internal/cli/transfer"},
 	"cmd":                              {"internal/cli"},
+	"examples":                         {"client"},
 	"benchmarks":                       {"internal/testing", "internal/node"},
 }
 
