@@ -179,3 +179,21 @@ func TestSyncIsDelayed(t *testing.T) {
 		t.Errorf("sync took %s, expected at least %s", elapsed, delay)
 	}
 }
+
+func TestWritesOfFailedSyncAreNotWrittenByTheNext(t *testing.T) {
+	directory := t.TempDir()
+	failing, other := createFile(t, filepath.Join(directory, "1.wal")), createFile(t, filepath.Join(directory, "1.sst"))
+	setTestPlan(t, Plan{BufferUnsyncedWrites: true, SyncFailure: &SyncFailure{NameSuffix: ".wal", Errno: syscall.EIO, DiscardsWrites: true}})
+	sendText(t, failing, "lost")
+	if err := failing.SyncData(); !errors.Is(err, syscall.EIO) {
+		t.Errorf("SyncData returned %v, expected EIO", err)
+	}
+	requireNoError(t, other.Sync())
+	setTestPlan(t, Plan{})
+	sendText(t, failing, "kept")
+	requireNoError(t, failing.Sync())
+	content, err := os.ReadFile(filepath.Join(directory, "1.wal"))
+	if expected := "\x00\x00\x00\x00kept"; err != nil || string(content) != expected {
+		t.Errorf("the file holds %q with error %v, expected %q", content, err, expected)
+	}
+}

@@ -157,7 +157,7 @@ func (f *faultyFile) SyncTo(int64) (fullSync bool, err error) { return false, ni
 func (f *faultyFile) flushAndSync(sync func() error) error {
 	time.Sleep(getPlan().SyncDelay)
 	if failure := getPlan().SyncFailure; failure != nil && strings.HasSuffix(f.name, failure.NameSuffix) {
-		sync = func() error { return &fs.PathError{Op: "sync", Path: f.name, Err: failure.Errno} }
+		sync = func() error { return &fs.PathError{Op: FailedSyncOp, Path: f.name, Err: failure.Errno} }
 		if failure.DiscardsWrites {
 			discardBufferedWrites(f.id)
 		}

@@ -51,6 +51,9 @@ type Plan struct {
 	BufferUnsyncedWrites bool `json:"buffer_unsynced_writes,omitempty"`
 }
 
+// FailedSyncOp is the operation that the error of a SyncFailure names.
+const FailedSyncOp = "injected failure of sync"
+
 // SyncFailure describes a writeback error. As on Linux, a later sync of the file succeeds without writing the data again.
 type SyncFailure struct {
 	// NameSuffix selects the files and directories by the name under which they were opened.

@@ -23,8 +23,9 @@ func requirePassingRun(t *testing.T, schedule Schedule) {
 func TestSeededFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 4} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds)) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:33])) })
 	}
+	t.Run("later_kinds", func(t *testing.T) { requirePassingRun(t, DrawSchedule(5, allKinds[33:])) })
 }
 
 func TestScheduleDependsOnSeedAlone(t *testing.T) {

@@ -121,21 +121,24 @@ func (j *injection) findReplicaNodes(group client.Partition) []process {
 // disableNodeDuringBulkLoad makes the other nodes truncate their logs, so that the absent one needs
 // snapshots.
 func disableNodeDuringBulkLoad(j *injection) error {
-	return j.disableNodes(func() error {
-		ctxtime.TrySleep(j.ctx, j.duration/2)
-		ctx, cancel := context.WithTimeout(j.ctx, fillerTimeout)
-		defer cancel()
-		data := make([]byte, fillerBytes)
-		for count := 0; count < fillerWriteCount && ctx.Err() == nil; count++ {
-			for offset := 0; offset < len(data); offset += 8 {
-				binary.LittleEndian.PutUint64(data[offset:], j.random.Uint64())
-			}
-			// Concurrent faults may fail the write, which only makes a snapshot less likely.
-			_, _ = j.api.PutDocument(ctx, fillerOrg, "attachment",
-				client.Document{Version: time.Now().UnixNano(), Body: base64.StdEncoding.EncodeToString(data)})
+	return j.disableNodes(j.writeFiller, j.drawNode())
+}
+
+// writeFiller waits for half of the step's duration, and then writes so much that nodes flush their stores and truncate their logs.
+func (j *injection) writeFiller() error {
+	ctxtime.TrySleep(j.ctx, j.duration/2)
+	ctx, cancel := context.WithTimeout(j.ctx, fillerTimeout)
+	defer cancel()
+	data := make([]byte, fillerBytes)
+	for count := 0; count < fillerWriteCount && ctx.Err() == nil; count++ {
+		for offset := 0; offset < len(data); offset += 8 {
+			binary.LittleEndian.PutUint64(data[offset:], j.random.Uint64())
 		}
-		return nil
-	}, j.drawNode())
+		// Concurrent faults may fail the write, which only makes a snapshot less likely.
+		_, _ = j.api.PutDocument(ctx, fillerOrg, "attachment",
+			client.Document{Version: time.Now().UnixNano(), Body: base64.StdEncoding.EncodeToString(data)})
+	}
+	return nil
 }
 
 // disableNodeWhileIdle stops the traffic, so that the node fails while its groups send no heartbeats.

@@ -74,6 +74,15 @@ var allKinds = []*Kind{
 	{"drain_node", 4, RiskAvailability, drainNode},
 	{"dead_node", 2, RiskLostIdentity, replaceDeadNode},
 	{"idle_failure", 4, RiskAvailability, disableNodeWhileIdle},
+
+	{"migrate", 2, RiskOldDisk, migrateNodeAndBack},
+	{"migrate_majority", 3, RiskOldDisk, formMajorityWithFormerHost},
+	{"clone_and_resume", 3, RiskLostIdentity, resumeClonedNode},
+	{"failed_sync", 3, RiskLostIdentity, failSyncs},
+	{"flip_segment_bits", 3, RiskAvailability, flipSegmentBits},
+	{"flip_durable_bits", 2, RiskLostIdentity, flipDurableBits},
+	{"short_pauses", 4, RiskAvailability, pauseNodeBriefly},
+	{"short_pauses_after_reload", 3, RiskAvailability, pauseReloadedNodeBriefly},
 }
 
 // GetKindNames returns the names of all kinds of fault.

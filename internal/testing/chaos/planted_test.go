@@ -44,14 +44,10 @@ func readFromLaggingReplica(j *injection) error {
 	}, func() error { return waitForWrites(400)(j) })
 }
 
-// cutPowerTwice loses unsynced writes even if one of the power losses directly follows a sync.
-// The traffic ends before the second, so that no later edit overwrites what it loses.
-func cutPowerTwice(j *injection) error {
-	return runInOrder(
-		func() error { return killAllNodes(j) },
-		func() error { return j.waitUntilHealthy(j.ctx) },
-		func() error { return waitForWrites(30)(j) },
-		func() error { j.stopTraffic(); return killAllNodes(j) })
+// cutPower ends the traffic first, so that no later edit overwrites what the power loss discards.
+func cutPower(j *injection) error {
+	j.stopTraffic()
+	return killAllNodes(j)
 }
 
 // auditAfter reads everything back after a fault, before later edits overwrite what it lost.
@@ -70,12 +66,21 @@ var plantedDefects = []plantedDefect{
 		expectedRules: []history.Rule{history.RuleRollbackTime},
 	},
 	{
-		bugs: []fault.Bug{fault.AcknowledgeBeforeSync}, phase: workload.PhaseBuild, trigger: auditAfter(cutPowerTwice),
+		// The control group writes nothing in this phase. If it lost entries, the cluster would not recover for the audit.
+		bugs: []fault.Bug{fault.AcknowledgeBeforeSync}, phase: workload.PhaseServe, trigger: auditAfter(cutPower),
 		expectedRules: []history.Rule{history.RuleNoLostWrite},
 	},
 	{
 		bugs: []fault.Bug{fault.VoteFromOldDisk}, phase: workload.PhaseBuild, trigger: auditAfter(formMajorityWithOldDisk),
 		expectedRules: []history.Rule{history.RuleNoLostWrite},
+	},
+	{
+		bugs: []fault.Bug{fault.SkipFencing}, phase: workload.PhaseServe, trigger: auditAfter(formMajorityWithFormerHost),
+		expectedRules: []history.Rule{history.RuleNoLostWrite},
+	},
+	{
+		bugs: []fault.Bug{fault.ScoreIndexedView}, phase: workload.PhaseServe, trigger: waitForWrites(600),
+		expectedRules: []history.Rule{history.RuleNoLeak},
 	},
 	{
 		bugs: []fault.Bug{fault.ApplyRefusedWrites}, phase: workload.PhaseBuild, trigger: waitForWrites(100),

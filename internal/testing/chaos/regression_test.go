@@ -30,10 +30,10 @@ var regressionSeeds = []struct {
 	{"port_in_ephemeral_range", 27, []uint64{184, 191, 263}},
 }
 
-// drawOriginalSchedule omits the erasure and the helpdesk queries, which the failing runs did not have.
+// drawOriginalSchedule omits the erasure, the repairs and the helpdesk queries, which the failing runs did not have.
 func drawOriginalSchedule(seed uint64, kinds []*Kind) Schedule {
 	schedule := DrawSchedule(seed, kinds)
-	schedule.Erasure, schedule.HelpdeskQueriesPerSecond = nil, 0
+	schedule.Erasure, schedule.RepairedOrgs, schedule.HelpdeskQueriesPerSecond = nil, nil, 0
 	return schedule
 }
 
@@ -72,5 +72,7 @@ func TestRegressionSeedWithErasureBreaksNoPromise(t *testing.T) {
 	if !*runsRegressionSeeds {
 		t.Skip("needs the flag -regressions")
 	}
-	requirePassingRun(t, DrawSchedule(7006, allKinds[:33]))
+	schedule := DrawSchedule(7006, allKinds[:33])
+	schedule.RepairedOrgs = nil
+	requirePassingRun(t, schedule)
 }

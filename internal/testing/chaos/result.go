@@ -8,12 +8,14 @@ import (
 	"io"
 	"maps"
 	"os"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
@@ -30,6 +32,9 @@ var repairMessages = map[string]string{
 
 // defectMarkers start the Go runtime's reports, and the messages that no injected fault explains.
 var defectMarkers = []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "the catalog differs from the store"}
+
+// manifestFailurePattern matches the panic with which Pebble stops a node whose manifest cannot be synced.
+var manifestFailurePattern = regexp.MustCompile("\npanic: MANIFEST .*" + fault.FailedSyncOp)
 
 // Result is the outcome of one run.
 type Result struct {
@@ -62,6 +67,7 @@ func (r *Result) scanLogs(clusterDirectory string) error {
 	for _, path := range paths {
 		content, readErr := os.ReadFile(path)
 		err = errors.Join(err, readErr)
+		content = manifestFailurePattern.ReplaceAll(content, nil)
 		for name, message := range repairMessages {
 			r.RepairCounts[name] += bytes.Count(content, []byte(message))
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -65,6 +66,7 @@ type run struct {
 	cluster  *localcluster.Cluster
 	api      *client.Client
 	workload *workload.Workload
+	repairs  *workload.Repairs
 	// trafficMutex is held by a step that stops the traffic and starts it again.
 	trafficMutex sync.Mutex
 	stages       []history.Stage
@@ -140,13 +142,15 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 	for _, percent := range s.StagePercents {
 		r.stages = append(r.stages, history.Stage{Percent: percent})
 	}
+	splitOrgs := map[string]int{largestOrg: s.LargestOrgPartitionCount}
+	maps.Copy(splitOrgs, s.RepairedOrgs)
 	var err error
 	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Binary:         binary,
 		DataDirectory:  filepath.Join(r.directory, clusterName),
 		NodeCount:      s.NodeCount,
 		PartitionCount: s.PartitionCount,
-		SplitOrgs:      map[string]int{largestOrg: s.LargestOrgPartitionCount},
+		SplitOrgs:      splitOrgs,
 		NodeArguments:  []string{"--log-retention-mib", "1"},
 		SpareNodeCount: 1,
 		InitArguments: append(s.getSplitArguments(),
@@ -195,6 +199,8 @@ func (r *run) runJob(ctx context.Context) error {
 	var monitor sync.WaitGroup
 	monitor.Go(func() { r.monitorStatus(stepCtx) })
 	r.stopTraffic = r.workload.StartTraffic(r.schedule.getTraffic())
+	r.repairs = r.workload.StartRepairs(ctx, r.schedule.Seed, slices.Sorted(maps.Keys(r.schedule.RepairedOrgs)), r.abort)
+	defer r.repairs.Stop()
 	defer func() {
 		stopSteps()
 		r.steps.Wait()

@@ -52,6 +52,8 @@ type Schedule struct {
 	HelpdeskQueriesPerSecond float64
 	// Erasure is nil if the run erases no organization.
 	Erasure *Erasure
+	// RepairedOrgs maps the organizations of workload.Repairs to their numbers of partitions.
+	RepairedOrgs map[string]int
 }
 
 // Erasure is the erasure of an organization at Offset from the start of Phase.
@@ -149,6 +151,7 @@ func DrawSchedule(seed uint64, kinds []*Kind) Schedule {
 			schedule.Erasure.Org = history.OrgIndex(1 + random.IntN(orgCount-1))
 		}
 	}
+	schedule.RepairedOrgs = map[string]int{"repaired-0": 2, "repaired-1": 1 + random.IntN(3)}
 	return schedule
 }
 

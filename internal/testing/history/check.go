@@ -100,6 +100,8 @@ func (c *checker) checkAnswers(path string, total tally) (comparisons []*Search,
 				c.checkRead(record.Read, counts)
 			case record.Feed != nil && record.Feed.Outcome == OutcomeOK:
 				c.checkFeed(record.Feed, counts)
+			case record.Listing != nil && record.Listing.Outcome == OutcomeOK:
+				c.checkListing(record.Listing, counts)
 			case record.Search != nil && record.Search.Outcome == OutcomeOK:
 				if err := c.checkSearch(record.Search, counts); err != nil {
 					return err

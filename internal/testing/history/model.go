@@ -59,6 +59,8 @@ type model struct {
 	readOrgs      map[OrgIndex]bool
 	readDocuments map[DocumentIndex]OrgIndex
 	faults        []*Fault
+	// sequences is keyed by the name of the organization.
+	sequences map[string]sequence
 }
 
 func newModel(header *Header) (*model, error) {
@@ -66,6 +68,7 @@ func newModel(header *Header) (*model, error) {
 		header: header, documents: map[DocumentIndex]*documentModel{}, loads: loadSet{},
 		getSource: sync.OnceValues(header.Corpus.Open), principals: map[string]string{},
 		readOrgs: map[OrgIndex]bool{}, readDocuments: map[DocumentIndex]OrgIndex{}, erasures: map[OrgIndex][]*Call{},
+		sequences: map[string]sequence{},
 	}
 	documentCount := 0
 	for _, org := range header.Orgs {
@@ -185,7 +188,9 @@ func (m *model) addRecord(record Record) error {
 		m.admins = append(m.admins, record.Admin)
 	case record.Fault != nil:
 		m.faults = append(m.faults, record.Fault)
-	case record.Phase == nil:
+	case record.Transition != nil:
+		m.sequences[record.Transition.Org] = append(m.sequences[record.Transition.Org], record.Transition)
+	case record.Phase == nil && record.Listing == nil:
 		return fmt.Errorf("a record has no known type")
 	}
 	return nil
@@ -307,6 +312,9 @@ func (m *model) computeCoverage() (coverage Coverage) {
 
 func (m *model) computeBounds() {
 	m.principals = nil
+	for _, transitions := range m.sequences {
+		transitions.sortByStart()
+	}
 	for index, document := range m.documents {
 		m.completeDocument(index, document)
 	}

@@ -49,6 +49,9 @@ type Record struct {
 	Admin  *Admin  `json:"admin,omitempty"`
 	Fault  *Fault  `json:"fault,omitempty"`
 	Phase  *Phase  `json:"phase,omitempty"`
+
+	Transition *Transition `json:"transition,omitempty"`
+	Listing    *Listing    `json:"listing,omitempty"`
 }
 
 // Outcome is what a client learned about a call.

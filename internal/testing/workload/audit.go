@@ -73,9 +73,23 @@ func (w *Workload) auditDocument(ctx context.Context, document history.DocumentI
 
 func (w *Workload) auditFeed(ctx context.Context, org *orgLayout) error {
 	feed := &history.Feed{Call: history.Call{Start: w.recorder.GetTime(), Outcome: history.OutcomeOK}, Org: org.Index}
-	request := client.ChangesRequest{Limit: feedPageSize, Org: org.Name}
+	err := w.readFeedPages(ctx, client.ChangesRequest{Limit: feedPageSize, Org: org.Name}, func(page *client.ChangesResponse) {
+		for i := range page.Changes {
+			feed.Changes = append(feed.Changes, w.summarizeChange(org, &page.Changes[i]))
+		}
+	})
+	if err != nil {
+		return err
+	}
+	feed.End = w.recorder.GetTime()
+	w.recorder.AddRecord(history.Record{Feed: feed})
+	return nil
+}
+
+// readFeedPages calls onPage for each page from request.After until the feed has caught up.
+func (w *Workload) readFeedPages(ctx context.Context, request client.ChangesRequest, onPage func(*client.ChangesResponse)) error {
 	for page := new(client.ChangesResponse); !page.CaughtUp; request.After = page.Next {
-		err := w.retryUntilDone(ctx, "read the feed of "+org.Name, client.IsTransient, func() error {
+		err := w.retryUntilDone(ctx, "read the feed of "+request.Org, client.IsTransient, func() error {
 			call := history.Call{Router: w.chooseRouter()}
 			return w.runAttempt(ctx, &call, attemptTimeout, func(ctx context.Context, router *client.Client) (err error) {
 				page, err = router.ReadChanges(ctx, request)
@@ -85,12 +99,8 @@ func (w *Workload) auditFeed(ctx context.Context, org *orgLayout) error {
 		if err != nil {
 			return err
 		}
-		for i := range page.Changes {
-			feed.Changes = append(feed.Changes, w.summarizeChange(org, &page.Changes[i]))
-		}
+		onPage(page)
 	}
-	feed.End = w.recorder.GetTime()
-	w.recorder.AddRecord(history.Record{Feed: feed})
 	return nil
 }
 

@@ -1,0 +1,129 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/testing/history"
+)
+
+const (
+	// listingQuery is a word of every document that Repairs writes.
+	listingQuery = "ticket"
+	listingLimit = 1000
+
+	repairInterval  = 50 * time.Millisecond
+	listingInterval = 70 * time.Millisecond
+)
+
+// Repairs is the traffic of an administrator, in organizations outside the corpus: mistaken versions, repairs, resets, backups,
+// repeated restores and erasures, among ordinary writes. Searches follow and overlap each call.
+type Repairs struct {
+	writers []*repairWriter
+	cancel  context.CancelFunc
+	tasks   sync.WaitGroup
+}
+
+// StartRepairs starts that traffic in orgs, which must be unwritten. onError receives each refusal that no fault explains.
+// The caller must call Stop before Close.
+func (w *Workload) StartRepairs(ctx context.Context, seed uint64, orgs []string, onError func(error)) *Repairs {
+	r := &Repairs{}
+	ctx, r.cancel = context.WithCancel(ctx)
+	for index, org := range orgs {
+		writer := &repairWriter{Workload: w, org: org, random: rand.New(rand.NewPCG(seed, uint64(index))), registers: orgRegisters{}}
+		r.writers = append(r.writers, writer)
+		r.tasks.Go(func() {
+			var err error
+			for err == nil && ctxtime.TrySleep(ctx, repairInterval) {
+				writer.mutex.Lock()
+				err = writer.sendRandomCall(ctx)
+				writer.mutex.Unlock()
+			}
+			if ctx.Err() == nil {
+				onError(err)
+			}
+		})
+		r.tasks.Go(func() {
+			for ctxtime.TrySleep(ctx, listingInterval) {
+				w.listDocuments(ctx, org)
+			}
+		})
+	}
+	return r
+}
+
+// Stop returns once no call is in flight. It is idempotent.
+func (r *Repairs) Stop() {
+	r.cancel()
+	r.tasks.Wait()
+}
+
+// ListDocuments searches each organization as each user, and records the answers.
+func (r *Repairs) ListDocuments(ctx context.Context) {
+	for _, writer := range r.writers {
+		writer.listDocuments(ctx, writer.org)
+	}
+}
+
+// RunAfterReset calls during while the last write of each organization is a reset of the ACL of a readable document.
+// A reset removes state, so this is when a replica that loads its data is most likely to differ from the others.
+func (r *Repairs) RunAfterReset(ctx context.Context, during func() error) error {
+	for _, writer := range r.writers {
+		writer.mutex.Lock()
+		defer writer.mutex.Unlock()
+		id := fmt.Sprint("reset-", writer.lastVersion)
+		content, acl := registerKey{resetOp: client.OpResetContent, id: id}, registerKey{resetOp: client.OpResetACL, id: id}
+		grant := writer.createWrite(acl, true)
+		grant.Allow = []string{"everyone"}
+		err := errors.Join(writer.sendLine(ctx, acl, grant), writer.sendLine(ctx, content, writer.createWrite(content, false)),
+			writer.sendLine(ctx, acl, writer.createReset(acl)))
+		if err != nil {
+			return err
+		}
+	}
+	return during()
+}
+
+// sendTransition repeats attempt until it is acknowledged, records it, and then searches org. It returns the number of attempts
+// whose outcome is unknown.
+func (w *Workload) sendTransition(
+	ctx context.Context, org, description string, expected map[string]history.ExpectedDocument, attempt attemptFunc,
+) (int, error) {
+	transition := &history.Transition{Org: org, Description: description, Documents: expected}
+	start := w.GetTime()
+	err := w.retryUntilDone(ctx, "send "+description, client.IsTransient, func() error {
+		transition.Router = w.chooseRouter()
+		err := w.runAttempt(ctx, &transition.Call, attemptTimeout, attempt)
+		if transition.Outcome == history.OutcomeUnknown {
+			transition.RetryCount++
+		}
+		return err
+	})
+	transition.Start = start
+	w.recorder.AddRecord(history.Record{Transition: transition})
+	w.listDocuments(ctx, org)
+	return transition.RetryCount, err
+}
+
+func (w *Workload) listDocuments(ctx context.Context, org string) {
+	for _, user := range repairUsers {
+		listing := &history.Listing{Call: history.Call{Router: w.chooseRouter()}, Org: org, User: user, Versions: map[string]int64{}}
+		w.runDataCall(ctx, &listing.Call, false, func(ctx context.Context, router *client.Client) error {
+			response, err := router.Search(ctx, org, client.SearchRequest{Query: listingQuery, User: user, Limit: listingLimit})
+			if err == nil {
+				listing.Stale = response.Stale
+				for _, hit := range response.Hits {
+					listing.Versions[hit.ID] = hit.Version
+				}
+			}
+			return err
+		})
+		w.recorder.AddRecord(history.Record{Listing: listing})
+	}
+}
