@@ -50,8 +50,10 @@ class Session:
         return response.body
 
     def put_document(self, org: str, document_id: str, body: str, **fields: object) -> None:
+        """Omits the fields whose value is None."""
+        document = {"version": 1, "body": body, "acl": PUBLIC_ACL, **fields}
         self.expect_response("PUT", get_document_path(org, document_id),
-                             {"version": 1, "body": body, "acl": PUBLIC_ACL, **fields})
+                             {name: value for name, value in document.items() if value is not None})
 
     def search_documents(self, org: str, query: str, **fields: object) -> Json:
         return {"hits": []} | self.expect_response("POST", f"/v1/orgs/{org}/search", {"query": query, "user": "u", **fields})

@@ -16,14 +16,14 @@ def check_query_language(session: Session) -> None:
             ("reset vpn", "and", "a b"), ("vpn printer", "and", ""), ("android printer", "or", "a c"),
             ('"vpn token"', "and", "a"), ('"vpn token" printer', "or", "a"), ('"vpn token" printer', "and", ""),
             ('"reset token"', "and", ""), ("vpn -android", "and", "b"), ("mail -e-mail", "and", "c"),
-            ("e-mail", "and", "b c"), ("android.printer", "or", "a c"), ("-vpn", "or", ""), ("vpn -vpn", "or", ""),
+            ("e-mail", "and", "b"), ("android.printer", "or", "a c"), ("-vpn", "or", ""), ("vpn -vpn", "or", ""),
             ('vpn -"vpn token"', "and", "b"), ("", "and", ""), ('"', "and", ""), ('"" - * ( \\ \x00', "or", ""),
-            ('"vpn token', "or", None), ('vpn "" - ???', "and", "a b"), ('"vpn token" "token vpn"', "or", ""),
-            ("RÉSUMÉ", "and", "b")]:
-        if expected_ids is None:
-            session.search_documents("query", query, operator=operator)
-        else:
-            session.expect_hits("query", query, expected_ids, operator=operator)
+            ('"vpn token', "or", "a"), ('vpn "" - ???', "and", "a b"), ('"vpn token" "token vpn"', "or", ""),
+            ("RÉSUMÉ", "and", "b"), ("e-mail", "or", "b c"), ("«vpn token»", "or", "a"), ("android OR printer", "and", "a c"),
+            ("vpn android OR printer", "and", "a"), ('"token vpn" OR printer', "and", "b c"), ("android or printer", "and", ""),
+            ("OR printer", "and", ""), ("vpn --android", "and", "a"), ("vpn -1", "and", ""), ("title:reset", "and", "b"),
+            ("vpn -title:reset", "and", "a"), ('title:"vpn token"', "and", ""), ("*", "and", "a b c")]:
+        session.expect_hits("query", query, expected_ids, operator=operator)
     session.expect_hits("never-written", "vpn", "")
     hit = session.search_documents("query", "résumé")["hits"][0]
     session.expect_equal("highlights", [hit["snippet"].encode()[start:end] for start, end in hit["highlights"]], ["résumé".encode()])
@@ -46,6 +46,7 @@ def check_filters(session: Session) -> None:
             ([1, 10], "one list"), ({"gt": 0, "lt": 5}, "one"), ({"lte": -0.5}, "half list"), ({"gt": "z"}, "list"),
             ({"gte": 1, "lte": 1}, "one"), ({"gt": 5, "lt": 1}, ""), ([None], "null"), ({"gt": 0, "gte": 2, "lt": 11}, "list")]:
         session.expect_hits("filter", "word", expected_ids, filter={"v": condition})
+        session.expect_hits("filter", "", expected_ids, filter={"v": condition})
     session.expect_response("GET", "/v1/orgs/filter/documents/big", attributes={"v": 2**63 + 1})
 
 
@@ -129,7 +130,12 @@ def check_analysis(session: Session) -> None:
 def check_prefix_queries(session: Session) -> None:
     session.put_document("prefix", "a", "printer")
     session.put_document("prefix", "b", "sprint")
-    session.expect_hits("prefix", "PRIN*", "a")
+    session.put_document("prefix", "c", "prints printer printer jam", title="prints")
+    for query, expected_ids in [("PRIN*", "a c"), ("title:prin*", "c"), ('"prin*"', ""), ("printer-ja*", "c"), ("prints-ja*", ""),
+                                ("printer -ja*", "a")]:
+        session.expect_hits("prefix", query, expected_ids)
+    # In c, the completion "prints" scores 1 in the title and sqrt(1/4) in the body, which is more than "printer" does.
+    expect_ranking(session, session.search_documents("prefix", "prin*")["hits"], {"a": 1, "c": 1.5})
 
 
 def check_html_stripping(session: Session) -> None:

@@ -62,12 +62,16 @@ def check_permissions(session: Session) -> None:
     session.put_document("acl", "denied", "word", acl=PUBLIC_ACL | {"deny": ["group:g40"]})
     session.put_document("acl", "closed", "word", acl={"version": 1, "allow": ["user:u"], "deny": ["everyone"]})
     session.put_document("acl", "all", "word", acl={"version": 1, "allow": ["group:all"]})
-    session.put_document("acl", "names", "word", acl={"version": 1, "allow": ["user:U", "group:u", "user:user:u", "user:g1"]})
+    session.put_document("acl", "names", "word", acl={"version": 1, "allow": ["user:U", "group:u", "user:g1"]})
     for index in range(41):
         session.expect_response("PUT", f"/v1/orgs/acl/groups/g{(index + 1) % 41}/members/group:g{index}?version=1")
     session.expect_response("PUT", "/v1/orgs/ACL/groups/g1/members/user:u?version=1")
     session.expect_hits("acl", "word", "denied")
-    session.expect_hits("acl", "word", "denied", user="group:g40")
+    session.expect_hits("acl", "word", "denied", user="g40")
+    session.expect_response("POST", "/v1/orgs/acl/search", {"query": "word", "user": "user:u"}, 400)
+    session.expect_response("DELETE", "/v1/orgs/acl/groups/group:g1/members/user:u?version=1", None, 400)
+    for acl in (None, {"version": 2, "deny": ["user:user:u"]}):
+        session.expect_response("PUT", "/v1/orgs/acl/documents/denied", {"version": 2, "acl": acl}, 400)
     session.expect_response("PUT", "/v1/orgs/acl/groups/g1/members/user:u?version=1")
     session.expect_hits("acl", "word", "deep")
     session.expect_response("PUT", "/v1/orgs/acl/groups/all/members/everyone?version=1")

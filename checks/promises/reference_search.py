@@ -3,6 +3,7 @@
 import functools
 import math
 import re
+from dataclasses import dataclass
 
 from http_client import Json
 
@@ -17,6 +18,7 @@ VOCABULARY = {
     "vpn": "vpn", "VPN": "vpn", "token": "token", "tokens": "token", "reset": "reset", "resetting": "reset",
     "printer": "printer", "printers": "printer", "Café": "cafe", "cafe": "cafe", "accessKey": "access key",
     "key": "key", "mail_loop": "mail loop", "loops": "loop", "utf8": "utf 8", "東京都": "東京 京都", "京都": "京都"}
+CLAUSE_PATTERN = re.compile(r'(OR )?(-)?(title:)?(?:"([^"]*)"|(\S+))')
 Terms = tuple[str, ...]
 
 
@@ -54,28 +56,50 @@ def matches_filter(attributes: Json, conditions: Json) -> bool:
     return True
 
 
+@dataclass(frozen=True)
+class Clause:
+    """One word or phrase of a query."""
+
+    terms: Terms
+    is_phrase: bool
+    is_title_only: bool
+
+    def matches_fields(self, title: Terms, body: Terms, needs_adjacency: bool) -> bool:
+        fields = [title] if self.is_title_only else [title, body]
+        if self.is_phrase or needs_adjacency:
+            return contains_phrase(fields, self.terms)
+        return any(term in terms for terms in fields for term in self.terms)
+
+
 class Query:
+    """A request without prefixes, in which OR stands only between two clauses that are not excluded."""
+
     def __init__(self, generation: str, request: Json) -> None:
         self.generation = generation
         self.request = request
-        self.phrases = [analyze_text(generation, text) for text in re.findall(r'"([^"]*)"', request["query"])]
-        words = re.sub(r'"[^"]*"', " ", request["query"]).split()
-        self.exclusions = [analyze_text(generation, word[1:]) for word in words if word[0] == "-"]
-        self.bare_terms = {term for word in words if word[0] != "-" for term in analyze_text(generation, word)}
-        self.scored_terms = self.bare_terms.union(*self.phrases)
+        self.exclusions: list[Clause] = []
+        # Each group holds the alternatives that OR joins.
+        self.groups: list[list[Clause]] = []
+        for has_or, has_hyphen, field, phrase, word in CLAUSE_PATTERN.findall(re.sub("[“”„«»「」]", '"', request["query"])):
+            clause = Clause(analyze_text(generation, phrase or word), bool(phrase), bool(field))
+            if has_hyphen:
+                self.exclusions.append(clause)
+            elif has_or:
+                self.groups[-1].append(clause)
+            else:
+                self.groups.append([clause])
+        self.scored_terms = {term for group in self.groups for clause in group for term in clause.terms}
 
     def matches_document(self, content: Json | None) -> bool:
         if content is None or not matches_filter(content["attributes"], self.request.get("filter", {})):
             return False
-        fields = [analyze_text(self.generation, content[name]) for name in ("title", "body")]
-        if any(contains_phrase(fields, phrase) for phrase in self.exclusions):
+        title, body = (analyze_text(self.generation, content[name]) for name in ("title", "body"))
+        if any(clause.matches_fields(title, body, True) for clause in self.exclusions):
             return False
-        if not all(contains_phrase(fields, phrase) for phrase in self.phrases):
-            return False
-        present_terms = self.bare_terms.intersection(fields[0] + fields[1])
-        if self.request.get("operator") == "or":
-            return bool(self.phrases or present_terms)
-        return present_terms == self.bare_terms
+        requires_all = self.request.get("operator") != "or"
+        results = [any(clause.matches_fields(title, body, requires_all) for clause in group) for group in self.groups]
+        return any(results) and all(is_match for group, is_match in zip(self.groups, results)
+                                    if requires_all or (len(group) == 1 and group[0].is_phrase))
 
     def compute_scores(self, documents: dict[str, Json], scored: dict[str, Json] | None = None) -> dict[str, float]:
         """Scores the matches in scored (by default documents) with the term statistics of documents."""

@@ -11,6 +11,7 @@ import traceback
 from collections import Counter
 from pathlib import Path
 
+import conformance_combinations
 import conformance_failures
 import conformance_generations
 import conformance_search
@@ -48,7 +49,8 @@ def run_conformance(binary: Path, work_directory: Path) -> bool:
     for name, flags, checks in [
             ("api", ["--partitions", "4", "--split-org", "split=2", "--split-org", "split-paged=2"],
              conformance_writes.CHECKS + conformance_search.CHECKS + conformance_generations.CHECKS),
-            ("failures", conformance_failures.CLUSTER_FLAGS, conformance_failures.CHECKS)]:
+            ("failures", conformance_failures.CLUSTER_FLAGS, conformance_failures.CHECKS),
+            ("combinations", conformance_combinations.CLUSTER_FLAGS, conformance_combinations.CHECKS)]:
         with Cluster(binary, work_directory / name, flags) as cluster:
             session = Session(cluster, verdict)
             for run_check in checks:

@@ -48,7 +48,11 @@ def make_put(org: str, document_id: str, version: int) -> Json:
 def make_search_request(generator: random.Random) -> Json:
     parts = generator.sample(WORDS, generator.choice([1, 1, 2, 3]))
     if generator.random() < 0.15:
-        parts[0] = f'"{" ".join(generator.choices(WORDS, k=2))}"'
+        parts[0] = generator.choice(['"{}"', "“{}”"]).format(" ".join(generator.choices(WORDS, k=2)))
+    elif generator.random() < 0.15:
+        parts[0] += " OR " + generator.choice(WORDS)
+    if generator.random() < 0.1:
+        parts[0] = "title:" + parts[0]
     if generator.random() < 0.2:
         parts.append("-" + generator.choice(WORDS))
     request = {"query": " ".join(parts), "user": generator.choice(USERS), "operator": generator.choice(["and", "or"]),

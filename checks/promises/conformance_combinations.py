@@ -1,0 +1,177 @@
+"""Scenarios in which several features meet: repairs, backups, erasures, cursors, tokens, splits, switches and restarts."""
+
+import json
+import secrets
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from cluster import Cluster, Process, wait_until
+from conformance import PUBLIC_ACL, Session
+from conformance_generations import cut_over, wait_until_ready
+from conformance_search import expect_ranking, load_scored_documents, read_remaining_pages
+from http_client import Client, Json
+from reference_search import SECOND_SCHEME, Query
+
+CLUSTER_FLAGS = ["--partitions", "2", "--split-org", "repaired=3", "--split-org", "erased=2"]
+STUCK_VERSION = 1767225600000
+# Enough for two nodes to elect a leader, if they wrongly can.
+ELECTION_SECONDS = 5
+
+
+def restart_nodes(session: Session) -> None:
+    for node in session.cluster.nodes:
+        node.stop_process()
+    for node in session.cluster.nodes:
+        node.start_process()
+    session.cluster.wait_until_healthy()
+
+
+def expect_command(session: Session, *arguments: str) -> None:
+    result = session.cluster.run_command(*arguments)
+    session.expect_equal(f"exit code of {arguments}, stderr={result.stderr:.300}", result.returncode, 0)
+
+
+def export_backup(session: Session, name: str, previous_path: Path | None = None) -> Path:
+    """Writes a full backup, or the increment since the backup at previous_path."""
+    path = session.cluster.data_directory.parent / f"{name}.ndjson"
+    flags = ["--after", json.loads(previous_path.read_text().splitlines()[-1])["position"]] if previous_path else []
+    expect_command(session, "export", str(path), *flags)
+    return path
+
+
+def check_cursor_across_switches_and_restarts(session: Session) -> None:
+    """A cursor of g2 keeps its scores through a rollback, a split, a repair that revokes, and a crash of all nodes."""
+    request: Json = {"query": "vpn tokens printer", "operator": "or", "limit": 3}
+    scores = Query("g2", request).compute_scores(load_scored_documents(session, "paged"))
+    revoked_id = min(scores, key=scores.__getitem__)
+    session.expect_response("PUT", f"/v1/orgs/paged/documents/{revoked_id}/acl", PUBLIC_ACL | {"version": STUCK_VERSION})
+    session.expect_response("POST", "/v1/generations", {"name": "g2", "scheme": SECOND_SCHEME}, 201)
+    wait_until_ready(session, "g2")
+    cut_over(session, "g2")
+    page = session.search_documents("paged", **request)
+    session.expect_response("POST", "/v1/rollback", {"from": "g2"})
+    session.expect_response("POST", "/v1/orgs/paged/split", {"partitions": 3})
+    session.expect_response("POST", "/v1/orgs/paged/repair", {
+        "stuck_version": STUCK_VERSION, "write": {"op": "set_acl", "org": "paged", "id": revoked_id, "version": 2, "allow": []}})
+    del scores[revoked_id]
+    restart_nodes(session)
+    expect_ranking(session, read_remaining_pages(session, "paged", request, page), scores)
+
+
+def check_backups_around_repairs(session: Session) -> None:
+    """Backups from before and after the repairs of all three registers are restored in any order, also after a crash."""
+    session.put_document("repaired", "kept", "word")
+    session.put_document("repaired", "deleted", "word", version=STUCK_VERSION)
+    session.put_document("repaired", "edited", "word", version=STUCK_VERSION)
+    session.put_document("repaired", "revoked", "word", acl=PUBLIC_ACL | {"version": STUCK_VERSION})
+    session.put_document("repaired", "grouped", "word", acl={"version": 1, "allow": ["group:agents"]})
+    session.expect_response("PUT", f"/v1/orgs/repaired/groups/agents/members/user:u?version={STUCK_VERSION}")
+    full_path = export_backup(session, "full")
+    session.expect_response("DELETE", "/v1/orgs/repaired/documents/deleted?version=9", result="superseded")
+    for write, result in [({"op": "put", "id": "deleted", "body": "word"}, "superseded"),
+                          ({"op": "put", "id": "edited", "body": "other"}, "applied"),
+                          ({"op": "set_acl", "id": "revoked", "allow": ["user:ceo"]}, "applied"),
+                          ({"op": "remove_member", "group": "agents", "principal": "user:u"}, "applied")]:
+        session.expect_response("POST", "/v1/orgs/repaired/repair",
+                                {"stuck_version": STUCK_VERSION, "write": write | {"org": "repaired", "version": 8}}, result=result)
+    session.expect_response("POST", "/v1/orgs/repaired/split", {"partitions": 4})
+    increment_path, later_path = export_backup(session, "increment", full_path), export_backup(session, "later")
+
+    def restore_backups(destination: Session, paths: list[Path]) -> None:
+        for path in paths:
+            expect_command(destination, "import", str(path), "--checkpoint", f"{path}.checkpoint", "--refused", f"{path}.refused")
+        destination.expect_hits("repaired", "word", "kept")
+        destination.expect_hits("repaired", "other", "edited")
+
+    restore_backups(session, [full_path])
+    for index, paths in enumerate([[increment_path, full_path], [later_path, full_path], [full_path, later_path]]):
+        with Cluster(session.cluster.binary, full_path.parent / f"restored{index}", ["--nodes", "1", "--routers", "1"]) as cluster:
+            destination = Session(cluster, session.verdict)
+            destination.section = session.section
+            restore_backups(destination, paths)
+            restart_nodes(destination)
+            restore_backups(destination, [full_path])
+            # A backup of the copy has other positions than those of the source.
+            restore_backups(session, [export_backup(destination, "copy")])
+
+
+def list_files_containing(nodes: list[Process], marker: bytes) -> list[Path]:
+    paths = []
+    for node in nodes:
+        for path in Path(node.entry["data_dir"]).rglob("*"):
+            try:
+                if marker in path.read_bytes():
+                    paths.append(path)
+            except (FileNotFoundError, IsADirectoryError):
+                pass
+    return paths
+
+
+def check_erasure_with_backup_and_absent_node(session: Session) -> None:
+    """An erasure that one node misses leaves every file, and outlasts a split, a restore and a crash."""
+    marker, nodes = secrets.token_hex(16), session.cluster.nodes
+    for index in range(20):
+        session.put_document("erased", f"d{index}", f"word {marker}", attributes={"secret": marker})
+    backup_path = export_backup(session, "before-erasure")
+    session.expect_equal("a file has the marker before the erasure", bool(list_files_containing(nodes, marker.encode())), True)
+    nodes[0].stop_process(signal.SIGTERM)
+    session.expect_response("DELETE", "/v1/orgs/erased")
+    nodes[0].start_process()
+    restart_nodes(session)
+    session.expect_response("POST", "/v1/orgs/erased/split", {"partitions": 4})
+    for generation in ("g1", "g2"):
+        session.expect_hits("erased", "*", "", generation=generation)
+    session.expect_equal("a later backup has the marker", marker in export_backup(session, "after-erasure").read_text(), False)
+    try:
+        wait_until("no file has the marker", lambda: not list_files_containing(nodes, marker.encode()))
+    except TimeoutError:
+        pass
+    session.expect_equal("files with the marker", list_files_containing(nodes, marker.encode()), [])
+    lines = [line for line in map(json.loads, backup_path.read_text().splitlines()) if line.get("org") == "erased"]
+    items = session.expect_response("POST", "/v1/bulk", "\n".join(map(json.dumps, lines)).encode())["items"]
+    session.expect_equal("codes of restored lines", [item.get("code") for item in items], ["org_erased"] * 20)
+    session.expect_hits("erased", "*", "")
+
+
+def check_revocations_survive_return_to_former_host(session: Session) -> None:
+    """A node moves to another host, and returns to its old disk and mark beside a node that has missed two revocations."""
+    migrated, holder, lagging = session.cluster.nodes
+    directories = [Path(migrated.entry["data_dir"]), migrated.get_mark_directory()]
+    session.put_document("migrated", "revoked", "word")
+    token = session.expect_response("POST", "/v1/tokens", {"role": "search"}, 201)
+    migrated.stop_process(signal.SIGTERM)
+    for directory in directories:
+        shutil.copytree(directory, directory.with_suffix(".old"))
+    migrated.remove_mark()
+    migrated.start_process()
+    session.cluster.wait_until_healthy()
+    lagging.stop_process()
+    session.expect_response("PUT", "/v1/orgs/migrated/documents/revoked/acl", {"version": 2, "allow": []})
+    session.expect_response("DELETE", f"/v1/tokens/{token['id']}")
+    for process in [migrated, holder, *session.cluster.routers]:
+        process.stop_process()
+    for directory in directories:
+        shutil.rmtree(directory)
+        directory.with_suffix(".old").rename(directory)
+    for process in [migrated, lagging, *session.cluster.routers]:
+        process.start_process()
+
+    def expect_no_access() -> None:
+        search = ("POST", "/v1/orgs/migrated/search", {"query": "word", "user": "u"})
+        client = session.cluster.clients[0]
+        wait_until("the router runs", lambda: client.send_request("GET", "/healthz").status == 200)
+        session.expect_equal("hits after the revocation", client.send_request(*search).body.get("hits", []), [])
+        session.expect_equal("the revoked token is refused", Client(client.url, token["token"]).send_request(*search).status in (401, 503), True)
+
+    time.sleep(ELECTION_SECONDS)
+    expect_no_access()
+    holder.start_process()
+    session.cluster.wait_until_healthy()
+    expect_no_access()
+    session.expect_hits("migrated", "word", "")
+
+
+CHECKS = [check_cursor_across_switches_and_restarts, check_backups_around_repairs, check_erasure_with_backup_and_absent_node,
+          check_revocations_survive_return_to_former_host]
