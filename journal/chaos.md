@@ -56,7 +56,15 @@ reference, where 58 are usual; why none of them differed is not known. Each defe
 | Five times the traffic for `mix-generations` | Kept: 146 to 171 violations in each of 8 runs. |
 | Five power cuts in place of two | Rejected: 4 of 8 runs had not ended after 110 s. The cause was not traced. |
 | The traffic ends before the second cut | Kept: 6 to 159 lost writes in each of 12 runs. A later run of the whole suite still found none. |
-| The defect itself never syncs a batch. It used to sync once a second, so a cut right after a sync could lose nothing. That run's record was not kept, so this cause is inferred. | Reverted. Alone it lost 2 to 295 writes in each of 28 runs, of which three took 60 s longer. One of three runs of the whole suite then hung until the limit of 240 s. That was not traced. **The test of this defect is still unreliable.** |
+| The defect itself never syncs a batch. It used to sync once a second, so a cut right after a sync could lose nothing. That run's record was not kept, so this cause is inferred. | Reverted. Alone it lost 2 to 295 writes in each of 28 runs, of which three took 60 s longer. One of three runs of the whole suite then hung until the limit of 240 s. |
+| Never sync, one cut, and in the phase `serve` | Kept: 10 to 169 lost writes in each of 80 runs on a busy machine, the longest in 4.4 s. |
+
+The hang had nothing to do with never syncing, which only made it likelier. With a limit of 40 s, 6 of the first 10 runs hung with that
+defect, and 3 of the first 48 with the one that syncs once a second. The defect was planted as the job created its generation, so the cut
+also lost entries of the control group. In the two runs whose logs were read, the next controller started at map version 3 or 4, and the
+cluster never became healthy again; by inference, the other processes kept the later map that they had stored. That is a fair result of
+losing acknowledged entries, but the audit needs a cluster. In `serve` the control group writes nothing. A miss did not recur in those 48
+runs, but their losses fell as low as 6: they are only the writes since the last periodic sync, which no longer exists.
 
 | Seeds | Problem | Change |
 | --- | --- | --- |
@@ -71,6 +79,33 @@ the marker holds a count that is flushed with the data. It costs one empty file 
 
 A wrong first guess about seed 283: the run had already been aborted, so the violations looked like an artifact of the abort. The history
 showed the rollback as `refused`, with another request's error text.
+
+## Failures in which two features meet
+
+Over 1,000 seeds had missed three leaks that a review then found by reading: a node that returns to its former host with an old disk
+*and* an old mark, a scoring round that is hedged from a reloaded catalog to another, and a restore that undoes a repair. No schedule
+could have reached them. The mark was only ever kept or removed, no run sent a repair or a reset, and no organization stayed unwritten.
+
+**Repairs have their own model.** The checker's registers rest on versions that never fall. Encoding a stuck version as a flag on an
+ordinary one would have reused them, but a reset and a repair that applies another write do not fit. So two organizations outside the
+corpus have one writer each, which records the expected documents after every call. The costs: no two writes of such an organization
+overlap, and a register is abandoned after an attempt with an unknown outcome, since a late stuck write may rightly win again.
+
+| Fix removed | How | Found by | Result |
+| --- | --- | --- | --- |
+| Fencing of old copies | The server before it | `migrate_majority`, seed 1 | At its first step: 11 lost writes, 350 leaks, and a gate that never passed |
+| | The same | `clone_and_resume`, seeds 1 and 2 | Seed 2, with 7 such steps: 86 lost writes, 390 leaks. Seed 1, with 3, passed. |
+| | `skip-fencing` | `TestCheckerDetectsPlantedDefect` | Over 250 lost writes in each of 3 runs |
+| The scoring round's view | The server before it, with only the resets of the repair traffic | `short_pauses_after_reload`, seeds 51 to 54 | 31 to 153 leaks in each |
+| | The commit reverted on the later store | The same, seeds 51 and 52 | **Nothing.** A reset now keeps its timestamp in the store, which probably closes this route by itself. |
+| | `score-indexed-view` | `TestCheckerDetectsPlantedDefect` | 27 to 33 leaks in each of 6 runs |
+| Repair counts in replayed lines | `precedesRepair` returns false | The repair traffic of seed 1 | 498 leaks and 1,405 deleted documents, the first after 3 s |
+
+The repair traffic also found two faults in the first version of that fix (55276c7), each within 20 s: the feed had a put with `acl_repair`
+and no `acl`, which bulk refused, and a replay undid a reset that had been sent without a `position`. f82390d fixed both.
+
+`failed_sync` tolerates one panic: Pebble's own, for a manifest that cannot be synced, if it names the injected error. The fault loses the
+data at once or not at all. It does not model pages that stay readable until an eviction; the log's own test does.
 
 ## Campaigns
 

@@ -5,9 +5,13 @@ import (
 	"os"
 	"reflect"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
 )
+
+// seededKindCount fixes the schedules of TestSeededFaultsBreakNoPromise as allKinds grows.
+const seededKindCount = 33
 
 func TestMain(m *testing.M) { os.Exit(testcluster.RunTests(m)) }
 
@@ -23,9 +27,19 @@ func requirePassingRun(t *testing.T, schedule Schedule) {
 func TestSeededFaultsBreakNoPromise(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{1, 2, 4} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:33])) })
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:seededKindCount])) })
 	}
-	t.Run("later_kinds", func(t *testing.T) { requirePassingRun(t, DrawSchedule(5, allKinds[33:])) })
+}
+
+func TestEachLaterKindOfFaultBreaksNoPromise(t *testing.T) {
+	schedule := DrawSchedule(4, allKinds)
+	clear(schedule.Phases)
+	for index, kind := range allKinds[seededKindCount:] {
+		phase := phaseWindows[index%len(phaseWindows)].phase
+		step := Step{Kind: kind, Duration: time.Second, Seed: uint64(index)}
+		schedule.Phases[phase] = PhaseSchedule{Steps: append(schedule.Phases[phase].Steps, step)}
+	}
+	requirePassingRun(t, schedule)
 }
 
 func TestScheduleDependsOnSeedAlone(t *testing.T) {
@@ -37,16 +51,18 @@ func TestScheduleDependsOnSeedAlone(t *testing.T) {
 	}
 }
 
-func TestTwoHundredSeedsPutEveryFaultInEveryPhase(t *testing.T) {
-	covered := map[string]bool{}
-	for seed := range uint64(200) {
-		for phase, scheduled := range DrawSchedule(seed+1, allKinds).Phases {
-			for _, step := range scheduled.Steps {
-				covered[step.Kind.Name+"/"+string(phase)] = true
+func TestFewHundredSeedsPutEveryFaultInEveryPhase(t *testing.T) {
+	for seedCount, kinds := range map[uint64][]*Kind{200: allKinds[:seededKindCount], 500: allKinds} {
+		covered := map[string]bool{}
+		for seed := range seedCount {
+			for phase, scheduled := range DrawSchedule(seed+1, kinds).Phases {
+				for _, step := range scheduled.Steps {
+					covered[step.Kind.Name+"/"+string(phase)] = true
+				}
 			}
 		}
-	}
-	if expected := len(allKinds) * (len(phaseWindows) + len(rolloutWindows)); len(covered) != expected {
-		t.Errorf("%d pairs of fault and phase are covered, expected %d", len(covered), expected)
+		if expected := len(kinds) * (len(phaseWindows) + len(rolloutWindows)); len(covered) != expected {
+			t.Errorf("%d pairs of fault and phase are covered, expected %d", len(covered), expected)
+		}
 	}
 }
