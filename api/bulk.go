@@ -4,11 +4,12 @@ import "net/http"
 
 // The values of Operation.Op.
 const (
-	OpPut          = "put"
-	OpDelete       = "delete"
-	OpSetACL       = "set_acl"
-	OpAddMember    = "add_member"
-	OpRemoveMember = "remove_member"
+	OpPut           = "put"
+	OpDelete        = "delete"
+	OpSetAttributes = "set_attributes"
+	OpSetACL        = "set_acl"
+	OpAddMember     = "add_member"
+	OpRemoveMember  = "remove_member"
 
 	// The feed uses these to reproduce EraseOrg and RepairRegister.
 	OpEraseOrg     = "erase_org"
@@ -22,12 +23,12 @@ type Operation struct {
 	Op      string `json:"op"`
 	Org     string `json:"org"`
 	Version int64  `json:"version"`
-	// ID is for OpPut, OpDelete and OpSetACL.
+	// ID is for OpPut, OpDelete, OpSetAttributes and OpSetACL.
 	ID string `json:"id,omitempty"`
-	// Title, Body, Attributes and ACL are for OpPut.
+	// Title, Body, Attributes and ACL are for OpPut. OpSetAttributes requires Attributes, which may be empty but not nil.
 	Title      string     `json:"title,omitempty"`
 	Body       string     `json:"body,omitempty"`
-	Attributes Attributes `json:"attributes,omitempty"`
+	Attributes Attributes `json:"attributes,omitzero"`
 	ACL        *ACL       `json:"acl,omitempty"`
 	// Allow and Deny are for OpSetACL.
 	Allow []string `json:"allow,omitempty"`

@@ -49,3 +49,10 @@ type WriteResult struct {
 	// ACLResult is set for a put with an ACL.
 	ACLResult string `json:"acl_result,omitempty"`
 }
+
+// AttributeUpdate replaces all attributes of a document and keeps its text. Its version is from the sequence of the document's puts.
+type AttributeUpdate struct {
+	Version int64 `json:"version"`
+	// Attributes may be empty but not nil.
+	Attributes Attributes `json:"attributes"`
+}

@@ -22,12 +22,13 @@ type schema struct {
 // bodyTypes maps the schemas of whole bodies to their types. The others are reached through fields.
 var bodyTypes = map[string]any{
 	"Put": Document{}, "WriteResult": WriteResult{}, "Repair": RepairRequest{}, "BulkResponse": BulkResponse{}, "Changes": ChangesResponse{},
-	"SearchRequest": SearchRequest{}, "Range": Range{}, "SearchResponse": SearchResponse{},
+	"SearchRequest": SearchRequest{}, "Range": Range{}, "Condition": Condition{}, "SearchResponse": SearchResponse{},
 	"CreateGeneration": CreateGenerationRequest{}, "Generations": GenerationList{}, "Verification": Verification{},
 	"Cutover": CutoverRequest{}, "Rollback": RollbackRequest{}, "Route": Route{},
 	"RecentQueries": RecentQueries{}, "CompareRequest": CompareRequest{}, "Comparison": Comparison{},
 	"ExplainRequest": ExplainRequest{}, "Explanation": Explanation{}, "AnalyzeRequest": AnalyzeRequest{}, "Analysis": Analysis{},
 	"CreateToken": CreateTokenRequest{}, "CreateUserToken": CreateUserTokenRequest{}, "TokenList": TokenList{},
+	"AttributeUpdate": AttributeUpdate{}, "MemberList": MemberList{}, "GroupList": GroupList{},
 	"Drain": Drain{}, "Cluster": Cluster{}, "Split": SplitRequest{}, "OrgPartitions": OrgPartitions{},
 	"Document": struct {
 		ID string `json:"id"`

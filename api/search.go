@@ -14,6 +14,17 @@ type Range struct {
 	LTE any `json:"lte,omitempty"`
 }
 
+// Condition is a value of SearchRequest.Filter. Every field that is set must hold.
+type Condition struct {
+	Range
+	// All lists values that an array attribute must all have.
+	All []any `json:"all,omitzero"`
+	// Exists is whether the attribute has a value other than null or an empty array.
+	Exists *bool `json:"exists,omitempty"`
+	// Not is a filter value, without a Not of its own, that must not hold. An absent attribute equals nothing.
+	Not any `json:"not,omitzero"`
+}
+
 // SearchRequest is a query on behalf of one user. Query and User are required.
 type SearchRequest struct {
 	Query string `json:"query"`
@@ -25,7 +36,7 @@ type SearchRequest struct {
 	Limit int `json:"limit,omitempty"`
 	// Snippets defaults to true.
 	Snippets *bool `json:"snippets,omitempty"`
-	// Filter maps attribute names to a scalar (equals), a slice (any of) or a Range.
+	// Filter maps attribute names to a scalar (equals), a slice (any of), a Range or a Condition.
 	Filter map[string]any `json:"filter,omitempty"`
 	// Cursor is the NextCursor of the previous page of the same query.
 	Cursor string `json:"cursor,omitempty"`

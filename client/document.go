@@ -29,6 +29,11 @@ func (c *Client) DeleteDocument(ctx context.Context, org, id string, version int
 	return callJSON[WriteResult](ctx, c, http.MethodDelete, formatDocumentPath(org, id)+formatVersion(version), nil)
 }
 
+// SetAttributes replaces all attributes of a document, without sending or indexing its text again.
+func (c *Client) SetAttributes(ctx context.Context, org, id string, update AttributeUpdate) (*WriteResult, error) {
+	return callJSON[WriteResult](ctx, c, http.MethodPut, formatDocumentPath(org, id)+"/attributes", update)
+}
+
 // SetACL replaces a document's ACL.
 func (c *Client) SetACL(ctx context.Context, org, id string, acl ACL) (*WriteResult, error) {
 	return callJSON[WriteResult](ctx, c, http.MethodPut, formatDocumentPath(org, id)+"/acl", acl)

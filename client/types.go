@@ -7,6 +7,7 @@ type (
 	ACL                     = api.ACL
 	AccessToken             = api.AccessToken
 	Analysis                = api.Analysis
+	AttributeUpdate         = api.AttributeUpdate
 	Attributes              = api.Attributes
 	BulkItem                = api.BulkItem
 	BulkResponse            = api.BulkResponse
@@ -17,6 +18,7 @@ type (
 	CompareRequest          = api.CompareRequest
 	ComparedQuery           = api.ComparedQuery
 	Comparison              = api.Comparison
+	Condition               = api.Condition
 	CreateGenerationRequest = api.CreateGenerationRequest
 	CreateTokenRequest      = api.CreateTokenRequest
 	CreateUserTokenRequest  = api.CreateUserTokenRequest
@@ -29,8 +31,11 @@ type (
 	FieldExplanation        = api.FieldExplanation
 	Generation              = api.Generation
 	GenerationSummary       = api.GenerationSummary
+	GroupList               = api.GroupList
 	Hit                     = api.Hit
 	Node                    = api.Node
+	Member                  = api.Member
+	MemberList              = api.MemberList
 	Operation               = api.Operation
 	OrgChange               = api.OrgChange
 	OrgPartitions           = api.OrgPartitions
@@ -54,15 +59,16 @@ type (
 
 // The values of enumerated fields. Package api documents them.
 const (
-	OpPut          = api.OpPut
-	OpDelete       = api.OpDelete
-	OpSetACL       = api.OpSetACL
-	OpAddMember    = api.OpAddMember
-	OpRemoveMember = api.OpRemoveMember
-	OpEraseOrg     = api.OpEraseOrg
-	OpResetContent = api.OpResetContent
-	OpResetACL     = api.OpResetACL
-	OpResetMember  = api.OpResetMember
+	OpPut           = api.OpPut
+	OpDelete        = api.OpDelete
+	OpSetAttributes = api.OpSetAttributes
+	OpSetACL        = api.OpSetACL
+	OpAddMember     = api.OpAddMember
+	OpRemoveMember  = api.OpRemoveMember
+	OpEraseOrg      = api.OpEraseOrg
+	OpResetContent  = api.OpResetContent
+	OpResetACL      = api.OpResetACL
+	OpResetMember   = api.OpResetMember
 
 	ResultApplied    = api.ResultApplied
 	ResultDuplicate  = api.ResultDuplicate

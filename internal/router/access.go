@@ -41,7 +41,7 @@ var rootClaims = &pb.TokenClaims{Id: access.RootTokenID, Role: pb.Role_ROLE_ADMI
 var roleNames = map[pb.Role]string{pb.Role_ROLE_SEARCH: "search", pb.Role_ROLE_WRITE: "write", pb.Role_ROLE_ADMIN: "admin"}
 
 // writeRoleKinds are the bulk operations of the write role. Any other needs the admin role.
-var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetACL, kindAddMember, kindRemoveMember}
+var writeRoleKinds = []pb.OperationKind{kindPut, kindDelete, kindSetAttributes, kindSetACL, kindAddMember, kindRemoveMember}
 
 var errUnconfirmedRegistry = apierror.New(apierror.Unavailable, "the router reaches no partition, so it cannot confirm that the token is not revoked")
 

@@ -57,7 +57,7 @@ func inspectLinePrefix(prefix []byte) (org string, isTextFree bool) {
 		} else if value, err := decoder.ReadToken(); err == nil && name == "org" {
 			org = value.String()
 		} else if err == nil {
-			isTextFree = value.String() != operationNames[kindPut]
+			isTextFree = value.String() != operationNames[kindPut] && value.String() != operationNames[kindSetAttributes]
 		}
 	}
 }
@@ -71,7 +71,7 @@ func reserveLineBytes(x *exchange, lineCount int) error {
 // admitPuts moves a request that was admitted for its permission changes to classBulk if it holds
 // puts too. If that class refuses it, only the puts fail, unless a reset depends on their order.
 func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) {
-	isPut := func(item bulkItem) bool { return item.operation.GetKind() == kindPut }
+	isPut := func(item bulkItem) bool { return isEdit(item.operation.GetKind()) }
 	firstPut := slices.IndexFunc(items, isPut)
 	if x.class == classBulk || firstPut < 0 {
 		return

@@ -45,7 +45,7 @@ func groupItems(current *clustermap.Map, items []*bulkItem) map[keyspace.Partiti
 			batch = &partitionBatch{}
 			batches[partition] = batch
 		}
-		if item.operation.Kind == kindPut {
+		if isEdit(item.operation.Kind) {
 			putKeys[key] = true
 		}
 		if putKeys[key] {
@@ -93,7 +93,7 @@ func (s *server) writeBatch(ctx context.Context, partition keyspace.PartitionID,
 			refused, err := s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_BULK, stream)
 			if apierror.HasCode(err, apierror.Overloaded) && !slices.ContainsFunc(refused, isResetItem) {
 				// The puts that these lines had to follow were refused, so nothing holds them back now.
-				withoutText := slices.DeleteFunc(refused, func(item *bulkItem) bool { return item.operation.Kind == kindPut })
+				withoutText := slices.DeleteFunc(refused, func(item *bulkItem) bool { return isEdit(item.operation.Kind) })
 				_, _ = s.writeInOrder(ctx, partition, pb.WriteClass_WRITE_CLASS_PERMISSION, withoutText)
 			}
 		})

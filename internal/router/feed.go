@@ -35,17 +35,12 @@ type changesResponseJSON struct {
 }
 
 func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, err error) {
-	request := feedPage{server: s, limit: maxPageLimit, keys: keyspace.FullRange}
+	request := feedPage{server: s, keys: keyspace.FullRange}
 	if request.org, err = x.getQueryIdentifier("org"); err != nil {
 		return response{}, err
 	}
-	if x.query.Has("limit") {
-		// A malformed number parses as 0 or an extreme, which validateLimit rejects.
-		limit, _ := strconv.ParseInt(x.query.Get("limit"), 10, 64)
-		if err := validateLimit(limit); err != nil {
-			return response{}, err
-		}
-		request.limit = int(limit)
+	if request.limit, err = x.getQueryLimit(); err != nil {
+		return response{}, err
 	}
 	if after := x.query.Get("after"); after != "" {
 		if request.next, err = keyspace.ParsePosition(after); err != nil {
@@ -68,6 +63,16 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 		latest := keyspace.Position{Timestamp: keyspace.Timestamp(page.horizon), Partition: math.MaxUint32}
 		return response{body: &changesResponseJSON{page.changes, page.next.String(), caughtUp, latest.String()}, isStreamed: true}, err
 	})
+}
+
+// getQueryLimit returns maxPageLimit if the parameter is absent.
+func (x *exchange) getQueryLimit() (int, error) {
+	if !x.query.Has("limit") {
+		return maxPageLimit, nil
+	}
+	// A malformed number parses as 0 or an extreme, which validateLimit rejects.
+	limit, _ := strconv.ParseInt(x.query.Get("limit"), 10, 64)
+	return int(limit), validateLimit(limit)
 }
 
 // feedSource is what a page has read from one partition.

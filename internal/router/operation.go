@@ -11,21 +11,23 @@ import (
 )
 
 const (
-	kindPut          = pb.OperationKind_OPERATION_KIND_PUT
-	kindDelete       = pb.OperationKind_OPERATION_KIND_DELETE
-	kindSetACL       = pb.OperationKind_OPERATION_KIND_SET_ACL
-	kindAddMember    = pb.OperationKind_OPERATION_KIND_ADD_MEMBER
-	kindRemoveMember = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
-	kindEraseOrg     = pb.OperationKind_OPERATION_KIND_ERASE_ORG
-	kindResetContent = pb.OperationKind_OPERATION_KIND_RESET_CONTENT
-	kindResetACL     = pb.OperationKind_OPERATION_KIND_RESET_ACL
-	kindResetMember  = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
+	kindPut           = pb.OperationKind_OPERATION_KIND_PUT
+	kindDelete        = pb.OperationKind_OPERATION_KIND_DELETE
+	kindSetACL        = pb.OperationKind_OPERATION_KIND_SET_ACL
+	kindAddMember     = pb.OperationKind_OPERATION_KIND_ADD_MEMBER
+	kindRemoveMember  = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+	kindSetAttributes = pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+	kindEraseOrg      = pb.OperationKind_OPERATION_KIND_ERASE_ORG
+	kindResetContent  = pb.OperationKind_OPERATION_KIND_RESET_CONTENT
+	kindResetACL      = pb.OperationKind_OPERATION_KIND_RESET_ACL
+	kindResetMember   = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
 )
 
 // operationNames holds the value of "op" for each kind.
 var operationNames = []string{
 	kindPut: "put", kindDelete: "delete", kindSetACL: "set_acl", kindAddMember: "add_member", kindRemoveMember: "remove_member",
 	kindEraseOrg: "erase_org", kindResetContent: "reset_content", kindResetACL: "reset_acl", kindResetMember: "reset_member",
+	kindSetAttributes: "set_attributes",
 }
 
 // In the types of this file, a field that is absent or null is nil. They serve both directions,
@@ -127,7 +129,7 @@ func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
 func (l *lineJSON) buildVerbatimOperation() (*pb.Operation, error) {
 	kind := pb.OperationKind(slices.Index(operationNames, l.Op))
 	if kind < kindPut {
-		return nil, newInvalidError("op is %.40q, expected put, delete, set_acl, add_member or remove_member", l.Op)
+		return nil, newInvalidError("op is %.40q, expected put, delete, set_attributes, set_acl, add_member or remove_member", l.Op)
 	}
 	if err := cmp.Or(l.checkFields(kind), validateIdentifier("org", l.Org), requireVersion("version", l.Version)); err != nil {
 		return nil, err
@@ -146,6 +148,8 @@ func (l *lineJSON) buildVerbatimOperation() (*pb.Operation, error) {
 	switch kind {
 	case kindPut:
 		return l.buildOperation(l.Org, id)
+	case kindSetAttributes:
+		return attributeUpdateJSON{l.Version, l.Attributes}.buildOperation(l.Org, id)
 	case kindDelete, kindResetContent, kindResetACL:
 		return &pb.Operation{Kind: kind, Org: l.Org, Id: id, Version: int64(l.Version)}, nil
 	default:
@@ -169,7 +173,7 @@ func (l *lineJSON) checkFields(kind pb.OperationKind) error {
 		{"principal", l.Principal != nil, isMembership(kind)},
 		{"title", l.Title != nil, kind == kindPut},
 		{"body", l.Body != nil, kind == kindPut},
-		{"attributes", l.Attributes != nil, kind == kindPut},
+		{"attributes", l.Attributes != nil, isEdit(kind)},
 		{"acl", l.ACL != nil, kind == kindPut},
 		{"allow", l.Allow != nil, kind == kindSetACL},
 		{"deny", l.Deny != nil, kind == kindSetACL},
@@ -205,6 +209,8 @@ func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	switch operation.Kind {
 	case kindPut:
 		line.putJSON, err = formatPut(operation)
+	case kindSetAttributes:
+		line.Attributes = new(encodedAttributes(operation.Content.GetAttributes()))
 	case kindSetACL:
 		acl := formatACL(operation.Acl)
 		line.Version, line.Allow, line.Deny = acl.Version, acl.Allow, acl.Deny

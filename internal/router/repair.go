@@ -45,7 +45,7 @@ func (r *repairJSON) buildOperation(org string) (*pb.Operation, error) {
 		return nil, err
 	case operation.Org != org:
 		return nil, newInvalidError("write.org is %q, expected %q", operation.Org, org)
-	case isAdministrative(operation):
+	case isAdministrative(operation) || operation.Kind == kindSetAttributes:
 		return nil, newInvalidError("write.op is %s, expected put, delete, set_acl, add_member or remove_member", r.Write.Op)
 	case r.Write.Repair != nil || r.Write.ACLRepair != nil:
 		return nil, newInvalidError("write.repair and write.acl_repair are not allowed: the cluster counts the repairs")

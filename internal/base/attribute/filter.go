@@ -12,18 +12,29 @@ import (
 // MaxFilterBytes limits the JSON of a filter.
 const MaxFilterBytes = 256 << 10
 
+const (
+	// maxAllValues bounds the scans of one attribute's elements.
+	maxAllValues  = 100
+	operatorNames = "gt, gte, lt, lte, all, exists or not"
+)
+
 // Filter is a conjunction of conditions on attributes. It is immutable.
 type Filter struct {
 	// conditions is sorted by name, as encoded attributes are.
 	conditions []condition
 }
 
-// condition holds for a scalar that is within all bounds or, if there are none, is one of values.
+// condition is a conjunction of tests of one attribute. An array counts as its elements, and an absent attribute as none.
 type condition struct {
 	name []byte
-	// values is sorted.
-	values [][]byte
+	// Each of sets is sorted, and must have some element.
+	sets [][][]byte
+	// One element must be within all bounds.
 	bounds []bound
+	// exists, unless nil, says whether some element must be other than null.
+	exists *bool
+	// negated, unless nil, must not hold.
+	negated *condition
 }
 
 // bound holds if bytes.Compare(scalar, value) is from minOrder to maxOrder.
@@ -40,7 +51,7 @@ var boundsByOperator = map[string]bound{
 }
 
 // ParseFilter parses a JSON object whose values are scalars (equals), arrays of scalars (any of) or
-// ranges. Empty input, null and {} give the nil Filter. Errors are *apierror.Error.
+// objects of operators. Empty input, null and {} give the nil Filter. Errors are *apierror.Error.
 func ParseFilter(json []byte) (*Filter, error) {
 	if len(json) > MaxFilterBytes {
 		return nil, apierror.New(apierror.TooLarge, "filter has %d bytes, the limit is %d", len(json), MaxFilterBytes)
@@ -50,23 +61,9 @@ func ParseFilter(json []byte) (*Filter, error) {
 
 func readFilter(decoder *jsontext.Decoder) (*Filter, error) {
 	var conditions []condition
-	err := readMembers(decoder, "filter", func(name string) (err error) {
-		parsed := condition{name: []byte(name)}
-		switch decoder.PeekKind() {
-		case '{':
-			parsed.bounds, err = readBounds(decoder, "filter."+name)
-		case '[':
-			err = readElements(decoder, "filter", name, func(element []byte) bool {
-				parsed.values = append(parsed.values, element)
-				return true
-			})
-			slices.SortFunc(parsed.values, bytes.Compare)
-		default:
-			parsed.values = make([][]byte, 1)
-			parsed.values[0], err = readScalar(decoder, "filter", name)
-		}
-		conditions = append(conditions, parsed)
-		return err
+	err := readMembers(decoder, "filter", func(name string) error {
+		conditions = append(conditions, condition{name: []byte(name)})
+		return conditions[len(conditions)-1].readValue(decoder, "filter", name, true)
 	})
 	if err != nil || len(conditions) == 0 {
 		return nil, err
@@ -75,26 +72,80 @@ func readFilter(decoder *jsontext.Decoder) (*Filter, error) {
 	return &Filter{conditions}, nil
 }
 
-func readBounds(decoder *jsontext.Decoder, field string) ([]bound, error) {
-	var bounds []bound
-	err := readMembers(decoder, field, func(operator string) (err error) {
-		parsed, ok := boundsByOperator[operator]
-		if !ok {
-			return apierror.New(apierror.InvalidRequest, "%s has the unknown field %q, expected gt, gte, lt or lte", field, operator)
+func (c *condition) readValue(decoder *jsontext.Decoder, field, name string, allowsNot bool) error {
+	switch decoder.PeekKind() {
+	case '{':
+		field, isEmpty := field+"."+name, true
+		err := readMembers(decoder, field, func(operator string) error {
+			isEmpty = false
+			return c.readOperator(decoder, field, operator, allowsNot)
+		})
+		if err == nil && isEmpty {
+			err = apierror.New(apierror.InvalidRequest, "%s is an empty object, expected %s", field, operatorNames)
 		}
-		if parsed.value, err = readScalar(decoder, field, operator); err != nil {
-			return err
-		}
-		bounds = append(bounds, parsed)
-		if !areComparable(parsed.value, bounds[0].value) {
-			return apierror.New(apierror.InvalidRequest, "%s.%s: the bounds of a range must be all numbers or all strings", field, operator)
-		}
-		return nil
-	})
-	if err == nil && len(bounds) == 0 {
-		err = apierror.New(apierror.InvalidRequest, "%s is an empty range, expected gt, gte, lt or lte", field)
+		return err
+	case '[':
+		set, err := readSet(decoder, field, name)
+		c.sets = [][][]byte{set}
+		return err
+	default:
+		scalar, err := readScalar(decoder, field, name)
+		c.sets = [][][]byte{{scalar}}
+		return err
 	}
-	return bounds, err
+}
+
+func readSet(decoder *jsontext.Decoder, field, name string) (set [][]byte, err error) {
+	err = readElements(decoder, field, name, func(element []byte) bool {
+		set = append(set, element)
+		return true
+	})
+	slices.SortFunc(set, bytes.Compare)
+	return slices.CompactFunc(set, bytes.Equal), err
+}
+
+func (c *condition) readOperator(decoder *jsontext.Decoder, field, operator string, allowsNot bool) error {
+	switch kind := decoder.PeekKind(); operator {
+	case "not":
+		if !allowsNot {
+			return apierror.New(apierror.InvalidRequest, "%s has another not, which cannot be nested", field)
+		}
+		c.negated = &condition{}
+		return c.negated.readValue(decoder, field, operator, false)
+	case "exists":
+		if kind != 't' && kind != 'f' {
+			return apierror.New(apierror.InvalidRequest, "%s.exists must be true or false", field)
+		}
+		c.exists = new(kind == 't')
+		return decoder.SkipValue()
+	case "all":
+		if kind != '[' {
+			return apierror.New(apierror.InvalidRequest, "%s.all must be an array of scalars", field)
+		}
+		set, err := readSet(decoder, field, operator)
+		if len(set) > maxAllValues {
+			return apierror.New(apierror.InvalidRequest, "%s.all has %d values, the limit is %d", field, len(set), maxAllValues)
+		}
+		c.sets = slices.Collect(slices.Chunk(set, 1))
+		return err
+	default:
+		return c.readBound(decoder, field, operator)
+	}
+}
+
+func (c *condition) readBound(decoder *jsontext.Decoder, field, operator string) (err error) {
+	parsed, ok := boundsByOperator[operator]
+	if !ok {
+		return apierror.New(apierror.InvalidRequest, "%s has the unknown field %q, expected %s", field, operator, operatorNames)
+	}
+	if parsed.value, err = readScalar(decoder, field, operator); err != nil {
+		return err
+	}
+	c.bounds = append(c.bounds, parsed)
+	if !areComparable(parsed.value, c.bounds[0].value) {
+		return apierror.New(apierror.InvalidRequest, "%s.%s: the bounds of a range must be all numbers or all strings", field, operator)
+	}
+	return nil
 }
 
 // areComparable reports whether a and b are both numbers or both strings.
@@ -104,44 +155,63 @@ func areComparable(a, b []byte) bool {
 
 func isNumber(scalar []byte) bool { return scalar[0] >= tagNegative && scalar[0] <= tagPositive }
 
-// Matches reports whether the encoded attributes satisfy every condition. An absent attribute
-// satisfies none. The nil Filter matches everything. Matches does not allocate.
+// Matches reports whether the encoded attributes satisfy every condition. The nil Filter matches
+// everything. Matches does not allocate.
 func (f *Filter) Matches(encoded []byte) bool {
 	if f == nil {
 		return true
 	}
 	for conditions := f.conditions; len(conditions) > 0; {
-		var name, value []byte
-		name, encoded = cutField(encoded)
-		if value, encoded = cutField(encoded); value == nil {
-			return false
+		name, rest := cutField(encoded)
+		value, rest := cutField(rest)
+		order := 1
+		if value != nil {
+			order = bytes.Compare(name, conditions[0].name)
 		}
-		if order := bytes.Compare(name, conditions[0].name); order == 0 && conditions[0].matchesValue(value) {
+		if order > 0 {
+			value = nil
+		} else {
+			encoded = rest
+		}
+		if order >= 0 {
+			if !conditions[0].matchesValue(value) {
+				return false
+			}
 			conditions = conditions[1:]
-		} else if order >= 0 {
-			return false
 		}
 	}
 	return true
 }
 
+// matchesValue takes nil for an absent attribute.
 func (c *condition) matchesValue(value []byte) bool {
-	if value[0] != tagArray {
-		return c.matchesScalar(value)
+	for _, set := range c.sets {
+		isInSet := func(scalar []byte) bool {
+			_, found := slices.BinarySearchFunc(set, scalar, bytes.Compare)
+			return found
+		}
+		if !hasElement(value, isInSet) {
+			return false
+		}
+	}
+	return (c.bounds == nil || hasElement(value, c.isWithinBounds)) &&
+		(c.exists == nil || *c.exists == hasElement(value, func(scalar []byte) bool { return scalar[0] != tagNull })) &&
+		(c.negated == nil || !c.negated.matchesValue(value))
+}
+
+func hasElement(value []byte, isAccepted func(scalar []byte) bool) bool {
+	if len(value) == 0 || value[0] != tagArray {
+		return len(value) > 0 && isAccepted(value)
 	}
 	for element, rest := cutField(value[1:]); element != nil; element, rest = cutField(rest) {
-		if c.matchesScalar(element) {
+		if isAccepted(element) {
 			return true
 		}
 	}
 	return false
 }
 
-func (c *condition) matchesScalar(scalar []byte) bool {
-	if c.bounds == nil {
-		_, found := slices.BinarySearchFunc(c.values, scalar, bytes.Compare)
-		return found
-	}
+func (c *condition) isWithinBounds(scalar []byte) bool {
 	for _, bound := range c.bounds {
 		if order := bytes.Compare(scalar, bound.value); order < bound.minOrder || order > bound.maxOrder {
 			return false

@@ -2834,7 +2834,7 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\frecord.proto\x1a\vtoken.proto\"\x9a\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\x10permission.proto\x1a\frecord.proto\x1a\vtoken.proto\"\x9a\x01\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12.\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x18.genswitch.v1.WriteClassR\x05class\x127\n" +
@@ -3084,7 +3084,7 @@ const file_data_proto_rawDesc = "" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
 	"\x12OUTCOME_ORG_ERASED\x10\x05\x12\x1b\n" +
-	"\x17OUTCOME_REPAIR_OUTDATED\x10\x062\xd2\b\n" +
+	"\x17OUTCOME_REPAIR_OUTDATED\x10\x062\xeb\t\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
@@ -3101,6 +3101,8 @@ const file_data_proto_rawDesc = "" +
 	"\vGetRevision\x12 .genswitch.v1.GetRevisionRequest\x1a!.genswitch.v1.GetRevisionResponse\x12O\n" +
 	"\n" +
 	"GetErasure\x12\x1f.genswitch.v1.GetErasureRequest\x1a .genswitch.v1.GetErasureResponse\x12C\n" +
+	"\x06GetACL\x12\x1b.genswitch.v1.GetACLRequest\x1a\x1c.genswitch.v1.GetACLResponse\x12R\n" +
+	"\vListMembers\x12 .genswitch.v1.ListMembersRequest\x1a!.genswitch.v1.ListMembersResponse\x12C\n" +
 	"\x06Verify\x12\x1b.genswitch.v1.VerifyRequest\x1a\x1c.genswitch.v1.VerifyResponse\x12L\n" +
 	"\tGetStatus\x12\x1e.genswitch.v1.GetStatusRequest\x1a\x1f.genswitch.v1.GetStatusResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
@@ -3165,7 +3167,11 @@ var file_data_proto_goTypes = []any{
 	(*Key)(nil),                      // 43: genswitch.v1.Key
 	(*Split)(nil),                    // 44: genswitch.v1.Split
 	(*GetRevisionRequest)(nil),       // 45: genswitch.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil),      // 46: genswitch.v1.GetRevisionResponse
+	(*GetACLRequest)(nil),            // 46: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),       // 47: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),      // 48: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),           // 49: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),      // 50: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
@@ -3217,24 +3223,28 @@ var file_data_proto_depIdxs = []int32{
 	30, // 46: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
 	45, // 47: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
 	38, // 48: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	32, // 49: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	34, // 50: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 51: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 52: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 53: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	18, // 54: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	22, // 55: genswitch.v1.Data.SearchPartitions:output_type -> genswitch.v1.SearchPartitionsResponse
-	25, // 56: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	11, // 57: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	28, // 58: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	31, // 59: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	31, // 60: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	46, // 61: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	39, // 62: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	33, // 63: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	37, // 64: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	51, // [51:65] is the sub-list for method output_type
-	37, // [37:51] is the sub-list for method input_type
+	46, // 49: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	47, // 50: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	32, // 51: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	34, // 52: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 53: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 54: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 55: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	18, // 56: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
+	22, // 57: genswitch.v1.Data.SearchPartitions:output_type -> genswitch.v1.SearchPartitionsResponse
+	25, // 58: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	11, // 59: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	28, // 60: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	31, // 61: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	31, // 62: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	48, // 63: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	39, // 64: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	49, // 65: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	50, // 66: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	33, // 67: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	37, // 68: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	53, // [53:69] is the sub-list for method output_type
+	37, // [37:53] is the sub-list for method input_type
 	37, // [37:37] is the sub-list for extension type_name
 	37, // [37:37] is the sub-list for extension extendee
 	0,  // [0:37] is the sub-list for field type_name
@@ -3245,6 +3255,7 @@ func file_data_proto_init() {
 	if File_data_proto != nil {
 		return
 	}
+	file_permission_proto_init()
 	file_record_proto_init()
 	file_token_proto_init()
 	type x struct{}

@@ -31,6 +31,8 @@ const (
 	Data_ListSplits_FullMethodName       = "/genswitch.v1.Data/ListSplits"
 	Data_GetRevision_FullMethodName      = "/genswitch.v1.Data/GetRevision"
 	Data_GetErasure_FullMethodName       = "/genswitch.v1.Data/GetErasure"
+	Data_GetACL_FullMethodName           = "/genswitch.v1.Data/GetACL"
+	Data_ListMembers_FullMethodName      = "/genswitch.v1.Data/ListMembers"
 	Data_Verify_FullMethodName           = "/genswitch.v1.Data/Verify"
 	Data_GetStatus_FullMethodName        = "/genswitch.v1.Data/GetStatus"
 )
@@ -66,6 +68,10 @@ type DataClient interface {
 	GetRevision(ctx context.Context, in *GetRevisionRequest, opts ...grpc.CallOption) (*GetRevisionResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	GetErasure(ctx context.Context, in *GetErasureRequest, opts ...grpc.CallOption) (*GetErasureResponse, error)
+	// Any replica, behind the read barrier.
+	GetACL(ctx context.Context, in *GetACLRequest, opts ...grpc.CallOption) (*GetACLResponse, error)
+	// Any replica of the home partition, behind the read barrier.
+	ListMembers(ctx context.Context, in *ListMembersRequest, opts ...grpc.CallOption) (*ListMembersResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -200,6 +206,26 @@ func (c *dataClient) GetErasure(ctx context.Context, in *GetErasureRequest, opts
 	return out, nil
 }
 
+func (c *dataClient) GetACL(ctx context.Context, in *GetACLRequest, opts ...grpc.CallOption) (*GetACLResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetACLResponse)
+	err := c.cc.Invoke(ctx, Data_GetACL_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) ListMembers(ctx context.Context, in *ListMembersRequest, opts ...grpc.CallOption) (*ListMembersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListMembersResponse)
+	err := c.cc.Invoke(ctx, Data_ListMembers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *dataClient) Verify(ctx context.Context, in *VerifyRequest, opts ...grpc.CallOption) (*VerifyResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(VerifyResponse)
@@ -251,6 +277,10 @@ type DataServer interface {
 	GetRevision(context.Context, *GetRevisionRequest) (*GetRevisionResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	GetErasure(context.Context, *GetErasureRequest) (*GetErasureResponse, error)
+	// Any replica, behind the read barrier.
+	GetACL(context.Context, *GetACLRequest) (*GetACLResponse, error)
+	// Any replica of the home partition, behind the read barrier.
+	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
 	// Runs the gate's checks on this node's replica.
 	Verify(context.Context, *VerifyRequest) (*VerifyResponse, error)
 	// Reports every local replica, without a read barrier.
@@ -300,6 +330,12 @@ func (UnimplementedDataServer) GetRevision(context.Context, *GetRevisionRequest)
 }
 func (UnimplementedDataServer) GetErasure(context.Context, *GetErasureRequest) (*GetErasureResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetErasure not implemented")
+}
+func (UnimplementedDataServer) GetACL(context.Context, *GetACLRequest) (*GetACLResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetACL not implemented")
+}
+func (UnimplementedDataServer) ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListMembers not implemented")
 }
 func (UnimplementedDataServer) Verify(context.Context, *VerifyRequest) (*VerifyResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Verify not implemented")
@@ -544,6 +580,42 @@ func _Data_GetErasure_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Data_GetACL_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetACLRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).GetACL(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_GetACL_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).GetACL(ctx, req.(*GetACLRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_ListMembers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListMembersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).ListMembers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_ListMembers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).ListMembers(ctx, req.(*ListMembersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Data_Verify_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(VerifyRequest)
 	if err := dec(in); err != nil {
@@ -634,6 +706,14 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetErasure",
 			Handler:    _Data_GetErasure_Handler,
+		},
+		{
+			MethodName: "GetACL",
+			Handler:    _Data_GetACL_Handler,
+		},
+		{
+			MethodName: "ListMembers",
+			Handler:    _Data_ListMembers_Handler,
 		},
 		{
 			MethodName: "Verify",

@@ -32,36 +32,39 @@ const (
 	OperationKind_OPERATION_KIND_REMOVE_MEMBER OperationKind = 5
 	OperationKind_OPERATION_KIND_ERASE_ORG     OperationKind = 6
 	// A reset returns a register to its unwritten state. Its version is the register's reset count.
-	OperationKind_OPERATION_KIND_RESET_CONTENT OperationKind = 7
-	OperationKind_OPERATION_KIND_RESET_ACL     OperationKind = 8
-	OperationKind_OPERATION_KIND_RESET_MEMBER  OperationKind = 9
+	OperationKind_OPERATION_KIND_RESET_CONTENT  OperationKind = 7
+	OperationKind_OPERATION_KIND_RESET_ACL      OperationKind = 8
+	OperationKind_OPERATION_KIND_RESET_MEMBER   OperationKind = 9
+	OperationKind_OPERATION_KIND_SET_ATTRIBUTES OperationKind = 10
 )
 
 // Enum value maps for OperationKind.
 var (
 	OperationKind_name = map[int32]string{
-		0: "OPERATION_KIND_UNSPECIFIED",
-		1: "OPERATION_KIND_PUT",
-		2: "OPERATION_KIND_DELETE",
-		3: "OPERATION_KIND_SET_ACL",
-		4: "OPERATION_KIND_ADD_MEMBER",
-		5: "OPERATION_KIND_REMOVE_MEMBER",
-		6: "OPERATION_KIND_ERASE_ORG",
-		7: "OPERATION_KIND_RESET_CONTENT",
-		8: "OPERATION_KIND_RESET_ACL",
-		9: "OPERATION_KIND_RESET_MEMBER",
+		0:  "OPERATION_KIND_UNSPECIFIED",
+		1:  "OPERATION_KIND_PUT",
+		2:  "OPERATION_KIND_DELETE",
+		3:  "OPERATION_KIND_SET_ACL",
+		4:  "OPERATION_KIND_ADD_MEMBER",
+		5:  "OPERATION_KIND_REMOVE_MEMBER",
+		6:  "OPERATION_KIND_ERASE_ORG",
+		7:  "OPERATION_KIND_RESET_CONTENT",
+		8:  "OPERATION_KIND_RESET_ACL",
+		9:  "OPERATION_KIND_RESET_MEMBER",
+		10: "OPERATION_KIND_SET_ATTRIBUTES",
 	}
 	OperationKind_value = map[string]int32{
-		"OPERATION_KIND_UNSPECIFIED":   0,
-		"OPERATION_KIND_PUT":           1,
-		"OPERATION_KIND_DELETE":        2,
-		"OPERATION_KIND_SET_ACL":       3,
-		"OPERATION_KIND_ADD_MEMBER":    4,
-		"OPERATION_KIND_REMOVE_MEMBER": 5,
-		"OPERATION_KIND_ERASE_ORG":     6,
-		"OPERATION_KIND_RESET_CONTENT": 7,
-		"OPERATION_KIND_RESET_ACL":     8,
-		"OPERATION_KIND_RESET_MEMBER":  9,
+		"OPERATION_KIND_UNSPECIFIED":    0,
+		"OPERATION_KIND_PUT":            1,
+		"OPERATION_KIND_DELETE":         2,
+		"OPERATION_KIND_SET_ACL":        3,
+		"OPERATION_KIND_ADD_MEMBER":     4,
+		"OPERATION_KIND_REMOVE_MEMBER":  5,
+		"OPERATION_KIND_ERASE_ORG":      6,
+		"OPERATION_KIND_RESET_CONTENT":  7,
+		"OPERATION_KIND_RESET_ACL":      8,
+		"OPERATION_KIND_RESET_MEMBER":   9,
+		"OPERATION_KIND_SET_ATTRIBUTES": 10,
 	}
 )
 
@@ -340,7 +343,7 @@ type Operation struct {
 	Id string `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	// The content or membership version. SET_ACL uses acl.version.
 	Version int64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	// PUT only.
+	// For PUT. SET_ATTRIBUTES has only its attributes.
 	Content *Content `protobuf:"bytes,5,opt,name=content,proto3" json:"content,omitempty"`
 	// Required for SET_ACL, optional for PUT.
 	Acl *ACL `protobuf:"bytes,6,opt,name=acl,proto3" json:"acl,omitempty"`
@@ -1232,7 +1235,7 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"text_bytes\x18\x01 \x01(\x04R\ttextBytes\x12%\n" +
 	"\x0edocument_count\x18\x02 \x01(\x04R\rdocumentCount\x12.\n" +
-	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xbe\x02\n" +
+	"\x13requests_per_second\x18\x03 \x01(\x04R\x11requestsPerSecond*\xe1\x02\n" +
 	"\rOperationKind\x12\x1e\n" +
 	"\x1aOPERATION_KIND_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_KIND_PUT\x10\x01\x12\x19\n" +
@@ -1243,7 +1246,9 @@ const file_record_proto_rawDesc = "" +
 	"\x18OPERATION_KIND_ERASE_ORG\x10\x06\x12 \n" +
 	"\x1cOPERATION_KIND_RESET_CONTENT\x10\a\x12\x1c\n" +
 	"\x18OPERATION_KIND_RESET_ACL\x10\b\x12\x1f\n" +
-	"\x1bOPERATION_KIND_RESET_MEMBER\x10\tB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x1bOPERATION_KIND_RESET_MEMBER\x10\t\x12!\n" +
+	"\x1dOPERATION_KIND_SET_ATTRIBUTES\x10\n" +
+	"B1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_record_proto_rawDescOnce sync.Once

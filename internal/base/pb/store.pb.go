@@ -28,16 +28,17 @@ type StoredDocument struct {
 	Version          int64  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	ContentTimestamp uint64 `protobuf:"fixed64,2,opt,name=content_timestamp,json=contentTimestamp,proto3" json:"content_timestamp,omitempty"`
 	// The timestamp of the last change of title or body. 0 for a tombstone.
-	TextTimestamp  uint64           `protobuf:"fixed64,3,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
-	TextBytes      uint32           `protobuf:"varint,4,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
-	TextDigest     []byte           `protobuf:"bytes,5,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
-	Attributes     []byte           `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
-	Acl            *ACL             `protobuf:"bytes,7,opt,name=acl,proto3" json:"acl,omitempty"`
-	AclTimestamp   uint64           `protobuf:"fixed64,8,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
-	ContentHistory *RegisterHistory `protobuf:"bytes,9,opt,name=content_history,json=contentHistory,proto3" json:"content_history,omitempty"`
-	AclHistory     *RegisterHistory `protobuf:"bytes,10,opt,name=acl_history,json=aclHistory,proto3" json:"acl_history,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	TextTimestamp   uint64           `protobuf:"fixed64,3,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
+	TextBytes       uint32           `protobuf:"varint,4,opt,name=text_bytes,json=textBytes,proto3" json:"text_bytes,omitempty"`
+	TextDigest      []byte           `protobuf:"bytes,5,opt,name=text_digest,json=textDigest,proto3" json:"text_digest,omitempty"`
+	Attributes      []byte           `protobuf:"bytes,6,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	Acl             *ACL             `protobuf:"bytes,7,opt,name=acl,proto3" json:"acl,omitempty"`
+	AclTimestamp    uint64           `protobuf:"fixed64,8,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
+	ContentHistory  *RegisterHistory `protobuf:"bytes,9,opt,name=content_history,json=contentHistory,proto3" json:"content_history,omitempty"`
+	AclHistory      *RegisterHistory `protobuf:"bytes,10,opt,name=acl_history,json=aclHistory,proto3" json:"acl_history,omitempty"`
+	AttributeUpdate *AttributeUpdate `protobuf:"bytes,11,opt,name=attribute_update,json=attributeUpdate,proto3" json:"attribute_update,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StoredDocument) Reset() {
@@ -140,6 +141,83 @@ func (x *StoredDocument) GetAclHistory() *RegisterHistory {
 	return nil
 }
 
+func (x *StoredDocument) GetAttributeUpdate() *AttributeUpdate {
+	if x != nil {
+		return x.AttributeUpdate
+	}
+	return nil
+}
+
+// The highest SET_ATTRIBUTES of a document.
+type AttributeUpdate struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// Both are empty once the content's version has reached this one.
+	Timestamp     uint64           `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	Attributes    []byte           `protobuf:"bytes,3,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	History       *RegisterHistory `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AttributeUpdate) Reset() {
+	*x = AttributeUpdate{}
+	mi := &file_store_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AttributeUpdate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AttributeUpdate) ProtoMessage() {}
+
+func (x *AttributeUpdate) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AttributeUpdate.ProtoReflect.Descriptor instead.
+func (*AttributeUpdate) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AttributeUpdate) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AttributeUpdate) GetTimestamp() uint64 {
+	if x != nil {
+		return x.Timestamp
+	}
+	return 0
+}
+
+func (x *AttributeUpdate) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *AttributeUpdate) GetHistory() *RegisterHistory {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
 type StoredMembership struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -152,7 +230,7 @@ type StoredMembership struct {
 
 func (x *StoredMembership) Reset() {
 	*x = StoredMembership{}
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +242,7 @@ func (x *StoredMembership) String() string {
 func (*StoredMembership) ProtoMessage() {}
 
 func (x *StoredMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[1]
+	mi := &file_store_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +255,7 @@ func (x *StoredMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredMembership.ProtoReflect.Descriptor instead.
 func (*StoredMembership) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{1}
+	return file_store_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *StoredMembership) GetVersion() int64 {
@@ -226,7 +304,7 @@ type RegisterHistory struct {
 
 func (x *RegisterHistory) Reset() {
 	*x = RegisterHistory{}
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +316,7 @@ func (x *RegisterHistory) String() string {
 func (*RegisterHistory) ProtoMessage() {}
 
 func (x *RegisterHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[2]
+	mi := &file_store_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +329,7 @@ func (x *RegisterHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterHistory.ProtoReflect.Descriptor instead.
 func (*RegisterHistory) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{2}
+	return file_store_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RegisterHistory) GetPastWrites() []byte {
@@ -300,7 +378,7 @@ type StoredReset struct {
 
 func (x *StoredReset) Reset() {
 	*x = StoredReset{}
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +390,7 @@ func (x *StoredReset) String() string {
 func (*StoredReset) ProtoMessage() {}
 
 func (x *StoredReset) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[3]
+	mi := &file_store_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +403,7 @@ func (x *StoredReset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReset.ProtoReflect.Descriptor instead.
 func (*StoredReset) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{3}
+	return file_store_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *StoredReset) GetCount() int64 {
@@ -356,7 +434,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -368,7 +446,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -381,7 +459,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Erasure) GetOrg() string {
@@ -433,7 +511,7 @@ type StoredPartition struct {
 
 func (x *StoredPartition) Reset() {
 	*x = StoredPartition{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +523,7 @@ func (x *StoredPartition) String() string {
 func (*StoredPartition) ProtoMessage() {}
 
 func (x *StoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +536,7 @@ func (x *StoredPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPartition.ProtoReflect.Descriptor instead.
 func (*StoredPartition) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *StoredPartition) GetAppliedIndex() uint64 {
@@ -529,7 +607,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -541,7 +619,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -554,7 +632,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -582,7 +660,7 @@ var File_store_proto protoreflect.FileDescriptor
 
 const file_store_proto_rawDesc = "" +
 	"\n" +
-	"\vstore.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xb0\x03\n" +
+	"\vstore.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xfa\x03\n" +
 	"\x0eStoredDocument\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12+\n" +
 	"\x11content_timestamp\x18\x02 \x01(\x06R\x10contentTimestamp\x12%\n" +
@@ -599,7 +677,15 @@ const file_store_proto_rawDesc = "" +
 	"\x0fcontent_history\x18\t \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\x0econtentHistory\x12>\n" +
 	"\vacl_history\x18\n" +
 	" \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\n" +
-	"aclHistory\"\x9d\x01\n" +
+	"aclHistory\x12H\n" +
+	"\x10attribute_update\x18\v \x01(\v2\x1d.genswitch.v1.AttributeUpdateR\x0fattributeUpdate\"\xa2\x01\n" +
+	"\x0fAttributeUpdate\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
+	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x03 \x01(\fR\n" +
+	"attributes\x127\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\x9d\x01\n" +
 	"\x10StoredMembership\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
@@ -649,41 +735,44 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_store_proto_goTypes = []any{
 	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
-	(*StoredMembership)(nil), // 1: genswitch.v1.StoredMembership
-	(*RegisterHistory)(nil),  // 2: genswitch.v1.RegisterHistory
-	(*StoredReset)(nil),      // 3: genswitch.v1.StoredReset
-	(*Erasure)(nil),          // 4: genswitch.v1.Erasure
-	(*StoredPartition)(nil),  // 5: genswitch.v1.StoredPartition
-	(*SnapshotHeader)(nil),   // 6: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),              // 7: genswitch.v1.ACL
-	(*Repair)(nil),           // 8: genswitch.v1.Repair
-	(*KeyRange)(nil),         // 9: genswitch.v1.KeyRange
-	(*Ancestor)(nil),         // 10: genswitch.v1.Ancestor
-	(*Split)(nil),            // 11: genswitch.v1.Split
-	(*Configuration)(nil),    // 12: genswitch.v1.Configuration
+	(*AttributeUpdate)(nil),  // 1: genswitch.v1.AttributeUpdate
+	(*StoredMembership)(nil), // 2: genswitch.v1.StoredMembership
+	(*RegisterHistory)(nil),  // 3: genswitch.v1.RegisterHistory
+	(*StoredReset)(nil),      // 4: genswitch.v1.StoredReset
+	(*Erasure)(nil),          // 5: genswitch.v1.Erasure
+	(*StoredPartition)(nil),  // 6: genswitch.v1.StoredPartition
+	(*SnapshotHeader)(nil),   // 7: genswitch.v1.SnapshotHeader
+	(*ACL)(nil),              // 8: genswitch.v1.ACL
+	(*Repair)(nil),           // 9: genswitch.v1.Repair
+	(*KeyRange)(nil),         // 10: genswitch.v1.KeyRange
+	(*Ancestor)(nil),         // 11: genswitch.v1.Ancestor
+	(*Split)(nil),            // 12: genswitch.v1.Split
+	(*Configuration)(nil),    // 13: genswitch.v1.Configuration
 }
 var file_store_proto_depIdxs = []int32{
-	7,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
-	2,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
-	2,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
-	2,  // 3: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
-	8,  // 4: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
-	9,  // 5: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
-	10, // 6: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
-	9,  // 7: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	10, // 8: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	11, // 9: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	4,  // 10: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	5,  // 11: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	12, // 12: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	8,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	3,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
+	3,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
+	1,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
+	3,  // 4: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
+	3,  // 5: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
+	9,  // 6: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
+	10, // 7: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	11, // 8: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	10, // 9: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	11, // 10: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	12, // 11: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	5,  // 12: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	6,  // 13: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	13, // 14: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -698,7 +787,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

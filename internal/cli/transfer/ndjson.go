@@ -19,7 +19,7 @@ import (
 
 // commutativeOps give the same state in any order, since the highest version wins. Every other
 // operation, also one that this build does not know, is written in order.
-var commutativeOps = []string{client.OpPut, client.OpDelete, client.OpSetACL, client.OpAddMember, client.OpRemoveMember}
+var commutativeOps = []string{client.OpPut, client.OpDelete, client.OpSetAttributes, client.OpSetACL, client.OpAddMember, client.OpRemoveMember}
 
 const opPrefix = `{"op":"`
 

@@ -54,14 +54,15 @@ func TestOrgSplitsEndInEqualParts(t *testing.T) {
 func TestSplitPolicy(t *testing.T) {
 	const busyRate, never = defaultSplitRequestsPerSecond + 1, -1
 	for name, test := range map[string]struct {
-		documentCount, textBytes uint64
-		getRate                  func(second int) uint64
-		isBuilding               bool
-		expectedSecond           int
+		documentCount, textBytes, payloadBytes uint64
+		getRate                                func(second int) uint64
+		isBuilding                             bool
+		expectedSecond                         int
 	}{
 		"within the limits":    {documentCount: defaultSplitDocumentCount, textBytes: defaultSplitTextBytes, expectedSecond: never},
 		"too many documents":   {documentCount: defaultSplitDocumentCount + 1},
 		"too much text":        {documentCount: 1000, textBytes: defaultSplitTextBytes + 1},
+		"too many attributes":  {documentCount: 1000, payloadBytes: defaultSplitTextBytes + 1},
 		"a few huge documents": {documentCount: 2, textBytes: defaultSplitTextBytes + 1, expectedSecond: never},
 		"a running build":      {documentCount: defaultSplitDocumentCount + 1, isBuilding: true, expectedSecond: never},
 		"sustained load":       {documentCount: 1000, getRate: func(int) uint64 { return busyRate }, expectedSecond: 30},
@@ -72,6 +73,7 @@ func TestSplitPolicy(t *testing.T) {
 			current.Configuration.Generations = append(current.Configuration.Generations, &pb.Generation{Id: 2})
 		}
 		replica := &pb.ReplicaStatus{PartitionId: 1, Range: keyspace.FullRange.Encode(), DocumentCount: test.documentCount, TextBytes: test.textBytes}
+		replica.PayloadBytes = test.payloadBytes
 		s := &survey{clustermap.NewSurvey(map[clustermap.NodeID]*pb.GetStatusResponse{1: {Replicas: []*pb.ReplicaStatus{replica}}}), current}
 		policy, start, splitSecond := splitPolicy{}, time.Now(), never
 		for second := 0; second < 100 && splitSecond == never; second++ {

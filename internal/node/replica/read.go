@@ -21,6 +21,7 @@ func (s *Service) GetDocument(ctx context.Context, request *pb.GetDocumentReques
 		response := &pb.GetDocumentResponse{WriteTimestamp: uint64(document.GetLastTimestamp())}
 		if isVisible {
 			response.Document, err = s.store.BuildPut(document)
+			response.Document.Version, response.Document.Content.Attributes = document.GetVisibleVersion(), document.GetVisibleAttributes()
 		}
 		return response, err
 	})

@@ -50,14 +50,14 @@ func (s *Store) NewBatch(partition keyspace.PartitionID) *Batch {
 	return &Batch{Reader: Reader{batch, s}, batch: batch, partition: partition}
 }
 
-// CountPositions returns the number of timestamps that operation may use: one for the write, and two
+// CountPositions returns the number of timestamps that operation may use: one for the write, and three
 // for each reset that it can cause.
 func CountPositions(operation *pb.Operation) keyspace.Timestamp {
 	switch {
 	case operation.StuckVersion != 0:
 		return 2
 	case operation.Repair != nil || operation.AclRepair != nil:
-		return 5
+		return 7
 	default:
 		return 1
 	}
@@ -89,6 +89,8 @@ func (b *Batch) mergeOperation(operation *pb.Operation, timestamp keyspace.Times
 		return b.applyToDocument(operation, timestamp, replacement)
 	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER:
 		return b.applyToMembership(operation, timestamp, replacement)
+	case pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES:
+		return b.applyToAttributes(operation, timestamp)
 	default:
 		return nil, fmt.Errorf("log record has unknown operation kind %d", operation.Kind)
 	}
@@ -136,7 +138,8 @@ func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Time
 
 // getPositions returns the timestamps of the document's entries in the position index, or 0 for none. A
 // register that has been reset has the timestamp of the reset, which owns that entry.
-func (d Document) getPositions() (timestamps [2]uint64) {
+func (d Document) getPositions() (timestamps [3]uint64) {
+	timestamps[2] = d.AttributeUpdate.GetTimestamp()
 	if d.Version != 0 {
 		timestamps[0] = d.ContentTimestamp
 	}
@@ -164,6 +167,7 @@ func (b *Batch) writeDocument(document Document, operation *pb.Operation, timest
 		}
 		document.Version, document.ContentTimestamp = operation.Version, uint64(timestamp)
 		document.TextBytes, document.TextDigest, document.Attributes = content.GetTextBytes(), content.GetTextDigest(), content.GetAttributes()
+		document.supersedeAttributeUpdate()
 	}
 	err := setMessage(b.batch, document.encodeKey(), document.StoredDocument)
 	if previousText.Timestamp != 0 && previousText != document.GetTextKey() {

@@ -105,6 +105,10 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation
 			Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: document.Org, Id: document.ID,
 			Acl: document.Acl, Repair: document.AclHistory.GetRepair(),
 		}, nil
+	case document.AttributeUpdate.GetTimestamp() == timestamp:
+		update := document.describeAttributeUpdate()
+		update.Repair = document.ContentHistory.GetRepair()
+		return update, nil
 	default:
 		return nil, fmt.Errorf("%w: no register of document %q has timestamp %d", ErrCorrupt, document.ID, timestamp)
 	}

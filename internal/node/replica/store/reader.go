@@ -31,9 +31,9 @@ func (d Document) IsLive() bool { return d.TextTimestamp != 0 }
 // GetTextKey returns the key of a live document's text.
 func (d Document) GetTextKey() TextKey { return TextKey{d.Key, keyspace.Timestamp(d.TextTimestamp)} }
 
-// GetLastTimestamp returns the timestamp of the last write to either register.
+// GetLastTimestamp returns the timestamp of the last write to any of its registers.
 func (d Document) GetLastTimestamp() keyspace.Timestamp {
-	return keyspace.Timestamp(max(d.ContentTimestamp, d.AclTimestamp))
+	return keyspace.Timestamp(max(d.ContentTimestamp, d.AclTimestamp, d.AttributeUpdate.GetTimestamp()))
 }
 
 // Membership is the register that says whether Principal is a member of Group.

@@ -33,6 +33,8 @@ type register struct {
 	history *pb.RegisterHistory
 	// isACL is set because an empty ACL, unlike other removals, does not win at an equal version.
 	isACL bool
+	// updates is the attribute updates that the content's register remembers, by ascending version. Only readRegister sets it.
+	updates []write
 }
 
 func newACLWrite(acl *pb.ACL) write {
@@ -41,7 +43,7 @@ func newACLWrite(acl *pb.ACL) write {
 
 func newRegister(current write, history *pb.RegisterHistory, isACL bool) register {
 	current.isReplayed = history.GetIsReplayed()
-	return register{current, history, isACL}
+	return register{write: current, history: history, isACL: isACL}
 }
 
 func (d Document) getContentRegister() register {
@@ -54,6 +56,11 @@ func (d Document) getACLRegister() register {
 
 func (m Membership) getRegister() register {
 	return newRegister(write{version: m.Version, isRemoval: m.Removed}, m.History, false)
+}
+
+// listWrites returns the past writes and then the current one.
+func (r register) listWrites() []write {
+	return append(decodePastWrites(nil, r.history.GetPastWrites()), r.write)
 }
 
 // resolveWrite decides a write: the highest version wins, and at equal versions a removal does.
@@ -150,7 +157,7 @@ func addPastWrite(encoded []byte, added write) []byte {
 	} else {
 		writes = slices.Insert(writes, index, added)
 	}
-	if len(writes) > maxPastWrites {
+	for len(writes) > maxPastWrites {
 		dropped := 0
 		for i := range maxPastWrites {
 			if writes[i+1].version-writes[i].version < writes[dropped+1].version-writes[dropped].version {

@@ -86,7 +86,9 @@ func (r Reader) readRegister(id registerID) (register, error) {
 	if id.resetKind == resetACL {
 		return document.getACLRegister(), err
 	}
-	return document.getContentRegister(), err
+	content := document.getContentRegister()
+	content.updates = document.getAttributeRegister().listWrites()
+	return content, err
 }
 
 // applyRepair applies a write with a stuck version. The past writes whose versions are nearer to the stuck
@@ -94,18 +96,22 @@ func (r Reader) readRegister(id registerID) (register, error) {
 func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
 	id := getRegisterID(operation)
 	current, err := b.readRegister(id)
+	version := current.version
+	for _, update := range current.updates {
+		version = max(version, update.version)
+	}
 	switch {
 	case err != nil:
 		return nil, err
-	case current.version == operation.Version:
+	case version == operation.Version:
 		// A retry. If the register holds the same write, it is a duplicate.
 		return b.mergeOperation(operation, timestamp, nil)
-	case current.version != operation.StuckVersion:
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_VERSION_CONFLICT, Version: current.version}, nil
+	case version != operation.StuckVersion:
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_VERSION_CONFLICT, Version: version}, nil
 	}
 	repair := &pb.Repair{Count: 1, MaxVersion: operation.Version + (operation.StuckVersion-operation.Version)/2}
-	valid := slices.DeleteFunc(decodePastWrites(nil, current.history.GetPastWrites()), func(past write) bool {
-		return past.version >= operation.StuckVersion || past.version > repair.MaxVersion && !past.isRemoval
+	valid := slices.DeleteFunc(current.listWrites(), func(past write) bool {
+		return past.version == 0 || past.version >= operation.StuckVersion || past.version > repair.MaxVersion && !past.isRemoval
 	})
 	winner := operation
 	if len(valid) > 0 {
@@ -115,6 +121,11 @@ func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestam
 			return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_OUTDATED, Version: latest.version}, nil
 		}
 	}
+	for _, update := range slices.Backward(current.updates) {
+		if winner.Content != nil && update.version > operation.Version && update.version <= repair.MaxVersion {
+			return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_OUTDATED, Version: update.version}, nil
+		}
+	}
 	if previous := current.history.GetRepair(); previous != nil {
 		repair.Count, repair.MaxVersion = min(previous.Count, math.MaxInt64-1)+1, min(repair.MaxVersion, previous.MaxVersion)
 	}
@@ -122,7 +133,8 @@ func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestam
 	if b.IsLegacyRecord {
 		history = newLegacyHistory(repair.Count, 0)
 	}
-	if err := b.writeReset(id, repair.Count, timestamp-1); err != nil {
+	_, err = b.removeAttributeUpdate(id)
+	if err = errors.Join(err, b.writeReset(id, repair.Count, timestamp-1)); err != nil {
 		return nil, err
 	}
 	result, err := b.mergeOperation(winner, timestamp, &register{history: history})
@@ -153,10 +165,10 @@ func (b *Batch) applyReset(operation *pb.Operation, timestamp keyspace.Timestamp
 	return b.raiseRepairCount(getRegisterID(operation), history, timestamp)
 }
 
-// replayRepairs applies the resets that a replayed write implies, at the four timestamps that end with timestamp.
+// replayRepairs applies the resets that a replayed write implies, at the six timestamps that end with timestamp.
 func (b *Batch) replayRepairs(operation *pb.Operation, timestamp keyspace.Timestamp) (err error) {
 	if operation.Repair != nil {
-		_, err = b.raiseRepairCount(getRegisterID(operation), newRepairedHistory(operation.Repair), timestamp-2)
+		_, err = b.raiseRepairCount(getRegisterID(operation), newRepairedHistory(operation.Repair), timestamp-3)
 	}
 	if operation.AclRepair != nil && err == nil {
 		_, err = b.raiseRepairCount(registerID{resetACL, operation.Org, operation.Id, ""}, newRepairedHistory(operation.AclRepair), timestamp)
@@ -165,8 +177,8 @@ func (b *Batch) replayRepairs(operation *pb.Operation, timestamp keyspace.Timest
 }
 
 // raiseRepairCount gives a register history, if that has a higher repair count. It discards the replayed
-// writes, which the repair has accounted for, and those above the repair's MaxVersion. If a write remains, the
-// reset takes timestamp-1.
+// writes, which the repair has accounted for, and those above the repair's MaxVersion. The reset and each write that
+// remains take one of the three timestamps that end with timestamp.
 func (b *Batch) raiseRepairCount(id registerID, history *pb.RegisterHistory, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
 	current, err := b.readRegister(id)
 	if err != nil {
@@ -178,9 +190,17 @@ func (b *Batch) raiseRepairCount(id registerID, history *pb.RegisterHistory, tim
 		outcome := register{write: write{version: previous}}.resolveWrite(write{version: count}, true)
 		return &pb.WriteResult{Outcome: outcome, Version: previous, Timestamp: reset.Timestamp}, err
 	}
-	valid := slices.DeleteFunc(append(decodePastWrites(nil, current.history.GetPastWrites()), current.write), func(past write) bool {
+	valid := slices.DeleteFunc(current.listWrites(), func(past write) bool {
 		return past.isReplayed || past.version == 0 || past.version > history.Repair.MaxVersion
 	})
+	update, err := b.removeAttributeUpdate(id)
+	if err != nil {
+		return nil, err
+	}
+	keepsUpdate := update != nil && update.Version <= history.Repair.MaxVersion
+	if keepsUpdate {
+		timestamp--
+	}
 	survivor, resetTimestamp := write{isRemoval: true}, timestamp
 	if last := len(valid) - 1; last >= 0 {
 		if survivor = valid[last]; survivor == current.write || survivor.isRemoval {
@@ -193,8 +213,12 @@ func (b *Batch) raiseRepairCount(id registerID, history *pb.RegisterHistory, tim
 	if history.PastWrites = encodePastWrites(valid); survivor.version != 0 {
 		history.PrecedesRepair, resetTimestamp = !survivor.isRemoval, timestamp-1
 	}
-	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: count, Timestamp: uint64(resetTimestamp)},
-		errors.Join(b.writeReset(id, count, resetTimestamp), b.rewriteRegister(id, survivor, history, timestamp))
+	err = errors.Join(b.writeReset(id, count, resetTimestamp), b.rewriteRegister(id, survivor, history, timestamp))
+	if err == nil && keepsUpdate {
+		_, err = b.applyToAttributes(update, timestamp+1)
+	}
+	b.Updates[len(b.Updates)-1].isReset = true
+	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: count, Timestamp: uint64(resetTimestamp)}, err
 }
 
 // rewriteRegister moves a register to timestamp with value, which is its current write or a removal.
@@ -219,7 +243,7 @@ func (b *Batch) rewriteRegister(id registerID, value write, history *pb.Register
 		}
 		key, err = document.encodeKey(), errors.Join(err, b.writeDocument(document, operation, timestamp, !isACL, isACL))
 	}
-	if b.Updates[len(b.Updates)-1].isReset = true; value.version == 0 {
+	if value.version == 0 {
 		return err
 	}
 	return errors.Join(err, b.setPosition(timestamp, key))

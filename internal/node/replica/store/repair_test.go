@@ -35,7 +35,9 @@ func (r testRegister) newWrite(version int64) *pb.Operation {
 	case isRemoval:
 		return storetest.NewDelete(r.org, r.id, version)
 	default:
-		return storetest.NewPut(r.org, r.id, version, fmt.Sprint("text", version), nil)
+		put := storetest.NewPut(r.org, r.id, version, fmt.Sprint("text", version), nil)
+		put.Content.Attributes = fmt.Append(nil, version)
+		return put
 	}
 }
 
@@ -84,6 +86,9 @@ func TestReplayInAnyOrderUndoesNoRepairOrErasure(t *testing.T) {
 			operation := target.newWrite(1 + random.Int64N(int64(4)<<random.IntN(24)))
 			if operation.Content != nil && random.IntN(2) == 0 {
 				operation.Acl = testRegister{kind: 1}.newWrite(operation.Version).Acl
+			}
+			if target.kind == 0 && random.IntN(3) == 0 {
+				operation = newAttributeUpdate(target.org, target.id, operation.Version)
 			}
 			if result, _ := source.ApplyOperation(operation); result.Version > 1 && random.IntN(4) == 0 {
 				changes = append(changes, exportChanges(t, source)...)

@@ -79,7 +79,7 @@ func (s *Store) purgeBatch(erasure *pb.Erasure, spans []pebble.KeyRange) (_ []pe
 }
 
 func (b *Batch) purgeRegister(key, value []byte) (err error) {
-	var positions [2]uint64
+	var positions [3]uint64
 	switch key[0] {
 	case tableMemberships:
 		stored := &pb.StoredMembership{}

@@ -1,0 +1,42 @@
+package attribute
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestNotExistsAndAll(t *testing.T) {
+	documents := []string{`{}`, `{"a":1,"z":1}`, `{"t":null}`, `{"t":[]}`, `{"t":"x"}`, `{"a":1,"t":["x","y"]}`, `{"t":[3,"y"],"z":1}`}
+	for filterJSON, expected := range map[string]string{
+		`{"t":{"not":"x"}}`:                      "1111001",
+		`{"t":{"not":["x","y"]}}`:                "1111000",
+		`{"t":{"not":null}}`:                     "1101111",
+		`{"t":{"not":{"gte":2}}}`:                "1111110",
+		`{"t":{"not":{"all":["x","y"]}}}`:        "1111101",
+		`{"t":{"exists":true}}`:                  "0000111",
+		`{"t":{"exists":false}}`:                 "1111000",
+		`{"t":{"all":["y","x","x"]}}`:            "0000010",
+		`{"t":{"all":[]}}`:                       "1111111",
+		`{"t":{"all":["x"],"not":"y"}}`:          "0000100",
+		`{"a":{"not":1},"m":{"not":1},"z":1}`:    "0000001",
+		`{"t":{"exists":false},"z":{"not":1.0}}`: "1011000",
+	} {
+		filter, err := ParseFilter([]byte(filterJSON))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for i, document := range documents {
+			if encoded, _ := Encode([]byte(document)); filter.Matches(encoded) != (expected[i] == '1') {
+				t.Errorf("%s on %s: expected %c", filterJSON, document, expected[i])
+			}
+		}
+	}
+	for filterJSON, expected := range map[string]string{
+		`{"t":{"not":{"not":1}}}`: "cannot be nested", `{"t":{"not":{}}}`: "filter.t.not is an empty object",
+		`{"t":{"exists":1}}`: "true or false", `{"t":{"all":"x"}}`: "must be an array", `{"t":{"all":[[1]]}}`: "nested",
+	} {
+		if _, err := ParseFilter([]byte(filterJSON)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%s has the error %v, expected %q", filterJSON, err, expected)
+		}
+	}
+}

@@ -1,0 +1,41 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// GetACL implements pb.DataServer.
+func (s *Service) GetACL(ctx context.Context, request *pb.GetACLRequest) (*pb.GetACLResponse, error) {
+	return serveStoreRead(ctx, s, request.PartitionId, keyspace.GetDocumentKey(request.Org, request.Id), func() (*pb.GetACLResponse, error) {
+		document, err := s.store.GetDocument(request.Org, request.Id)
+		return &pb.GetACLResponse{Acl: document.Acl}, err
+	})
+}
+
+// ListMembers implements pb.DataServer.
+func (s *Service) ListMembers(ctx context.Context, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
+	return serveStoreRead(ctx, s, request.PartitionId, keyspace.GetHomeKey(request.Org), func() (*pb.ListMembersResponse, error) {
+		return s.store.ListMembers(request)
+	})
+}
+
+// serveStoreRead is serveRead for a read of the store at key that does not block apply. It fails if a snapshot
+// or a removal has begun to replace the partition meanwhile.
+func serveStoreRead[Response any](
+	ctx context.Context, s *Service, partition uint32, key keyspace.Key, read func() (*Response, error),
+) (*Response, error) {
+	return serveRead(ctx, s, partition, func(r *replica, current *state) (*Response, error) {
+		if err := current.checkKey(key); err != nil {
+			return nil, err
+		}
+		response, err := read()
+		if latest := r.state.Load(); latest == nil || latest.catalog != current.catalog {
+			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is being replaced on this node", r.id)
+		}
+		return response, err
+	})
+}
