@@ -42,6 +42,9 @@ func getExpectedCallers(method, pattern string) string {
 		return "search org_search"
 	case "PUT " + documentPattern, "DELETE " + documentPattern, "PUT " + documentPattern + "/acl", "PUT " + memberPattern, "DELETE " + memberPattern:
 		return "write org_write admin org_admin"
+	case "PUT " + documentPattern + "/attributes", "GET " + documentPattern + "/acl",
+		"GET /v1/orgs/{org}/users/{id}/groups", "GET /v1/orgs/{org}/groups/{group}/members":
+		return "write org_write admin org_admin"
 	case "POST /v1/bulk":
 		return "write org_write other_write admin org_admin other_admin"
 	}

@@ -3,15 +3,19 @@ package store
 import (
 	"errors"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
-const writeRetryInterval = 100 * time.Millisecond
+const (
+	writeRetryInterval = 100 * time.Millisecond
+	manifestPrefix     = "MANIFEST-"
+)
 
 // pebbleFilesystem is the filesystem as Pebble sees it. Pebble flushes when it likes, and a flush
 // takes effect through a write to the manifest. Syncing the texts before each such write means that
@@ -29,13 +33,17 @@ func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (v
 	for {
 		file, err := f.FS.Create(name, category)
 		switch isTable := strings.HasSuffix(name, ".sst"); {
-		case isDiskFull(delayError(err)) && !isTable:
+		case diskspace.IsFull(delayError(err)) && !isTable:
 			continue
 		case err != nil:
 			return nil, err
 		case isTable:
 			return tableFile{file}, nil
-		case strings.HasPrefix(f.PathBase(name), "MANIFEST-"):
+		case strings.HasPrefix(f.PathBase(name), manifestPrefix):
+			// Pebble does not sync the directory before it creates the marker that names this file.
+			if err := statefile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
+				return nil, errors.Join(err, file.Close())
+			}
 			return manifestFile{metadataFile{file}, f.texts}, nil
 		default:
 			return metadataFile{file}, nil
@@ -53,10 +61,6 @@ func removeOptionsFiles(filesystem vfs.FS, directory string) error {
 		}
 	}
 	return err
-}
-
-func isDiskFull(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // delayError returns err. Pebble repeats a failed flush or compaction without a pause.
@@ -107,7 +111,7 @@ type metadataFile struct{ vfs.File }
 func (f metadataFile) Write(data []byte) (written int, err error) {
 	for {
 		count, err := f.File.Write(data[written:])
-		if written += count; !isDiskFull(delayError(err)) {
+		if written += count; !diskspace.IsFull(delayError(err)) {
 			return written, err
 		}
 	}

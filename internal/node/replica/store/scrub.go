@@ -5,6 +5,8 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -154,7 +156,7 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 	if err := pollUntil(ctx, s.texts.WatchPins()); err != nil {
 		return err
 	}
-	if err := errors.Join(s.texts.DeleteRetiredFiles(), s.compactTables(ctx), s.config.PurgeLog(ctx)); err != nil {
+	if err := errors.Join(s.texts.DeleteRetiredFiles(), s.compactTables(ctx), s.replaceManifests(ctx), s.config.PurgeLog(ctx)); err != nil {
 		return err
 	}
 	s.config.Logger.Info("removed deleted data from the store's files and the log", "duration", time.Since(start))
@@ -175,6 +177,18 @@ func (s *Store) compactTables(ctx context.Context) error {
 		return err
 	}
 	return s.db.Compact(ctx, first, last, false)
+}
+
+// replaceManifests flushes until Pebble has deleted the present manifests, which have the first and last key of former tables.
+func (s *Store) replaceManifests(ctx context.Context) error {
+	previous, err := s.config.FS.List(s.config.Directory)
+	previous = slices.DeleteFunc(previous, func(name string) bool { return !strings.HasPrefix(name, manifestPrefix) })
+	for names := previous; err == nil && slices.ContainsFunc(previous, func(name string) bool { return slices.Contains(names, name) }); {
+		if err = errors.Join(s.db.Delete([]byte{0}, pebble.NoSync), s.syncUnlessCanceled(ctx), ctxtime.Sleep(ctx, scrubPollInterval)); err == nil {
+			names, err = s.config.FS.List(s.config.Directory)
+		}
+	}
+	return err
 }
 
 func pollUntil(ctx context.Context, isDone func() bool) (err error) {

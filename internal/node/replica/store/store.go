@@ -26,6 +26,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
@@ -146,7 +147,9 @@ func buildOptions(config Config, texts *textfile.Set, failure failure) *pebble.O
 		MemTableStopWritesThreshold: 4,
 		L0CompactionThreshold:       4,
 		// A write stall would delay revocations too; admission control limits writes instead.
-		L0StopWritesThreshold:      1000,
+		L0StopWritesThreshold: 1000,
+		// The manifest is then rewritten whenever its edits outnumber the tables. A scrub depends on that.
+		MaxManifestFileSize:        1,
 		MaxOpenFiles:               8192,
 		CompactionConcurrencyRange: func() (int, int) { return 1, compactionCount },
 		EventListener: &pebble.EventListener{
@@ -155,7 +158,7 @@ func buildOptions(config Config, texts *textfile.Set, failure failure) *pebble.O
 			},
 			BackgroundError: func(err error) {
 				config.Logger.Warn("store flush or compaction failed", "error", err)
-				if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !isDiskFull(err) {
+				if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !diskspace.IsFull(err) {
 					failure.report(fmt.Errorf("flush or compact store %s: %w", config.Directory, err))
 				}
 			},

@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
@@ -76,7 +77,7 @@ func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error 
 	}
 	defer texts.release()
 	appended, finishAppend, err := s.texts.Append(textfile.NewRecords, texts.records)
-	isInline := isDiskFull(err)
+	isInline := diskspace.IsFull(err)
 	if err == nil {
 		defer finishAppend()
 	} else if !isInline {
