@@ -42,6 +42,7 @@ func (s *Service) searchState(ctx context.Context, r *replica, current *state, r
 	}
 	r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(request.Org) })
 	view, err := g.PinView(ctx, request.Org, max(maxFreshnessWait, splitFreshnessWait-time.Since(current.splitTime)))
+	defer view.Release()
 	if fault.IsPlanted(fault.ScoreIndexedView) && read.MinTimestamp != 0 {
 		view = g.RewindView(request.Org, view)
 	}
