@@ -43,6 +43,22 @@ buffer. Writing a generation's segments still visits every organization of the p
 - **A dictionary for each organization.** Most organizations have about as many distinct tag sets as documents. The price of sharing is
   that the first 4,096 entries win: later names and values stay at their full size, and an entry stays until the partition is reloaded.
 
+## Names, memberships and wide ACLs
+
+Names only grew, so that views of any age could share them. Freeing an ID once no view can see it does not work: a generation holds its last indexed view for as long as only ACLs change,
+which is the very load that leaks. Rebuilding the organization when half its names are dead would stall apply. So the names and their hash buckets are now tables like the documents, each view
+has its own snapshot, and a reference count frees an ID at once. Readers no longer take a lock. It costs under 1 byte a document, and about 330 bytes an organization.
+
+A member's groups were one list, which each write copied. They are now a trie with leaves of 128 bytes; most members have only its root. A split shares the tables of the organizations that move whole.
+
+The grant index was dropped after a number of grants that one wide ACL exceeds, and dropping it forgot that a build was queued. An organization now has one build at a time, and an ACL of over 16 bytes counts as one grant to everybody.
+
+| 3 nodes, one partition, busy machine, one run each | 0.1.0 | Now |
+| --- | --- | --- |
+| Growth of a node while 1.5 million principals are replaced | 155 to 159 MiB | 26 to 29 MiB |
+| Adding one user to 30,000 groups, CPU seconds | 26.8 | 2.0 |
+| A search by that user, CPU | 38 ms | 10 ms |
+
 ## The index
 
 `search.Index` held 16 bytes a document in each generation: an ordinal, an 8-byte location and a delete number. A location is now 10

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -35,8 +37,8 @@ func buildUpdates(b *testing.B, documentCount, orgCount int) (updates []store.Up
 			attributes, err := attribute.Encode(fmt.Appendf(nil, `{"status":"state%d","tags":[%s],"updated":%d}`, put.Content.Status, tags[min(1, len(tags)):], put.Content.Updated))
 			storetest.Check(b, err)
 			updates = append(updates, store.Update{Timestamp: keyspace.Timestamp(document + 2), Document: store.Document{
-				Key: keyspace.GetDocumentKey(org.Name, fmt.Sprint(document)), Org: org.Name, StoredDocument: &pb.StoredDocument{
-					Version: 1, TextTimestamp: uint64(document + 2), TextBytes: 130, Attributes: attributes,
+				Key: keyspace.GetDocumentKey(org.Name, fmt.Sprint(document)), Org: org.Name, ID: fmt.Sprint(document), StoredDocument: &pb.StoredDocument{
+					Version: 1, ContentTimestamp: uint64(document + 2), TextTimestamp: uint64(document + 2), TextBytes: 130, Attributes: attributes,
 					Acl: &pb.ACL{Version: 1, Allow: put.ACL.Allow, Deny: put.ACL.Deny},
 				},
 			}})
@@ -75,6 +77,28 @@ func BenchmarkApply(b *testing.B) {
 			runtime.KeepAlive(documents)
 		})
 	}
+}
+
+// BenchmarkLoad is the catalog's part of a restart.
+func BenchmarkLoad(b *testing.B) {
+	const documentCount = 200_000
+	writer := storetest.OpenWriter(b, vfs.NewMem())
+	for _, update := range buildUpdates(b, documentCount, 80) {
+		if document, member := update.Document, update.Membership; document.StoredDocument != nil {
+			put := storetest.NewPut(document.Org, document.ID, 1, "", document.Acl)
+			put.Content.Attributes = document.Attributes
+			writer.ApplyOperation(put)
+		} else {
+			writer.ApplyOperation(storetest.NewMembership(member.Org, member.Group, member.Principal, 1, true))
+		}
+	}
+	storetest.Check(b, writer.Sync())
+	b.ReportAllocs()
+	for b.Loop() {
+		_, err := catalog.Load(writer.Reader, writer.State)
+		storetest.Check(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*documentCount), "ns/document")
 }
 
 func BenchmarkAccept(b *testing.B) {
