@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -38,6 +39,8 @@ type testCluster struct {
 	nodes         []*testNode
 	configure     func(*Config)
 	lastValue     atomic.Uint64
+	// reopensFencedNodes makes waitUntil restart a node after ErrFenced, as package node does.
+	reopensFencedNodes atomic.Bool
 
 	// mutex protects the id of each node.
 	mutex sync.Mutex
@@ -130,7 +133,7 @@ func (c *testCluster) tryStartNode(nodeIndex int) (err error) {
 		TickInterval: testTickInterval, SegmentBytes: 16 << 10, SegmentCount: 4,
 		OpenStateMachine: func(groupID GroupID) (StateMachine, error) { return openTestMachine(filesystem, groupID) },
 		OnFatalError: func(err error) {
-			if process.failures <- err; !process.isFailureExpected.Load() {
+			if process.failures <- err; !process.isFailureExpected.Load() && (!c.reopensFencedNodes.Load() || !errors.Is(err, ErrFenced)) {
 				c.t.Errorf("node %d failed: %v", nodeIndex, err)
 			}
 		},
@@ -255,6 +258,12 @@ func (c *testCluster) announcePlacement() {
 func (c *testCluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
 	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(testTickInterval) {
+		for i, node := range c.nodes {
+			if process := node.process.Load(); c.reopensFencedNodes.Load() && process != nil && len(process.failures) > 0 && !process.isFailureExpected.Load() {
+				c.stopNode(i)
+				c.startNode(i)
+			}
+		}
 		if c.announcePlacement(); c.t.Failed() || time.Now().After(deadline) {
 			for i, node := range c.nodes {
 				for _, groupID := range c.groupIDs {

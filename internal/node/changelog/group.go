@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
 )
 
 // Group is this node's replica of one Raft group.
@@ -69,13 +70,13 @@ type Group struct {
 	// incomingSnapshot is set from the first byte of a snapshot until the end of its restore.
 	incomingSnapshot *incomingSnapshot
 
-	// admissionTurns holds a channel of capacity 1 for each Class. It is immutable.
-	admissionTurns [ClassUrgent + 1]chan struct{}
+	// admissionLocks holds a channel of capacity 1 for each Class. It is immutable.
+	admissionLocks [ClassUrgent + 1]chan struct{}
 
 	proposals proposalQueue
-	backlog   backlogSizes
+	backlog   backlog.Share
 	barrier   readBarrier
-	placement placement
+	placement placementTarget
 	transfers transferPacer
 	// proof is set while state.Unproven or state.ShutdownToken is.
 	proof *diskProof
@@ -87,10 +88,10 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 		logger: host.config.Logger.With("group", id),
 		state:  state, log: groupLog{wal: host.wal, state: state}, appliedIndex: appliedIndex,
 		peers: map[memberID]*peerState{}, earlyCampaignEndTick: electionTicks,
-		barrier: readBarrier{nonce: drawNonzeroBits(64)},
+		barrier: readBarrier{nonce: drawNonzeroBits(64)}, backlog: host.backlog.NewShare(),
 	}
-	for class := range g.admissionTurns {
-		g.admissionTurns[class] = make(chan struct{}, 1)
+	for class := range g.admissionLocks {
+		g.admissionLocks[class] = make(chan struct{}, 1)
 	}
 	for i, slot := range slots {
 		g.log.putSlot(state.TruncatedIndex+1+uint64(i), slot)
@@ -156,7 +157,7 @@ func (g *Group) stopReplica() {
 	g.role, g.leader, g.applyQueue = raft.StateFollower, 0, nil
 	g.abandonProposals("the replica stopped")
 	g.barrier.failRounds(g.newNotReadyError("is stopped"))
-	g.publishBacklog(backlogSizes{})
+	g.backlog.SetSizes(backlog.Sizes{})
 }
 
 func (g *Group) newNotReadyError(reason string) error {

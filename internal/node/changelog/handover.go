@@ -33,7 +33,7 @@ func (g *Group) transferToSuccessor() bool {
 	if !g.isLeader() {
 		return false
 	}
-	for _, voter := range append(g.findPlacedVoters(), g.state.Membership.Voters...) {
+	for _, voter := range append(g.planPlacementStep().PlacedVoters, g.state.Membership.Voters...) {
 		if memberID(voter) != g.memberID && g.countHealthyTicks(memberID(voter)) > 0 {
 			g.node.TransferLeader(voter)
 			return true

@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
@@ -32,7 +33,7 @@ type Host struct {
 	mark      highWaterMark
 	wal       *wal.Log
 	messenger *messenger
-	backlog   nodeBacklog
+	backlog   backlog.Node
 	schedule  tickSchedule
 	// writeCount counts the log appends of all groups and the chunks of incoming snapshots.
 	writeCount atomic.Uint64
@@ -87,6 +88,7 @@ func Open(config Config) (*Host, error) {
 		schedule:          tickSchedule{suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)},
 	}
 	h.context, h.cancel = context.WithCancel(context.Background())
+	h.backlog.GroupLimit, h.backlog.NodeLimit = h.config.GroupBacklogBytes, h.config.NodeBacklogBytes
 	h.messenger = newMessenger(h)
 	h.snapshotLimiter = rate.NewLimiter(rate.Limit(h.config.SnapshotBytesPerSecond), snapshotChunkBytes)
 	h.groups.Store(&map[GroupID]*Group{})

@@ -231,10 +231,10 @@ func TestProposalDoesNotOvertakeAWaiterOfItsClass(t *testing.T) {
 	c := startCluster(t, 1, 1, 1, 1, func(*Config) {})
 	c.appendValues(1, 1, 0)
 	group, _ := c.findReplica(nodeA, 1)
-	group.admissionTurns[ClassEdit] <- struct{}{}
+	group.admissionLocks[ClassEdit] <- struct{}{}
 	_, behindErr := group.Propose(t.Context(), encodeValue(0, 0), ClassEdit)
 	_, urgentErr := group.Propose(t.Context(), encodeValue(0, 0), ClassUrgent)
-	<-group.admissionTurns[ClassEdit]
+	<-group.admissionLocks[ClassEdit]
 	_, laterErr := group.Propose(t.Context(), encodeValue(0, 0), ClassEdit)
 	if !apierror.HasCode(behindErr, apierror.Overloaded) || urgentErr != nil || laterErr != nil {
 		t.Errorf("errors are %v, %v and %v, expected only the first, Overloaded", behindErr, urgentErr, laterErr)

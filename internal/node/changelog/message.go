@@ -163,7 +163,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		if isCurrentTerm {
 			g.leaderContactTick = g.tick
 		}
-		if len(body.Entries) > 0 && g.isApplyBacklogFull() {
+		if len(body.Entries) > 0 && g.host.backlog.IsApplyQueueFull(g.countCommittedBacklog()) {
 			return
 		}
 	case raftpb.MsgAppResp:

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog/placement"
 )
 
 const (
@@ -17,8 +18,8 @@ const (
 	absentReportLimit = leaderlessTicks / heartbeatTicks
 )
 
-// placement is the membership that the cluster map asks for, and the leader's progress toward it.
-type placement struct {
+// placementTarget is the membership that the cluster map asks for, and the leader's progress toward it.
+type placementTarget struct {
 	version uint64
 	nodes   []NodeID
 	// learners are the nodes whose replicas are never promoted.
@@ -45,7 +46,7 @@ func (g *Group) SetPlacement(version uint64, nodes []NodeID, learners ...NodeID)
 }
 
 // mayContainNode is true for every node until the placement is known.
-func (p *placement) mayContainNode(nodeID NodeID) bool {
+func (p *placementTarget) mayContainNode(nodeID NodeID) bool {
 	return len(p.nodes) == 0 || slices.Contains(p.nodes, nodeID) || slices.Contains(p.learners, nodeID)
 }
 
@@ -55,9 +56,7 @@ func (g *Group) isPlacementReached() bool {
 	if len(p.nodes) == 0 || p.version < current.PlacementVersion {
 		return true
 	}
-	return p.nodes[0] == g.host.config.NodeID && len(current.Voters) == len(p.nodes) && len(g.findPlacedVoters()) == len(p.nodes) &&
-		len(current.Learners) == len(p.learners) &&
-		!slices.ContainsFunc(current.Learners, func(learner uint64) bool { return !g.isMemberOn(p.learners, learner) })
+	return p.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached
 }
 
 // canChangeMembership requires that the leader has applied every membership change in its log.
@@ -67,29 +66,24 @@ func (g *Group) canChangeMembership() bool {
 }
 
 // isMemberPlaced reports whether member exists and is on a node that is to vote.
-func (g *Group) isMemberPlaced(member uint64) bool { return g.isMemberOn(g.placement.nodes, member) }
-
-func (g *Group) isMemberOn(nodes []NodeID, member uint64) bool {
-	return slices.Contains(nodes, memberID(member).getNodeID()) && g.getPeer(memberID(member)).absentCount < absentReportLimit
+func (g *Group) isMemberPlaced(member uint64) bool {
+	return slices.Contains(g.placement.nodes, memberID(member).getNodeID()) && !g.getPeer(memberID(member)).isAbsent()
 }
 
-func (g *Group) findMember(members []uint64, nodeID NodeID) (member uint64, isPresent bool) {
-	for _, member := range members {
-		if g.isMemberOn([]NodeID{nodeID}, member) {
-			return member, true
-		}
-	}
-	return 0, false
-}
+func (p *peerState) isAbsent() bool { return p.absentCount >= absentReportLimit }
 
-// findPlacedVoters returns the voters that the placement names, in its order.
-func (g *Group) findPlacedVoters() (voters []uint64) {
-	for _, nodeID := range g.placement.nodes {
-		if voter, isPresent := g.findMember(g.state.Membership.Voters, nodeID); isPresent {
-			voters = append(voters, voter)
+func (g *Group) planPlacementStep() placement.Step[NodeID] {
+	ids := listMembers(g.state.Membership)
+	members := make([]placement.Member[NodeID], len(ids))
+	for i, id := range ids {
+		member := memberID(id)
+		healthyTicks := g.countHealthyTicks(member)
+		members[i] = placement.Member[NodeID]{
+			ID: id, Node: member.getNodeID(), IsVoter: i < len(g.state.Membership.Voters), IsLeader: member == g.memberID,
+			IsAbsent: g.getPeer(member).isAbsent(), IsHealthy: healthyTicks > 0, IsStable: healthyTicks >= retryTicks,
 		}
 	}
-	return voters
+	return placement.PlanStep(members, g.placement.nodes, g.placement.learners)
 }
 
 func (g *Group) countHealthyTicks(member memberID) int64 {
@@ -113,7 +107,6 @@ func (g *Group) updatePeerHealth() {
 // convergePlacement takes the next step toward the placement. It runs on the leader at every tick.
 func (g *Group) convergePlacement() {
 	g.updatePeerHealth()
-	current := g.state.Membership
 	if g.host.isStopping.Load() {
 		g.transferToSuccessor()
 		return
@@ -121,52 +114,20 @@ func (g *Group) convergePlacement() {
 	if g.yieldToFitterVoter() || !g.canChangeMembership() {
 		return
 	}
-	for _, learner := range current.Learners {
-		isPlaced := g.isMemberPlaced(learner)
-		if isPlaced && g.countHealthyTicks(memberID(learner)) < retryTicks || g.isMemberOn(g.placement.learners, learner) {
-			continue
-		}
-		next := current.CloneVT()
-		if next.Learners = subtractMembers(next.Learners, learner); isPlaced {
-			next.Voters = append(next.Voters, learner)
+	step := g.planPlacementStep()
+	for _, nodeID := range step.MissingNodes {
+		g.startReplicaCreation(nodeID)
+	}
+	if step.Change != placement.NoChange {
+		next := g.state.Membership.CloneVT()
+		next.Voters, next.Learners = subtractMembers(next.Voters, step.MemberID), subtractMembers(next.Learners, step.MemberID)
+		if step.Change == placement.Promote {
+			next.Voters = append(next.Voters, step.MemberID)
 		}
 		g.proposeMembership(next)
-		return
+	} else if step.PlacedVoters != nil {
+		g.yieldToPlacedVoter(step.PlacedVoters)
 	}
-	members := listMembers(current)
-	for _, nodeID := range slices.Concat(g.placement.nodes, g.placement.learners) {
-		if _, isPresent := g.findMember(members, nodeID); !isPresent {
-			g.startReplicaCreation(nodeID)
-		}
-	}
-	placedVoters := g.findPlacedVoters()
-	if len(placedVoters) < len(g.placement.nodes) || g.removeUnplacedVoter() {
-		return
-	}
-	g.yieldToPlacedVoter(placedVoters)
-}
-
-// removeUnplacedVoter proposes a removal that leaves a healthy majority. The leader never removes
-// itself: it transfers the leadership instead.
-func (g *Group) removeUnplacedVoter() (isProposed bool) {
-	for _, voter := range g.state.Membership.Voters {
-		if g.isMemberPlaced(voter) || memberID(voter) == g.memberID {
-			continue
-		}
-		next := g.state.Membership.CloneVT()
-		next.Voters = subtractMembers(next.Voters, voter)
-		healthyCount := 0
-		for _, remaining := range next.Voters {
-			if g.countHealthyTicks(memberID(remaining)) > 0 {
-				healthyCount++
-			}
-		}
-		if healthyCount > len(next.Voters)/2 {
-			g.proposeMembership(next)
-			return true
-		}
-	}
-	return false
 }
 
 // startReplicaCreation asks a node for an empty replica, and proposes it as a learner.

@@ -43,13 +43,13 @@ func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, err
 }
 
 // admitProposal waits at most admissionTicks for the backlog to leave room for class. Proposals
-// that have to wait are admitted in order: only the holder of the class's turn looks for room.
+// that have to wait are admitted in order: only the holder of the class's lock looks for room.
 func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*proposal, error) {
 	var timeout <-chan time.Time
-	turn, hasTurn := g.admissionTurns[class], false
+	lock, hasLock := g.admissionLocks[class], false
 	defer func() {
-		if hasTurn {
-			<-turn
+		if hasLock {
+			<-lock
 		}
 	}()
 	for {
@@ -62,9 +62,9 @@ func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*p
 				err = g.newNotLeaderError(g.leader)
 			} else if err = g.checkDiskSpace(class); err != nil {
 				return
-			} else if !hasTurn && len(turn) > 0 {
+			} else if !hasLock && len(lock) > 0 {
 				return
-			} else if backlogReduced = g.checkCapacity(class); backlogReduced == nil {
+			} else if backlogReduced = g.backlog.CheckCapacity(class); backlogReduced == nil {
 				appended, err = g.appendProposal(data, class)
 			}
 		})
@@ -76,13 +76,13 @@ func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*p
 		case timeout == nil:
 			timeout = time.After(g.host.convertToDuration(admissionTicks))
 		}
-		var awaitedTurn chan struct{}
-		if !hasTurn {
-			awaitedTurn, backlogReduced = turn, nil
+		var awaitedLock chan struct{}
+		if !hasLock {
+			awaitedLock, backlogReduced = lock, nil
 		}
 		select {
-		case awaitedTurn <- struct{}{}:
-			hasTurn = true
+		case awaitedLock <- struct{}{}:
+			hasLock = true
 			continue
 		case <-backlogReduced:
 			continue

@@ -22,7 +22,7 @@ func (g *Group) processReady() {
 		g.requestReadIndex()
 		if !g.node.HasReady() {
 			g.finishProof()
-			g.publishBacklog(g.measureBacklog())
+			g.backlog.SetSizes(g.measureBacklog())
 			return
 		}
 		ready := g.node.Ready()
@@ -107,7 +107,7 @@ func (g *Group) writeState(entries []*raftpb.Entry) *pendingWrite {
 func (g *Group) finishWrite(entries []*raftpb.Entry, locations []wal.Location) {
 	write := g.pendingWrites[0]
 	g.pendingWrites[0], g.pendingWrites = nil, g.pendingWrites[1:]
-	shouldEvict := g.host.isEntryCacheFull()
+	shouldEvict := g.host.backlog.IsEntryCacheFull()
 	for i, entry := range entries {
 		g.log.setLocation(entry, locations[i], shouldEvict)
 	}

@@ -159,7 +159,40 @@ func (s *simulation) restoreOldDisk() {
 	}
 }
 
-func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration) {
+// injectCopyFault lets an earlier copy of a node meet a lagging voter, or reboots a node beside a stopped one.
+func (s *simulation) injectCopyFault() {
+	s.reopensFencedNodes.Store(true)
+	kind := s.random.IntN(3)
+	if kind == 0 {
+		s.injectFault()
+		return
+	}
+	s.waitUntilPlaced(s.placedNodes...)
+	order := s.random.Perm(3)
+	holder, copied, lagging := s.placedNodes[order[0]], s.placedNodes[order[1]], s.placedNodes[order[2]]
+	if kind == 1 {
+		s.stopNode(lagging)
+		s.getHost(copied).DepositShutdownTokens(s.t.Context())
+		s.rebootNode(copied)
+		s.sleepRandomly()
+		s.startNode(lagging)
+		return
+	}
+	formerDisk := s.migrateNode(copied)
+	s.waitUntilPlaced(s.placedNodes...)
+	s.stopNode(lagging)
+	s.appendValues(s.groupIDs[0], 1, 0)
+	s.stopNode(holder, copied)
+	s.startNode(lagging)
+	s.returnToFormerMachine(copied, formerDisk)
+	s.requireFailure(copied, ErrFenced)
+	s.startNode(copied)
+	s.sleepRandomly()
+	s.startNode(holder)
+	s.waitUntilPlaced(s.placedNodes...)
+}
+
+func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration, injectFault func(*simulation)) {
 	s := &simulation{testCluster: startCluster(t, seed, 4, 3, 2, nil), placedNodes: []int{0, 1, 2}, oldDisks: map[int]*vfs.MemFS{}}
 	s.setPlacement(s.placedNodes...)
 	s.network.setFaultPercent(s.random.IntN(8))
@@ -178,7 +211,7 @@ func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration) {
 	}
 	for range 12 {
 		s.sleepRandomly()
-		s.injectFault()
+		injectFault(s)
 	}
 	s.waitUntilPlaced(s.placedNodes...)
 	cancel()
@@ -201,12 +234,16 @@ func TestRandomFaults(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runSimulation(t, seed, 0)
+			runSimulation(t, seed, 0, (*simulation).injectFault)
+		})
+		t.Run(fmt.Sprint("copies/seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSimulation(t, seed, 0, (*simulation).injectCopyFault)
 		})
 		// Between the requests of these clients, groups quiesce.
 		t.Run(fmt.Sprint("idle/seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			runSimulation(t, seed, 8*electionTicks*testTickInterval)
+			runSimulation(t, seed, 8*electionTicks*testTickInterval, (*simulation).injectFault)
 		})
 	}
 }

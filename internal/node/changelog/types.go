@@ -6,6 +6,8 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"io"
+
+	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
 )
 
 // NodeID identifies one data directory. It is nonzero and fits in 40 bits.
@@ -32,13 +34,13 @@ func drawNonzeroBits(bitCount int) uint64 {
 }
 
 // Class is the admission priority of a proposal. Overload refuses lower classes first.
-type Class int
+type Class = backlog.Class
 
 // Admission classes, from the lowest priority.
 const (
-	ClassBulk Class = iota
-	ClassEdit
-	ClassUrgent
+	ClassBulk   = backlog.Bulk
+	ClassEdit   = backlog.Edit
+	ClassUrgent = backlog.Urgent
 )
 
 // Entry is a committed record. Data is never modified, and is empty for Raft's own entries, which

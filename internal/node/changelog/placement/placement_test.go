@@ -1,0 +1,36 @@
+package placement
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+)
+
+// parseMembers reads words of a node's letter and flags: voter, leader, absent, healthy and stable. IDs count from 1.
+func parseMembers(text string) (members []Member[rune]) {
+	for i, word := range strings.Fields(text) {
+		hasFlag := func(flag rune) bool { return strings.ContainsRune(word[1:], flag) }
+		members = append(members, Member[rune]{uint64(i + 1), rune(word[0]), hasFlag('v'), hasFlag('l'), hasFlag('a'), hasFlag('h'), hasFlag('s')})
+	}
+	return members
+}
+
+func TestPlanStep(t *testing.T) {
+	for members, expected := range map[string]Step[rune]{
+		"Avlh Bvh Cvh R":     {PlacedVoters: []uint64{1, 2, 3}, IsReached: true},
+		"Avlh Bvh Dvh R":     {MissingNodes: []rune("C")},
+		"Avlh Bvh Cva R":     {MissingNodes: []rune("C")},
+		"Avlh Bvh Dvh Ch R":  {},
+		"Avlh Bvh Dvh Chs R": {Change: Promote, MemberID: 4},
+		"Avlh Bvh Cvh Dvh R": {Change: Remove, MemberID: 4},
+		"Avlh Bvh Cvh Rvh":   {Change: Remove, MemberID: 4},
+		"Avlh Bvh Cvh D R":   {Change: Remove, MemberID: 4},
+		"Avlh Bv Cv Dvh R":   {PlacedVoters: []uint64{1, 2, 3}},
+		"Dvlh Cvh Bvh Avh R": {PlacedVoters: []uint64{4, 3, 2}},
+		"Avh Bvh Cvh Rvlh":   {PlacedVoters: []uint64{1, 2, 3}},
+	} {
+		if step := PlanStep(parseMembers(members), []rune("ABC"), []rune("R")); !reflect.DeepEqual(step, expected) {
+			t.Errorf("members %q: step is %+v, expected %+v", members, step, expected)
+		}
+	}
+}
