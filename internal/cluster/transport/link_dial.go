@@ -39,7 +39,7 @@ func (p *Pool) startLink(ctx context.Context, address, protocol string, handle F
 func (p *Pool) connectTLS(ctx context.Context, address, protocol string) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	plain, err := dialTCP(ctx, address)
+	plain, err := p.dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}

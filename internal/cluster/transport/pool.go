@@ -38,6 +38,7 @@ type connectionKey struct {
 // Pool holds one lazily established connection for each address and kind of traffic.
 type Pool struct {
 	credentials      *Credentials
+	dial             DialFunc
 	options          []grpc.DialOption
 	keepaliveTimeout time.Duration
 	// ctx ends at Close, and with it the links of multiplexed calls.
@@ -49,14 +50,20 @@ type Pool struct {
 }
 
 // NewPool returns a pool that connects only to holders of credentials.
-func NewPool(credentials *Credentials) *Pool {
+func NewPool(credentials *Credentials) *Pool { return NewPoolWithDialer(credentials, dialTCP) }
+
+// DialFunc opens an unencrypted connection to address.
+type DialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// NewPoolWithDialer is NewPool on another network than TCP.
+func NewPoolWithDialer(credentials *Credentials, dial DialFunc) *Pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	return &Pool{
-		credentials: credentials, keepaliveTimeout: keepaliveTimeout, ctx: ctx, cancel: cancel,
+		credentials: credentials, dial: dial, keepaliveTimeout: keepaliveTimeout, ctx: ctx, cancel: cancel,
 		connections: map[connectionKey]*multiplexedConnection{},
 		options: []grpc.DialOption{
 			grpc.WithTransportCredentials(grpccredentials.NewTLS(credentials.buildTLSConfig())),
-			grpc.WithContextDialer(dialTCP),
+			grpc.WithContextDialer(dial),
 			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 			grpc.WithInitialWindowSize(streamWindowBytes),
 			grpc.WithInitialConnWindowSize(connectionWindowBytes),
