@@ -103,8 +103,8 @@ def check_bad_input(session: Session) -> None:
         session.expect_response("PUT", path, {"version": version}, 400)
     for body in [b"", b"{}", b"[]", b"null", b'{"version":1', b'{"version":1} 1', b'{"Version":1}', b'{"version":1,"version":2}']:
         session.expect_response("PUT", path, body, 400)
-    session.expect_response("PUT", f"{path}-surrogate", b'{"version":1,"body":"a\\ud800"}')
-    session.expect_response("GET", f"{path}-surrogate", body="a\ufffd")
+    session.expect_response("PUT", "/v1/orgs/surrogate/documents/d", b'{"version":1,"body":"a\\ud800"}')
+    session.expect_response("GET", "/v1/orgs/surrogate/documents/d", body="a\ufffd")
     for member in [b'"other":1', b'"title":1', b'"body":"\xff"', b'"acl":{"version":1,"allow":["user:\\ud800"]}',
                    b'"attributes":[]', b'"acl":{}',
                    b'"attributes":{"a":{}}', b'"attributes":{"a":[[1]]}', b'"attributes":{"":1}', b'"attributes":{"a":1,"a":2}',

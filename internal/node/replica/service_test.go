@@ -3,6 +3,8 @@ package replica
 import (
 	"cmp"
 	"errors"
+	"regexp"
+	"runtime"
 	"testing"
 	"time"
 
@@ -10,6 +12,8 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
+
+var sweepWaitPattern = regexp.MustCompile(`\.waitForApply\(.*\n.*\n.*\.sweepTexts\(`)
 
 func TestSweepKeepsTextThatCatalogLists(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
@@ -27,7 +31,11 @@ func TestSweepKeepsTextThatCatalogLists(t *testing.T) {
 	writeErr := r.writeRecord(batch, edit, &applyResult{state: &next})
 	swept := make(chan error, 1)
 	go func() { swept <- n.sweepTexts(time.Now().Add(time.Minute)) }()
-	time.Sleep(200 * time.Millisecond)
+	// A goroutine that waits for a mutex does not end synctest.Wait, so this looks for its stack.
+	stacks := make([]byte, 1<<20)
+	for len(swept) == 0 && !sweepWaitPattern.Match(stacks[:runtime.Stack(stacks, true)]) {
+		runtime.Gosched()
+	}
 	readErr := readText()
 	updateCatalog(next.catalog, batch.Updates)
 	r.applyMutex.Unlock()

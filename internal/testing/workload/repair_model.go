@@ -21,6 +21,8 @@ type registerModel struct {
 	current client.Operation
 	// superseded is the last write that was acknowledged while the register has been stuck, or zero.
 	superseded client.Operation
+	// attributesVersion is that of the last update of the attributes after current, or 0.
+	attributesVersion int64
 	// isAbandoned means that an attempt had an unknown outcome. It can still arrive, so no other write may follow.
 	isAbandoned bool
 }
@@ -53,7 +55,7 @@ func (m orgRegisters) listDocuments() map[string]history.ExpectedDocument {
 		if content.current.Op != client.OpPut {
 			continue
 		}
-		document := history.ExpectedDocument{Version: content.current.Version}
+		document := history.ExpectedDocument{Version: max(content.current.Version, content.attributesVersion)}
 		acl := m.getRegister(registerKey{resetOp: client.OpResetACL, id: key.id}).current
 		for _, user := range repairUsers {
 			principals := m.listPrincipals(user)

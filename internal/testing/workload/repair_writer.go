@@ -112,6 +112,8 @@ func (r *repairWriter) changeRegister(ctx context.Context, key registerKey) erro
 		write = r.createReset(key)
 	case !register.isStuck() && drawChance(r.random, 0.3):
 		write.Version += stuckVersionOffset
+	case !register.isStuck() && key.resetOp == client.OpResetContent && drawChance(r.random, 0.4):
+		write.Op, write.Body, write.Attributes = client.OpSetAttributes, "", client.Attributes{"updated": write.Version}
 	}
 	return r.sendLine(ctx, key, write)
 }
@@ -122,6 +124,8 @@ func (r *repairWriter) sendLine(ctx context.Context, key registerKey, line clien
 		expected = registerModel{}
 	} else if register.isStuck() {
 		expected = registerModel{current: register.current, superseded: line}
+	} else if line.Op == client.OpSetAttributes {
+		expected = registerModel{current: register.current, attributesVersion: line.Version}
 	}
 	return r.updateRegister(ctx, key, expected, formatLine(line), func(ctx context.Context, router *client.Client) error {
 		return writeLines(ctx, router, []client.Operation{line}, false)
