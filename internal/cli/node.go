@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/genswitch/genswitch/internal/node"
-	"github.com/genswitch/genswitch/internal/node/replica"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
 
 func newNodeCommand() *cobra.Command {
@@ -67,7 +67,7 @@ func newNodeCommand() *cobra.Command {
 	command.Flags().StringVar(&markDirectory, "mark-dir", "", "volatile `DIR` for the mark that detects an old disk (default under /dev/shm)")
 	command.Flags().Var(&advertise, "advertise", "address that peers dial (default --listen)")
 	command.Flags().IntVar(&logRetentionMiB, "log-retention-mib", 0, "size of the write-ahead log above which it is truncated (default 512)")
-	command.Flags().Uint32Var(&resultCacheMiB, "result-cache-mib", replica.DefaultResultCacheBytes>>20, "size of the cache of search responses; 0 disables it")
+	command.Flags().Uint32Var(&resultCacheMiB, "result-cache-mib", query.DefaultCacheBytes>>20, "size of the cache of search responses; 0 disables it")
 	command.Flags().StringVar(&zone, "zone", "", "`NAME` of the node's failure domain; the replicas of a partition go to different ones")
 	command.Flags().IntVar(&snapshotMiBPerSecond, "snapshot-mib-per-second", 0, "limit on the snapshots that the node sends to new replicas (default 128)")
 	markFlagsRequired(command, "data-dir")

@@ -102,6 +102,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	host.RegisterService(server)
 	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler()) })
 	pb.RegisterDataServer(server, replicas)
+	pb.RegisterQueryServer(server, replicas.NewQueryServer())
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
 	pb.RegisterDigestsServer(server, replicas)

@@ -57,11 +57,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err != nil {
 		return response{}, err
 	}
-	given := reply.Statistics
-	explanation, err := search.ParseQuery(scheme, query.Query, query.MatchAny).Explain(ctx, title, text, search.Statistics{
-		DocumentCount: given.DocumentCount, TitleTokenCount: given.TitleTokenCount, TitleFrequencies: given.TitleFrequencies,
-		ChunkCount: given.ChunkCount, ChunkTokenCount: given.ChunkTokenCount, ChunkFrequencies: given.ChunkFrequencies,
-	})
+	explanation, err := search.ParseQuery(scheme, query.Query, query.MatchAny).Explain(ctx, title, text, search.DecodeStatistics(reply.Statistics))
 	if err != nil {
 		return response{}, err
 	}
@@ -75,10 +71,10 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 }
 
 // fetchStatistics returns the generation that would answer query, with its statistics and its scheme.
-func (s *server) fetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.SearchResponse, *analysis.Scheme, error) {
+func (s *server) fetchStatistics(ctx context.Context, query *pb.SearchRequest) (*pb.PartitionStatistics, *analysis.Scheme, error) {
 	orgRange := keyspace.GetOrgRange(query.Org)
-	reply, err := followSplits(ctx, s, orgRange, func(current *clustermap.Map) (*pb.SearchResponse, error) {
-		return s.newDistributedSearch(query, current, current.FindPartitions(orgRange)).gatherStatistics(ctx)
+	reply, err := followSplits(ctx, s, orgRange, func(current *clustermap.Map) (*pb.PartitionStatistics, error) {
+		return s.newDistributedSearch(ctx, current.FindPartitions(orgRange), query).CollectStatistics(s.guessGenerationID(query))
 	})
 	if err != nil {
 		return nil, nil, err

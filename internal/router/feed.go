@@ -15,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 const (
@@ -255,7 +256,7 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource) error {
 	}
 	source.isComplete = source.isComplete || source.scanned >= source.clock
 	source.limit, source.maxBytes = min(2*source.limit, maxPageLimit), min(2*source.maxBytes, maxPageBytes/2)
-	return checkRange(source.partition, reply.Range)
+	return coordinator.CheckRange(source.partition, reply.Range)
 }
 
 // closePartition makes every later change of the partition have a greater timestamp.

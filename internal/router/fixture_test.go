@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"log/slog"
 	"math"
@@ -31,19 +30,19 @@ const (
 // fakeNode is a data node whose replies a test scripts. It runs one call at a time.
 type fakeNode struct {
 	pb.UnimplementedDataServer
+	pb.UnimplementedQueryServer
 	pb.UnimplementedControlServer
 
 	// partitionCount, if not 0, replaces the constant.
 	partitionCount uint32
-	// beforeSearch, if set, runs without mutex, so it may wait for other calls.
-	beforeSearch func(*pb.SearchRequest)
 
 	mutex         sync.Mutex
 	fetchedCount  int
 	onWrite       func(*pb.WriteRequest) (*pb.WriteResponse, error)
 	onAppend      func(*pb.AppendRequest) (*pb.AppendResponse, error)
 	onGetDocument func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error)
-	onSearch      func(*pb.SearchRequest) (*pb.SearchResponse, error)
+	onSearch      func(*fakeSearch) (*pb.SearchResponse, error)
+	onStatistics  func(*fakeSearch) (*pb.PartitionStatistics, error)
 	onRead        func(*pb.PartitionRead) (timestamp uint64)
 	onResolveUser func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error)
 	onReadChanges func(*pb.ReadChangesRequest) (*pb.ReadChangesResponse, error)
@@ -67,45 +66,6 @@ func (n *fakeNode) Append(_ context.Context, r *pb.AppendRequest) (*pb.AppendRes
 
 func (n *fakeNode) GetDocument(_ context.Context, r *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 	return runScript(n, &n.onGetDocument, r)
-}
-
-func (n *fakeNode) Search(_ context.Context, r *pb.SearchRequest) (*pb.SearchResponse, error) {
-	return runScript(n, &n.onSearch, r)
-}
-
-// SearchPartitions calls onRead, if it is set, and onSearch for each partition.
-func (n *fakeNode) SearchPartitions(_ context.Context, r *pb.SearchPartitionsRequest) (*pb.SearchPartitionsResponse, error) {
-	if n.beforeSearch != nil {
-		n.beforeSearch(r.Search)
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	reply := &pb.SearchPartitionsResponse{}
-	for _, read := range r.Partitions {
-		answer, request := &pb.PartitionAnswer{Timestamp: 1}, r.Search.CloneVT()
-		if n.onRead != nil {
-			answer.Timestamp = n.onRead(read)
-		}
-		request.PartitionId = read.PartitionId
-		var err error
-		if answer.Response, err = n.onSearch(request); err != nil {
-			return nil, err
-		}
-		reply.Answers = append(reply.Answers, answer)
-	}
-	return reply, nil
-}
-
-// FetchTexts makes a title from each text reference.
-func (n *fakeNode) FetchTexts(_ context.Context, r *pb.FetchTextsRequest) (*pb.FetchTextsResponse, error) {
-	reply := &pb.FetchTextsResponse{}
-	for _, partition := range r.Partitions {
-		for _, text := range partition.Texts {
-			reply.Hits = append(reply.Hits, &pb.Hit{Title: fmt.Sprintf("%d-%d", text.GetTimestamp(), partition.PartitionId)})
-		}
-	}
-	n.runLocked(func() { n.fetchedCount += len(reply.Hits) })
-	return reply, nil
 }
 
 func (n *fakeNode) ResolveUser(_ context.Context, r *pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
@@ -173,6 +133,7 @@ func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *
 	requireNoError(t, err)
 	nodeServer := transport.NewServer(credentials)
 	pb.RegisterDataServer(nodeServer, node)
+	pb.RegisterQueryServer(nodeServer, node)
 	pb.RegisterControlServer(nodeServer, node)
 	go func() { _ = nodeServer.Serve(listener) }()
 	t.Cleanup(nodeServer.Stop)

@@ -9,8 +9,8 @@ import (
 )
 
 func TestMirrorRepeatsFewQueriesOnReadyStandby(t *testing.T) {
-	var mirrored []*pb.SearchRequest
-	node := &fakeNode{onSearch: func(request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	var mirrored []*fakeSearch
+	node := &fakeNode{onSearch: func(request *fakeSearch) (*pb.SearchResponse, error) {
 		if request.GenerationName != "" {
 			mirrored = append(mirrored, request)
 		}

@@ -25,6 +25,7 @@ import (
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/router/compare"
 	"github.com/genswitch/genswitch/internal/router/console"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 const (
@@ -109,9 +110,7 @@ type server struct {
 	mirror       *mirror
 	limiters     map[requestClass]*admission.Limiter
 	parseLimiter *admission.Limiter
-	// homeTimestamps maps the keyspace.PartitionID of a home partition to a uint64: the timestamp of a write
-	// that it has committed. Its timestamps only rise, so it has committed every write up to that one.
-	homeTimestamps sync.Map
+	positions    coordinator.Positions
 
 	stopWatcher context.CancelFunc
 	background  sync.WaitGroup

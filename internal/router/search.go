@@ -14,7 +14,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/engine/search"
 )
 
@@ -139,13 +138,13 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 func formatHits(hits []*pb.Hit, withSnippets bool) []hitJSON {
 	formatted := make([]hitJSON, len(hits))
 	for i, hit := range hits {
-		formatted[i].Hit = api.Hit{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: hit.Title}
+		formatted[i].Hit = api.Hit{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: hit.Text.GetTitle()}
 		if withSnippets {
-			highlights := make([][2]int, len(hit.Highlights)/2)
+			highlights := make([][2]int, len(hit.Text.GetHighlights())/2)
 			for j := range highlights {
-				highlights[j] = [2]int{int(hit.Highlights[2*j]), int(hit.Highlights[2*j+1])}
+				highlights[j] = [2]int{int(hit.Text.GetHighlights()[2*j]), int(hit.Text.GetHighlights()[2*j+1])}
 			}
-			formatted[i].Snippet, formatted[i].Highlights = &hit.Snippet, highlights
+			formatted[i].Snippet, formatted[i].Highlights = new(hit.Text.GetSnippet()), highlights
 		}
 	}
 	return formatted
@@ -164,7 +163,7 @@ func (s *server) searchOrg(ctx context.Context, current *clustermap.Map, query *
 	if len(partitions) == 1 {
 		return s.searchPartition(ctx, partitions[0], query)
 	}
-	return s.newDistributedSearch(query, current, partitions).run(ctx)
+	return s.searchPartitions(ctx, partitions, query)
 }
 
 // searchOtherGeneration is the defect fault.MixGenerations: it returns the hits of a generation
@@ -180,27 +179,4 @@ func (s *server) searchOtherGeneration(ctx context.Context, current *clustermap.
 		}
 	}
 	return reply.Hits
-}
-
-// searchPartition sends a copy of template to a replica, and to one more after a stale reply.
-func (s *server) searchPartition(ctx context.Context, partition *clustermap.Partition, template *pb.SearchRequest) (*pb.SearchResponse, error) {
-	request := template.CloneVT()
-	request.PartitionId = uint32(partition.ID)
-	isFresh := func(reply *pb.SearchResponse) bool { return !reply.Stale }
-	reply, err := dispatch.CallPreferredReplica(ctx, s.dispatcher, partition.ID, isFresh, func(ctx context.Context, client pb.DataClient) (*pb.SearchResponse, error) {
-		return client.Search(ctx, request)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return reply, checkRange(partition, reply.Range)
-}
-
-// checkRange accepts a reply only if it covered the range that the map assigns to its partition.
-// Those ranges tile the key space, so accepted replies cover an organization exactly once.
-func checkRange(partition *clustermap.Partition, covered *pb.KeyRange) error {
-	if actual := keyspace.DecodeRange(covered); actual != partition.Range {
-		return apierror.New(apierror.WrongRange, "partition %d covered the range %s, expected %s", partition.ID, actual, partition.Range)
-	}
-	return nil
 }

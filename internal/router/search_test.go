@@ -33,7 +33,8 @@ type searchModel struct {
 func newSearchModel() *searchModel {
 	m := &searchModel{isMember: true, aclVersion: 1, documentCount: 2, afterScoring: func(uint32, *pb.SearchResponse) error { return nil }}
 	m.onSearch = m.answerSearch
-	m.onRead = func(*pb.PartitionRead) uint64 { return uint64(m.aclVersion) + m.otherACLWriteCount }
+	m.onStatistics = m.answerStatistics
+	m.onRead = func(*pb.PartitionRead) uint64 { return m.getWriteTimestamp() + m.otherACLWriteCount }
 	m.onResolveUser = func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
 		return &pb.ResolveUserResponse{Principals: m.getPrincipals()}, nil
 	}
@@ -50,19 +51,19 @@ func (m *searchModel) getPrincipals() *pb.Principals {
 
 func (m *searchModel) getWriteTimestamp() uint64 { return uint64(m.aclVersion) + m.repairCount }
 
-func (m *searchModel) answerSearch(request *pb.SearchRequest) (*pb.SearchResponse, error) {
-	if request.GenerationId != 2 && (request.GenerationId != 0 || request.PartitionId != 1) {
-		return nil, apierror.New(apierror.GenerationGone, "generation %d is dropped", request.GenerationId)
-	}
+func (m *searchModel) answerStatistics(request *fakeSearch) (*pb.PartitionStatistics, error) {
+	return &pb.PartitionStatistics{
+		Range: getRangeAmong(request.PartitionId, cmp.Or(m.partitionCount, partitionCount)), GenerationId: 2, GenerationName: "g2",
+		Statistics: &pb.Statistics{DocumentCount: m.documentCount}, Principals: m.getPrincipals(),
+	}, nil
+}
+
+func (m *searchModel) answerSearch(request *fakeSearch) (*pb.SearchResponse, error) {
 	reply := &pb.SearchResponse{Range: getPartitionRange(request.PartitionId), GenerationId: 2, GenerationName: "g2",
 		AclTimestamp: uint64(m.aclVersion) + m.otherACLWriteCount}
-	if request.StatisticsOnly {
-		reply.Statistics, reply.Principals = &pb.Statistics{DocumentCount: m.documentCount}, m.getPrincipals()
-		return reply, nil
-	}
-	for factor := 2; factor > 0 && len(request.Principals.Names) > 0; factor-- {
+	for factor := 2; factor > 0 && len(request.principals.Names) > 0; factor-- {
 		hit := &pb.Hit{Id: fmt.Sprintf("%d-%d", factor, request.PartitionId), Version: 1, WriteTimestamp: m.getWriteTimestamp(),
-			Score: float64(factor) * float64(request.Statistics.DocumentCount), Text: &pb.TextReference{Timestamp: uint64(factor)}}
+			Score: float64(factor) * float64(request.Statistics.DocumentCount), Reference: &pb.TextReference{Timestamp: uint64(factor)}}
 		if after := request.After; after == nil || hit.Score < after.Score || hit.Score == after.Score && hit.Id > after.Id {
 			reply.Hits = append(reply.Hits, hit)
 		}
@@ -164,80 +165,11 @@ func TestOldMembershipsNeverMeetNewContent(t *testing.T) {
 	}
 }
 
-// One step removes the group from the ACLs and then adds the user to it, so no document is ever
-// readable. The step comes before each call in turn. The home partition answers the first round
-// last, and replicas lag as far as a read allows.
-func TestNewMembershipsNeverMeetOldACLs(t *testing.T) {
-	m := newSearchModel()
-	// An index is also the timestamp of its record. The ACLs allow the group at odd ones.
-	var committedIndex, readIndex uint64
-	var remainingCallCount, barrierCount int
-	applyRecord := func() {
-		committedIndex++
-		m.isMember, m.membershipTimestamp = committedIndex%2 == 0, committedIndex
-	}
-	countCall := func() {
-		if remainingCallCount--; remainingCallCount == 0 {
-			applyRecord()
-		}
-	}
-	m.onRead = func(read *pb.PartitionRead) uint64 {
-		if countCall(); read.MinTimestamp == 0 {
-			barrierCount++
-		}
-		readIndex = cmp.Or(read.MinTimestamp, committedIndex)
-		return readIndex
-	}
-	otherAnswers := make(chan struct{}, partitionCount)
-	m.beforeSearch = func(request *pb.SearchRequest) {
-		for i := 1; request.GenerationId == 0 && i < partitionCount; i++ {
-			<-otherAnswers
-		}
-	}
-	m.onSearch = func(request *pb.SearchRequest) (*pb.SearchResponse, error) {
-		reply, err := m.answerSearch(request)
-		if readIndex%2 == 0 {
-			reply.Hits = nil
-		}
-		if request.StatisticsOnly && request.GenerationId != 0 {
-			otherAnswers <- struct{}{}
-		}
-		return reply, err
-	}
-	m.onResolveUser = func(*pb.ResolveUserRequest) (*pb.ResolveUserResponse, error) {
-		countCall()
-		return &pb.ResolveUserResponse{Principals: m.getPrincipals()}, nil
-	}
-	f := startFixture(t, &m.fakeNode, &pb.Generation{Id: 2, Name: "g2"})
-	query := splitQuery
-	query.Generation = "g2"
-	runQuery := func(stepCall int) {
-		m.runLocked(func() {
-			if remainingCallCount, barrierCount = stepCall, 0; committedIndex%2 == 0 {
-				applyRecord()
-			}
-		})
-		if page, err := f.client.Search(t.Context(), splitOrg, query); err != nil || len(page.Hits) != 0 {
-			t.Errorf("stepCall=%d: page = %+v, %v, expected no hits", stepCall, page, err)
-		}
-	}
-	const callCount, noStep = 2*partitionCount + 1, 0
-	for stepCall := 1; stepCall <= callCount+1; stepCall++ {
-		runQuery(noStep)
-		runQuery(stepCall)
-	}
-	m.runLocked(func() {
-		if barrierCount != partitionCount {
-			t.Errorf("a query without a change passed %d barriers for searches, expected %d", barrierCount, partitionCount)
-		}
-	})
-}
-
 func TestPartitionWithoutMatchIsNotScored(t *testing.T) {
 	m := newSearchModel()
-	m.onSearch = func(request *pb.SearchRequest) (*pb.SearchResponse, error) {
-		reply, err := m.answerSearch(request)
-		reply.HasNoMatch = request.StatisticsOnly && request.PartitionId != 3
+	m.onStatistics = func(request *fakeSearch) (*pb.PartitionStatistics, error) {
+		reply, err := m.answerStatistics(request)
+		reply.HasNoMatch = request.PartitionId != 3
 		return reply, err
 	}
 	page, err := startFixture(t, &m.fakeNode).client.Search(t.Context(), splitOrg, splitQuery)
@@ -270,6 +202,7 @@ func TestSearchEndsUnderConstantMembershipChanges(t *testing.T) {
 	}
 	// If the ACLs change in every round too, no instant is known at which the user could read a hit.
 	m.runLocked(func() {
+		m.aclVersion, m.otherACLWriteCount = m.aclVersion+int64(m.otherACLWriteCount), 0
 		m.afterScoring = func(uint32, *pb.SearchResponse) error {
 			m.membershipTimestamp++
 			m.aclVersion++

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 // Scores tie often, and some partitions hold most of the best hits, so that many estimates are too high.
@@ -19,23 +20,24 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 	var wasBounded [count + 1]bool
 	m := newSearchModel()
 	m.partitionCount = count
-	m.onSearch = func(request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	m.onStatistics = func(request *fakeSearch) (*pb.PartitionStatistics, error) {
+		reply, err := m.answerStatistics(request)
+		reply.HasNoMatch = len(hitsByPartition[request.PartitionId]) == 0 && request.After == nil
+		return reply, err
+	}
+	m.onSearch = func(request *fakeSearch) (*pb.SearchResponse, error) {
 		id := request.PartitionId
-		reply := &pb.SearchResponse{Range: getRangeAmong(id, count), GenerationId: 2, Principals: m.getPrincipals()}
-		if request.StatisticsOnly {
-			reply.HasNoMatch = len(hitsByPartition[id]) == 0
-			return reply, nil
-		}
-		if request.MinScore > 0 {
+		reply := &pb.SearchResponse{Range: getRangeAmong(id, count), GenerationId: 2}
+		if request.minScore > 0 {
 			boundedCount++
 		} else if wasBounded[id] {
 			repeatedCount++
 		}
-		wasBounded[id] = request.MinScore > 0
+		wasBounded[id] = request.minScore > 0
 		for i, hit := range hitsByPartition[id] {
 			// A replica may return any of the hits below MinScore.
-			isSkipped := hit.Score < request.MinScore && i%3 != 2
-			if after := request.After; !isSkipped && (after == nil || compareHits(hit, &pb.Hit{Score: after.Score, Id: after.Id}) > 0) {
+			isSkipped := hit.Score < request.minScore && i%3 != 2
+			if after := request.After; !isSkipped && (after == nil || coordinator.CompareHits(hit, &pb.Hit{Score: after.Score, Id: after.Id}) > 0) {
 				reply.Hits = append(reply.Hits, hit)
 			}
 		}
@@ -51,13 +53,13 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 			for id := 1; id <= count; id++ {
 				hitsByPartition[id] = nil
 				for i := range random.IntN(2) * random.IntN(9) {
-					hitsByPartition[id] = append(hitsByPartition[id], &pb.Hit{Id: fmt.Sprint(i, "-", id), Score: float64(1 + random.IntN(4) + trial%2*id), Text: &pb.TextReference{}})
+					hitsByPartition[id] = append(hitsByPartition[id], &pb.Hit{Id: fmt.Sprint(i, "-", id), Score: float64(1 + random.IntN(4) + trial%2*id), Reference: &pb.TextReference{}})
 				}
-				slices.SortFunc(hitsByPartition[id], compareHits)
+				slices.SortFunc(hitsByPartition[id], coordinator.CompareHits)
 				expected = append(expected, hitsByPartition[id]...)
 			}
 		})
-		slices.SortFunc(expected, compareHits)
+		slices.SortFunc(expected, coordinator.CompareHits)
 		query := client.SearchRequest{Query: "q", User: "u", Limit: 1 + trial%12}
 		for isLast := false; !isLast; {
 			m.runLocked(func() { clear(wasBounded[:]) })
@@ -76,16 +78,4 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 			t.Errorf("repeatedCount=%d, boundedCount=%d, expected both exact and missed thresholds", repeatedCount, boundedCount)
 		}
 	})
-}
-
-func TestFindThresholdRank(t *testing.T) {
-	for _, c := range []struct {
-		limit        int
-		sampleShare  float64
-		expectedRank int
-	}{{10, 1.0 / 49, 2}, {10, 1.0 / 8, 5}, {1, 0.25, 2}, {1, 0.01, 1}, {1000, 0.9, 920}} {
-		if rank := findThresholdRank(c.limit, c.sampleShare); rank != c.expectedRank {
-			t.Errorf("%+v: rank is %d", c, rank)
-		}
-	}
 }

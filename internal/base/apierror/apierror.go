@@ -44,6 +44,8 @@ const (
 	ReplicaNotReady Code = "replica_not_ready"
 	// WrongRange means that the partition does not hold the key: the caller's map is out of date.
 	WrongRange Code = "wrong_range"
+	// HedgeExpired means that a hedged search was stopped, because it is too long to run on two replicas.
+	HedgeExpired Code = "hedge_expired"
 )
 
 // Error is a failure with a stable code. A gRPC handler can return it directly.

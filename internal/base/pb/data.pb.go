@@ -751,1111 +751,6 @@ func (x *ResolveUserResponse) GetPrincipals() *Principals {
 	return nil
 }
 
-// The counts that scores depend on. Statistics of disjoint ranges add element by element.
-type Statistics struct {
-	state           protoimpl.MessageState `protogen:"open.v1"`
-	DocumentCount   uint64                 `protobuf:"varint,1,opt,name=document_count,json=documentCount,proto3" json:"document_count,omitempty"`
-	TitleTokenCount uint64                 `protobuf:"varint,2,opt,name=title_token_count,json=titleTokenCount,proto3" json:"title_token_count,omitempty"`
-	ChunkCount      uint64                 `protobuf:"varint,3,opt,name=chunk_count,json=chunkCount,proto3" json:"chunk_count,omitempty"`
-	ChunkTokenCount uint64                 `protobuf:"varint,4,opt,name=chunk_token_count,json=chunkTokenCount,proto3" json:"chunk_token_count,omitempty"`
-	// One for each scoring term of the query, in an order fixed by the query and the scheme.
-	TitleFrequencies []uint64 `protobuf:"varint,5,rep,packed,name=title_frequencies,json=titleFrequencies,proto3" json:"title_frequencies,omitempty"`
-	ChunkFrequencies []uint64 `protobuf:"varint,6,rep,packed,name=chunk_frequencies,json=chunkFrequencies,proto3" json:"chunk_frequencies,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *Statistics) Reset() {
-	*x = Statistics{}
-	mi := &file_data_proto_msgTypes[10]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Statistics) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Statistics) ProtoMessage() {}
-
-func (x *Statistics) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[10]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Statistics.ProtoReflect.Descriptor instead.
-func (*Statistics) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{10}
-}
-
-func (x *Statistics) GetDocumentCount() uint64 {
-	if x != nil {
-		return x.DocumentCount
-	}
-	return 0
-}
-
-func (x *Statistics) GetTitleTokenCount() uint64 {
-	if x != nil {
-		return x.TitleTokenCount
-	}
-	return 0
-}
-
-func (x *Statistics) GetChunkCount() uint64 {
-	if x != nil {
-		return x.ChunkCount
-	}
-	return 0
-}
-
-func (x *Statistics) GetChunkTokenCount() uint64 {
-	if x != nil {
-		return x.ChunkTokenCount
-	}
-	return 0
-}
-
-func (x *Statistics) GetTitleFrequencies() []uint64 {
-	if x != nil {
-		return x.TitleFrequencies
-	}
-	return nil
-}
-
-func (x *Statistics) GetChunkFrequencies() []uint64 {
-	if x != nil {
-		return x.ChunkFrequencies
-	}
-	return nil
-}
-
-// The last hit of the previous page.
-type SearchAfter struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Score         float64                `protobuf:"fixed64,1,opt,name=score,proto3" json:"score,omitempty"`
-	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
-	SortKey       []byte                 `protobuf:"bytes,3,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SearchAfter) Reset() {
-	*x = SearchAfter{}
-	mi := &file_data_proto_msgTypes[11]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchAfter) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchAfter) ProtoMessage() {}
-
-func (x *SearchAfter) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[11]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchAfter.ProtoReflect.Descriptor instead.
-func (*SearchAfter) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{11}
-}
-
-func (x *SearchAfter) GetScore() float64 {
-	if x != nil {
-		return x.Score
-	}
-	return 0
-}
-
-func (x *SearchAfter) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *SearchAfter) GetSortKey() []byte {
-	if x != nil {
-		return x.SortKey
-	}
-	return nil
-}
-
-// An order of hits by an attribute.
-type Sort struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Attribute     string                 `protobuf:"bytes,1,opt,name=attribute,proto3" json:"attribute,omitempty"`
-	Descending    bool                   `protobuf:"varint,2,opt,name=descending,proto3" json:"descending,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Sort) Reset() {
-	*x = Sort{}
-	mi := &file_data_proto_msgTypes[12]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Sort) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Sort) ProtoMessage() {}
-
-func (x *Sort) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[12]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Sort.ProtoReflect.Descriptor instead.
-func (*Sort) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{12}
-}
-
-func (x *Sort) GetAttribute() string {
-	if x != nil {
-		return x.Attribute
-	}
-	return ""
-}
-
-func (x *Sort) GetDescending() bool {
-	if x != nil {
-		return x.Descending
-	}
-	return false
-}
-
-type SearchRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Org         string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
-	// The generation is generation_id if set, else generation_name if set, else the route's.
-	// Only the home partition accepts a request without generation_id.
-	GenerationId   uint64 `protobuf:"varint,3,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	GenerationName string `protobuf:"bytes,4,opt,name=generation_name,json=generationName,proto3" json:"generation_name,omitempty"`
-	Query          string `protobuf:"bytes,5,opt,name=query,proto3" json:"query,omitempty"`
-	// The operator is "or".
-	MatchAny bool `protobuf:"varint,6,opt,name=match_any,json=matchAny,proto3" json:"match_any,omitempty"`
-	// JSON that attribute.ParseFilter accepts, or empty.
-	Filter   []byte `protobuf:"bytes,7,opt,name=filter,proto3" json:"filter,omitempty"`
-	Limit    uint32 `protobuf:"varint,8,opt,name=limit,proto3" json:"limit,omitempty"`
-	Snippets bool   `protobuf:"varint,9,opt,name=snippets,proto3" json:"snippets,omitempty"`
-	// Resolved by the home partition, unless principals is set.
-	User       string      `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`
-	Principals *Principals `protobuf:"bytes,11,opt,name=principals,proto3" json:"principals,omitempty"`
-	// Return statistics and no hits. The home partition also returns the principals of user.
-	StatisticsOnly bool `protobuf:"varint,12,opt,name=statistics_only,json=statisticsOnly,proto3" json:"statistics_only,omitempty"`
-	// If set, scores use these and not the partition's own.
-	Statistics *Statistics  `protobuf:"bytes,13,opt,name=statistics,proto3" json:"statistics,omitempty"`
-	After      *SearchAfter `protobuf:"bytes,14,opt,name=after,proto3" json:"after,omitempty"`
-	// Return text references in place of titles and snippets.
-	DeferTexts bool `protobuf:"varint,15,opt,name=defer_texts,json=deferTexts,proto3" json:"defer_texts,omitempty"`
-	// Hits that score below this may be left out, also from has_more.
-	MinScore float64 `protobuf:"fixed64,16,opt,name=min_score,json=minScore,proto3" json:"min_score,omitempty"`
-	// Neither read nor fill the result cache.
-	BypassCache bool `protobuf:"varint,40,opt,name=bypass_cache,json=bypassCache,proto3" json:"bypass_cache,omitempty"`
-	// If unset, hits are ordered by score.
-	Sort          *Sort `protobuf:"bytes,50,opt,name=sort,proto3" json:"sort,omitempty"`
-	CountTotal    bool  `protobuf:"varint,51,opt,name=count_total,json=countTotal,proto3" json:"count_total,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SearchRequest) Reset() {
-	*x = SearchRequest{}
-	mi := &file_data_proto_msgTypes[13]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchRequest) ProtoMessage() {}
-
-func (x *SearchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchRequest.ProtoReflect.Descriptor instead.
-func (*SearchRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
-}
-
-func (x *SearchRequest) GetPartitionId() uint32 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *SearchRequest) GetOrg() string {
-	if x != nil {
-		return x.Org
-	}
-	return ""
-}
-
-func (x *SearchRequest) GetGenerationId() uint64 {
-	if x != nil {
-		return x.GenerationId
-	}
-	return 0
-}
-
-func (x *SearchRequest) GetGenerationName() string {
-	if x != nil {
-		return x.GenerationName
-	}
-	return ""
-}
-
-func (x *SearchRequest) GetQuery() string {
-	if x != nil {
-		return x.Query
-	}
-	return ""
-}
-
-func (x *SearchRequest) GetMatchAny() bool {
-	if x != nil {
-		return x.MatchAny
-	}
-	return false
-}
-
-func (x *SearchRequest) GetFilter() []byte {
-	if x != nil {
-		return x.Filter
-	}
-	return nil
-}
-
-func (x *SearchRequest) GetLimit() uint32 {
-	if x != nil {
-		return x.Limit
-	}
-	return 0
-}
-
-func (x *SearchRequest) GetSnippets() bool {
-	if x != nil {
-		return x.Snippets
-	}
-	return false
-}
-
-func (x *SearchRequest) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *SearchRequest) GetPrincipals() *Principals {
-	if x != nil {
-		return x.Principals
-	}
-	return nil
-}
-
-func (x *SearchRequest) GetStatisticsOnly() bool {
-	if x != nil {
-		return x.StatisticsOnly
-	}
-	return false
-}
-
-func (x *SearchRequest) GetStatistics() *Statistics {
-	if x != nil {
-		return x.Statistics
-	}
-	return nil
-}
-
-func (x *SearchRequest) GetAfter() *SearchAfter {
-	if x != nil {
-		return x.After
-	}
-	return nil
-}
-
-func (x *SearchRequest) GetDeferTexts() bool {
-	if x != nil {
-		return x.DeferTexts
-	}
-	return false
-}
-
-func (x *SearchRequest) GetMinScore() float64 {
-	if x != nil {
-		return x.MinScore
-	}
-	return 0
-}
-
-func (x *SearchRequest) GetBypassCache() bool {
-	if x != nil {
-		return x.BypassCache
-	}
-	return false
-}
-
-func (x *SearchRequest) GetSort() *Sort {
-	if x != nil {
-		return x.Sort
-	}
-	return nil
-}
-
-func (x *SearchRequest) GetCountTotal() bool {
-	if x != nil {
-		return x.CountTotal
-	}
-	return false
-}
-
-// An immutable stored text, and the byte range of its body in which a match starts.
-type TextReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DocumentHash  uint64                 `protobuf:"fixed64,1,opt,name=document_hash,json=documentHash,proto3" json:"document_hash,omitempty"`
-	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	MatchStart    uint32                 `protobuf:"varint,3,opt,name=match_start,json=matchStart,proto3" json:"match_start,omitempty"`
-	MatchEnd      uint32                 `protobuf:"varint,4,opt,name=match_end,json=matchEnd,proto3" json:"match_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TextReference) Reset() {
-	*x = TextReference{}
-	mi := &file_data_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TextReference) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TextReference) ProtoMessage() {}
-
-func (x *TextReference) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TextReference.ProtoReflect.Descriptor instead.
-func (*TextReference) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *TextReference) GetDocumentHash() uint64 {
-	if x != nil {
-		return x.DocumentHash
-	}
-	return 0
-}
-
-func (x *TextReference) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-func (x *TextReference) GetMatchStart() uint32 {
-	if x != nil {
-		return x.MatchStart
-	}
-	return 0
-}
-
-func (x *TextReference) GetMatchEnd() uint32 {
-	if x != nil {
-		return x.MatchEnd
-	}
-	return 0
-}
-
-type Hit struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version int64                  `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Score   float64                `protobuf:"fixed64,3,opt,name=score,proto3" json:"score,omitempty"`
-	Title   string                 `protobuf:"bytes,4,opt,name=title,proto3" json:"title,omitempty"`
-	Snippet string                 `protobuf:"bytes,5,opt,name=snippet,proto3" json:"snippet,omitempty"`
-	// Alternating start and end byte offsets in snippet.
-	Highlights []uint32 `protobuf:"varint,6,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
-	// Set until title and snippet are.
-	Text *TextReference `protobuf:"bytes,8,opt,name=text,proto3" json:"text,omitempty"`
-	// The timestamp of the last write to the document's content or ACL.
-	WriteTimestamp uint64 `protobuf:"fixed64,9,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
-	// Non-empty if the request has a sort. Hits are ordered by it bytewise.
-	SortKey       []byte `protobuf:"bytes,50,opt,name=sort_key,json=sortKey,proto3" json:"sort_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Hit) Reset() {
-	*x = Hit{}
-	mi := &file_data_proto_msgTypes[15]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Hit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Hit) ProtoMessage() {}
-
-func (x *Hit) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Hit.ProtoReflect.Descriptor instead.
-func (*Hit) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
-}
-
-func (x *Hit) GetId() string {
-	if x != nil {
-		return x.Id
-	}
-	return ""
-}
-
-func (x *Hit) GetVersion() int64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-func (x *Hit) GetScore() float64 {
-	if x != nil {
-		return x.Score
-	}
-	return 0
-}
-
-func (x *Hit) GetTitle() string {
-	if x != nil {
-		return x.Title
-	}
-	return ""
-}
-
-func (x *Hit) GetSnippet() string {
-	if x != nil {
-		return x.Snippet
-	}
-	return ""
-}
-
-func (x *Hit) GetHighlights() []uint32 {
-	if x != nil {
-		return x.Highlights
-	}
-	return nil
-}
-
-func (x *Hit) GetText() *TextReference {
-	if x != nil {
-		return x.Text
-	}
-	return nil
-}
-
-func (x *Hit) GetWriteTimestamp() uint64 {
-	if x != nil {
-		return x.WriteTimestamp
-	}
-	return 0
-}
-
-func (x *Hit) GetSortKey() []byte {
-	if x != nil {
-		return x.SortKey
-	}
-	return nil
-}
-
-type SearchResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Range          *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
-	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	GenerationName string                 `protobuf:"bytes,3,opt,name=generation_name,json=generationName,proto3" json:"generation_name,omitempty"`
-	Stale          bool                   `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
-	Hits           []*Hit                 `protobuf:"bytes,5,rep,name=hits,proto3" json:"hits,omitempty"`
-	// Whether a readable match follows the last hit.
-	HasMore bool `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	// The partition's own statistics, unless the request supplied some.
-	Statistics *Statistics `protobuf:"bytes,7,opt,name=statistics,proto3" json:"statistics,omitempty"`
-	// Set if statistics_only and user are.
-	Principals *Principals `protobuf:"bytes,8,opt,name=principals,proto3" json:"principals,omitempty"`
-	// At or after the position of the last ACL write of each live document of the organization.
-	AclTimestamp uint64 `protobuf:"fixed64,10,opt,name=acl_timestamp,json=aclTimestamp,proto3" json:"acl_timestamp,omitempty"`
-	// With statistics_only: the statistics show that no document of the partition matches.
-	HasNoMatch bool `protobuf:"varint,11,opt,name=has_no_match,json=hasNoMatch,proto3" json:"has_no_match,omitempty"`
-	// With count_total, the number of readable matches that pass the filter, on all pages.
-	Total uint64 `protobuf:"varint,50,opt,name=total,proto3" json:"total,omitempty"`
-	// Whether the node's searches had recently read their indexes from the disk.
-	IsPaging      bool `protobuf:"varint,60,opt,name=is_paging,json=isPaging,proto3" json:"is_paging,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SearchResponse) Reset() {
-	*x = SearchResponse{}
-	mi := &file_data_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchResponse) ProtoMessage() {}
-
-func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
-func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *SearchResponse) GetRange() *KeyRange {
-	if x != nil {
-		return x.Range
-	}
-	return nil
-}
-
-func (x *SearchResponse) GetGenerationId() uint64 {
-	if x != nil {
-		return x.GenerationId
-	}
-	return 0
-}
-
-func (x *SearchResponse) GetGenerationName() string {
-	if x != nil {
-		return x.GenerationName
-	}
-	return ""
-}
-
-func (x *SearchResponse) GetStale() bool {
-	if x != nil {
-		return x.Stale
-	}
-	return false
-}
-
-func (x *SearchResponse) GetHits() []*Hit {
-	if x != nil {
-		return x.Hits
-	}
-	return nil
-}
-
-func (x *SearchResponse) GetHasMore() bool {
-	if x != nil {
-		return x.HasMore
-	}
-	return false
-}
-
-func (x *SearchResponse) GetStatistics() *Statistics {
-	if x != nil {
-		return x.Statistics
-	}
-	return nil
-}
-
-func (x *SearchResponse) GetPrincipals() *Principals {
-	if x != nil {
-		return x.Principals
-	}
-	return nil
-}
-
-func (x *SearchResponse) GetAclTimestamp() uint64 {
-	if x != nil {
-		return x.AclTimestamp
-	}
-	return 0
-}
-
-func (x *SearchResponse) GetHasNoMatch() bool {
-	if x != nil {
-		return x.HasNoMatch
-	}
-	return false
-}
-
-func (x *SearchResponse) GetTotal() uint64 {
-	if x != nil {
-		return x.Total
-	}
-	return 0
-}
-
-func (x *SearchResponse) GetIsPaging() bool {
-	if x != nil {
-		return x.IsPaging
-	}
-	return false
-}
-
-type PartitionRead struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	// If not 0, a replica whose log is applied up to this position answers without a read barrier.
-	MinTimestamp  uint64 `protobuf:"fixed64,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PartitionRead) Reset() {
-	*x = PartitionRead{}
-	mi := &file_data_proto_msgTypes[17]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PartitionRead) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PartitionRead) ProtoMessage() {}
-
-func (x *PartitionRead) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PartitionRead.ProtoReflect.Descriptor instead.
-func (*PartitionRead) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
-}
-
-func (x *PartitionRead) GetPartitionId() uint32 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *PartitionRead) GetMinTimestamp() uint64 {
-	if x != nil {
-		return x.MinTimestamp
-	}
-	return 0
-}
-
-type SearchPartitionsRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Its partition_id is ignored.
-	Search        *SearchRequest   `protobuf:"bytes,1,opt,name=search,proto3" json:"search,omitempty"`
-	Partitions    []*PartitionRead `protobuf:"bytes,2,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SearchPartitionsRequest) Reset() {
-	*x = SearchPartitionsRequest{}
-	mi := &file_data_proto_msgTypes[18]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchPartitionsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchPartitionsRequest) ProtoMessage() {}
-
-func (x *SearchPartitionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchPartitionsRequest.ProtoReflect.Descriptor instead.
-func (*SearchPartitionsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
-}
-
-func (x *SearchPartitionsRequest) GetSearch() *SearchRequest {
-	if x != nil {
-		return x.Search
-	}
-	return nil
-}
-
-func (x *SearchPartitionsRequest) GetPartitions() []*PartitionRead {
-	if x != nil {
-		return x.Partitions
-	}
-	return nil
-}
-
-type PartitionAnswer struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Response *SearchResponse        `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
-	// The response reflects the log at least up to this position, which includes all that the barrier waited for.
-	Timestamp     uint64 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PartitionAnswer) Reset() {
-	*x = PartitionAnswer{}
-	mi := &file_data_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PartitionAnswer) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PartitionAnswer) ProtoMessage() {}
-
-func (x *PartitionAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PartitionAnswer.ProtoReflect.Descriptor instead.
-func (*PartitionAnswer) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *PartitionAnswer) GetResponse() *SearchResponse {
-	if x != nil {
-		return x.Response
-	}
-	return nil
-}
-
-func (x *PartitionAnswer) GetTimestamp() uint64 {
-	if x != nil {
-		return x.Timestamp
-	}
-	return 0
-}
-
-type SearchPartitionsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each partition.
-	Answers []*PartitionAnswer `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty"`
-	// The recent mean number of concurrent searches on the node.
-	NodeLoad      float32 `protobuf:"fixed32,2,opt,name=node_load,json=nodeLoad,proto3" json:"node_load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SearchPartitionsResponse) Reset() {
-	*x = SearchPartitionsResponse{}
-	mi := &file_data_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SearchPartitionsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SearchPartitionsResponse) ProtoMessage() {}
-
-func (x *SearchPartitionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SearchPartitionsResponse.ProtoReflect.Descriptor instead.
-func (*SearchPartitionsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *SearchPartitionsResponse) GetAnswers() []*PartitionAnswer {
-	if x != nil {
-		return x.Answers
-	}
-	return nil
-}
-
-func (x *SearchPartitionsResponse) GetNodeLoad() float32 {
-	if x != nil {
-		return x.NodeLoad
-	}
-	return 0
-}
-
-type PartitionTexts struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Texts         []*TextReference       `protobuf:"bytes,2,rep,name=texts,proto3" json:"texts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *PartitionTexts) Reset() {
-	*x = PartitionTexts{}
-	mi := &file_data_proto_msgTypes[21]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *PartitionTexts) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*PartitionTexts) ProtoMessage() {}
-
-func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use PartitionTexts.ProtoReflect.Descriptor instead.
-func (*PartitionTexts) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
-}
-
-func (x *PartitionTexts) GetPartitionId() uint32 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *PartitionTexts) GetTexts() []*TextReference {
-	if x != nil {
-		return x.Texts
-	}
-	return nil
-}
-
-type FetchTextsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partitions    []*PartitionTexts      `protobuf:"bytes,1,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	Org           string                 `protobuf:"bytes,2,opt,name=org,proto3" json:"org,omitempty"`
-	GenerationId  uint64                 `protobuf:"varint,3,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
-	Query         string                 `protobuf:"bytes,4,opt,name=query,proto3" json:"query,omitempty"`
-	Snippets      bool                   `protobuf:"varint,5,opt,name=snippets,proto3" json:"snippets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FetchTextsRequest) Reset() {
-	*x = FetchTextsRequest{}
-	mi := &file_data_proto_msgTypes[22]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchTextsRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchTextsRequest) ProtoMessage() {}
-
-func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
-func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
-}
-
-func (x *FetchTextsRequest) GetPartitions() []*PartitionTexts {
-	if x != nil {
-		return x.Partitions
-	}
-	return nil
-}
-
-func (x *FetchTextsRequest) GetOrg() string {
-	if x != nil {
-		return x.Org
-	}
-	return ""
-}
-
-func (x *FetchTextsRequest) GetGenerationId() uint64 {
-	if x != nil {
-		return x.GenerationId
-	}
-	return 0
-}
-
-func (x *FetchTextsRequest) GetQuery() string {
-	if x != nil {
-		return x.Query
-	}
-	return ""
-}
-
-func (x *FetchTextsRequest) GetSnippets() bool {
-	if x != nil {
-		return x.Snippets
-	}
-	return false
-}
-
-type FetchTextsResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The title and the snippet of each text, in the order of the request.
-	Hits          []*Hit `protobuf:"bytes,1,rep,name=hits,proto3" json:"hits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *FetchTextsResponse) Reset() {
-	*x = FetchTextsResponse{}
-	mi := &file_data_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *FetchTextsResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*FetchTextsResponse) ProtoMessage() {}
-
-func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
-func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *FetchTextsResponse) GetHits() []*Hit {
-	if x != nil {
-		return x.Hits
-	}
-	return nil
-}
-
 type ReadChangesRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -1874,7 +769,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1886,7 +781,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1899,7 +794,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReadChangesRequest) GetPartitionId() uint32 {
@@ -1956,7 +851,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +863,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +876,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Change) GetTimestamp() uint64 {
@@ -2019,7 +914,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2031,7 +926,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[26]
+	mi := &file_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2044,7 +939,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{26}
+	return file_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadChangesResponse) GetRange() *KeyRange {
@@ -2089,7 +984,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +996,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[27]
+	mi := &file_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +1009,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{27}
+	return file_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -2161,7 +1056,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2173,7 +1068,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[28]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2186,7 +1081,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{28}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -2206,7 +1101,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +1113,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[29]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +1126,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{29}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -2258,7 +1153,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +1165,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[30]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +1178,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{30}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -2346,7 +1241,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +1253,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[31]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +1266,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{31}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -2431,7 +1326,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2443,7 +1338,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[32]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2456,7 +1351,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{32}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 type GenerationStatus struct {
@@ -2477,7 +1372,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2489,7 +1384,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[33]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2502,7 +1397,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{33}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -2582,7 +1477,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2594,7 +1489,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[34]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2607,7 +1502,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{34}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -2691,7 +1586,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +1598,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[35]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +1611,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{35}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -2743,7 +1638,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_data_proto_msgTypes[36]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +1650,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[36]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +1663,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{36}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetErasureRequest) GetPartitionId() uint32 {
@@ -2794,7 +1689,7 @@ type GetErasureResponse struct {
 
 func (x *GetErasureResponse) Reset() {
 	*x = GetErasureResponse{}
-	mi := &file_data_proto_msgTypes[37]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +1701,7 @@ func (x *GetErasureResponse) String() string {
 func (*GetErasureResponse) ProtoMessage() {}
 
 func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[37]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +1714,7 @@ func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
 func (*GetErasureResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{37}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetErasureResponse) GetIsErased() bool {
@@ -2884,116 +1779,7 @@ const file_data_proto_rawDesc = "" +
 	"\x13ResolveUserResponse\x128\n" +
 	"\n" +
 	"principals\x18\x01 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\x86\x02\n" +
-	"\n" +
-	"Statistics\x12%\n" +
-	"\x0edocument_count\x18\x01 \x01(\x04R\rdocumentCount\x12*\n" +
-	"\x11title_token_count\x18\x02 \x01(\x04R\x0ftitleTokenCount\x12\x1f\n" +
-	"\vchunk_count\x18\x03 \x01(\x04R\n" +
-	"chunkCount\x12*\n" +
-	"\x11chunk_token_count\x18\x04 \x01(\x04R\x0fchunkTokenCount\x12+\n" +
-	"\x11title_frequencies\x18\x05 \x03(\x04R\x10titleFrequencies\x12+\n" +
-	"\x11chunk_frequencies\x18\x06 \x03(\x04R\x10chunkFrequencies\"N\n" +
-	"\vSearchAfter\x12\x14\n" +
-	"\x05score\x18\x01 \x01(\x01R\x05score\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\tR\x02id\x12\x19\n" +
-	"\bsort_key\x18\x03 \x01(\fR\asortKey\"D\n" +
-	"\x04Sort\x12\x1c\n" +
-	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
-	"\n" +
-	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\x9b\x05\n" +
-	"\rSearchRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
-	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
-	"\rgeneration_id\x18\x03 \x01(\x04R\fgenerationId\x12'\n" +
-	"\x0fgeneration_name\x18\x04 \x01(\tR\x0egenerationName\x12\x14\n" +
-	"\x05query\x18\x05 \x01(\tR\x05query\x12\x1b\n" +
-	"\tmatch_any\x18\x06 \x01(\bR\bmatchAny\x12\x16\n" +
-	"\x06filter\x18\a \x01(\fR\x06filter\x12\x14\n" +
-	"\x05limit\x18\b \x01(\rR\x05limit\x12\x1a\n" +
-	"\bsnippets\x18\t \x01(\bR\bsnippets\x12\x12\n" +
-	"\x04user\x18\n" +
-	" \x01(\tR\x04user\x128\n" +
-	"\n" +
-	"principals\x18\v \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\x12'\n" +
-	"\x0fstatistics_only\x18\f \x01(\bR\x0estatisticsOnly\x128\n" +
-	"\n" +
-	"statistics\x18\r \x01(\v2\x18.genswitch.v1.StatisticsR\n" +
-	"statistics\x12/\n" +
-	"\x05after\x18\x0e \x01(\v2\x19.genswitch.v1.SearchAfterR\x05after\x12\x1f\n" +
-	"\vdefer_texts\x18\x0f \x01(\bR\n" +
-	"deferTexts\x12\x1b\n" +
-	"\tmin_score\x18\x10 \x01(\x01R\bminScore\x12!\n" +
-	"\fbypass_cache\x18( \x01(\bR\vbypassCache\x12&\n" +
-	"\x04sort\x182 \x01(\v2\x12.genswitch.v1.SortR\x04sort\x12\x1f\n" +
-	"\vcount_total\x183 \x01(\bR\n" +
-	"countTotal\"\x90\x01\n" +
-	"\rTextReference\x12#\n" +
-	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
-	"\vmatch_start\x18\x03 \x01(\rR\n" +
-	"matchStart\x12\x1b\n" +
-	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\x90\x02\n" +
-	"\x03Hit\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
-	"\x05score\x18\x03 \x01(\x01R\x05score\x12\x14\n" +
-	"\x05title\x18\x04 \x01(\tR\x05title\x12\x18\n" +
-	"\asnippet\x18\x05 \x01(\tR\asnippet\x12\x1e\n" +
-	"\n" +
-	"highlights\x18\x06 \x03(\rR\n" +
-	"highlights\x12/\n" +
-	"\x04text\x18\b \x01(\v2\x1b.genswitch.v1.TextReferenceR\x04text\x12'\n" +
-	"\x0fwrite_timestamp\x18\t \x01(\x06R\x0ewriteTimestamp\x12\x19\n" +
-	"\bsort_key\x182 \x01(\fR\asortKeyJ\x04\b\a\x10\b\"\xd2\x03\n" +
-	"\x0eSearchResponse\x12,\n" +
-	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
-	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
-	"\x0fgeneration_name\x18\x03 \x01(\tR\x0egenerationName\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\x12%\n" +
-	"\x04hits\x18\x05 \x03(\v2\x11.genswitch.v1.HitR\x04hits\x12\x19\n" +
-	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x128\n" +
-	"\n" +
-	"statistics\x18\a \x01(\v2\x18.genswitch.v1.StatisticsR\n" +
-	"statistics\x128\n" +
-	"\n" +
-	"principals\x18\b \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\x12#\n" +
-	"\racl_timestamp\x18\n" +
-	" \x01(\x06R\faclTimestamp\x12 \n" +
-	"\fhas_no_match\x18\v \x01(\bR\n" +
-	"hasNoMatch\x12\x14\n" +
-	"\x05total\x182 \x01(\x04R\x05total\x12\x1b\n" +
-	"\tis_paging\x18< \x01(\bR\bisPaging\"W\n" +
-	"\rPartitionRead\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
-	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\"\x8b\x01\n" +
-	"\x17SearchPartitionsRequest\x123\n" +
-	"\x06search\x18\x01 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x12;\n" +
-	"\n" +
-	"partitions\x18\x02 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
-	"partitions\"i\n" +
-	"\x0fPartitionAnswer\x128\n" +
-	"\bresponse\x18\x01 \x01(\v2\x1c.genswitch.v1.SearchResponseR\bresponse\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"p\n" +
-	"\x18SearchPartitionsResponse\x127\n" +
-	"\aanswers\x18\x01 \x03(\v2\x1d.genswitch.v1.PartitionAnswerR\aanswers\x12\x1b\n" +
-	"\tnode_load\x18\x02 \x01(\x02R\bnodeLoad\"f\n" +
-	"\x0ePartitionTexts\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x121\n" +
-	"\x05texts\x18\x02 \x03(\v2\x1b.genswitch.v1.TextReferenceR\x05texts\"\xba\x01\n" +
-	"\x11FetchTextsRequest\x12<\n" +
-	"\n" +
-	"partitions\x18\x01 \x03(\v2\x1c.genswitch.v1.PartitionTextsR\n" +
-	"partitions\x12\x10\n" +
-	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
-	"\rgeneration_id\x18\x03 \x01(\x04R\fgenerationId\x12\x14\n" +
-	"\x05query\x18\x04 \x01(\tR\x05query\x12\x1a\n" +
-	"\bsnippets\x18\x05 \x01(\bR\bsnippets\";\n" +
-	"\x12FetchTextsResponse\x12%\n" +
-	"\x04hits\x18\x01 \x03(\v2\x11.genswitch.v1.HitR\x04hits\"\xcc\x01\n" +
+	"principals\"\xcc\x01\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -3084,15 +1870,11 @@ const file_data_proto_rawDesc = "" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
 	"\x12OUTCOME_ORG_ERASED\x10\x05\x12\x1b\n" +
-	"\x17OUTCOME_REPAIR_OUTDATED\x10\x062\xeb\t\n" +
+	"\x17OUTCOME_REPAIR_OUTDATED\x10\x062\xf2\a\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
-	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12C\n" +
-	"\x06Search\x12\x1b.genswitch.v1.SearchRequest\x1a\x1c.genswitch.v1.SearchResponse\x12a\n" +
-	"\x10SearchPartitions\x12%.genswitch.v1.SearchPartitionsRequest\x1a&.genswitch.v1.SearchPartitionsResponse\x12O\n" +
-	"\n" +
-	"FetchTexts\x12\x1f.genswitch.v1.FetchTextsRequest\x1a .genswitch.v1.FetchTextsResponse\x12R\n" +
+	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12R\n" +
 	"\vResolveUser\x12 .genswitch.v1.ResolveUserRequest\x1a!.genswitch.v1.ResolveUserResponse\x12R\n" +
 	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12N\n" +
 	"\x0eSplitPartition\x12#.genswitch.v1.SplitPartitionRequest\x1a\x17.genswitch.v1.SplitList\x12F\n" +
@@ -3119,135 +1901,99 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_data_proto_goTypes = []any{
-	(WriteClass)(0),                  // 0: genswitch.v1.WriteClass
-	(Outcome)(0),                     // 1: genswitch.v1.Outcome
-	(*WriteRequest)(nil),             // 2: genswitch.v1.WriteRequest
-	(*WriteResult)(nil),              // 3: genswitch.v1.WriteResult
-	(*WriteResponse)(nil),            // 4: genswitch.v1.WriteResponse
-	(*AppendRequest)(nil),            // 5: genswitch.v1.AppendRequest
-	(*AppendResponse)(nil),           // 6: genswitch.v1.AppendResponse
-	(*Principals)(nil),               // 7: genswitch.v1.Principals
-	(*GetDocumentRequest)(nil),       // 8: genswitch.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),      // 9: genswitch.v1.GetDocumentResponse
-	(*ResolveUserRequest)(nil),       // 10: genswitch.v1.ResolveUserRequest
-	(*ResolveUserResponse)(nil),      // 11: genswitch.v1.ResolveUserResponse
-	(*Statistics)(nil),               // 12: genswitch.v1.Statistics
-	(*SearchAfter)(nil),              // 13: genswitch.v1.SearchAfter
-	(*Sort)(nil),                     // 14: genswitch.v1.Sort
-	(*SearchRequest)(nil),            // 15: genswitch.v1.SearchRequest
-	(*TextReference)(nil),            // 16: genswitch.v1.TextReference
-	(*Hit)(nil),                      // 17: genswitch.v1.Hit
-	(*SearchResponse)(nil),           // 18: genswitch.v1.SearchResponse
-	(*PartitionRead)(nil),            // 19: genswitch.v1.PartitionRead
-	(*SearchPartitionsRequest)(nil),  // 20: genswitch.v1.SearchPartitionsRequest
-	(*PartitionAnswer)(nil),          // 21: genswitch.v1.PartitionAnswer
-	(*SearchPartitionsResponse)(nil), // 22: genswitch.v1.SearchPartitionsResponse
-	(*PartitionTexts)(nil),           // 23: genswitch.v1.PartitionTexts
-	(*FetchTextsRequest)(nil),        // 24: genswitch.v1.FetchTextsRequest
-	(*FetchTextsResponse)(nil),       // 25: genswitch.v1.FetchTextsResponse
-	(*ReadChangesRequest)(nil),       // 26: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                   // 27: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),      // 28: genswitch.v1.ReadChangesResponse
-	(*SplitPartitionRequest)(nil),    // 29: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),        // 30: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),                // 31: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),            // 32: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),           // 33: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),         // 34: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),         // 35: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),            // 36: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),        // 37: genswitch.v1.GetStatusResponse
-	(*GetErasureRequest)(nil),        // 38: genswitch.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),       // 39: genswitch.v1.GetErasureResponse
-	(*Operation)(nil),                // 40: genswitch.v1.Operation
-	(*Configuration)(nil),            // 41: genswitch.v1.Configuration
-	(*KeyRange)(nil),                 // 42: genswitch.v1.KeyRange
-	(*Key)(nil),                      // 43: genswitch.v1.Key
-	(*Split)(nil),                    // 44: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),       // 45: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),            // 46: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),       // 47: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),      // 48: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),           // 49: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),      // 50: genswitch.v1.ListMembersResponse
+	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
+	(Outcome)(0),                  // 1: genswitch.v1.Outcome
+	(*WriteRequest)(nil),          // 2: genswitch.v1.WriteRequest
+	(*WriteResult)(nil),           // 3: genswitch.v1.WriteResult
+	(*WriteResponse)(nil),         // 4: genswitch.v1.WriteResponse
+	(*AppendRequest)(nil),         // 5: genswitch.v1.AppendRequest
+	(*AppendResponse)(nil),        // 6: genswitch.v1.AppendResponse
+	(*Principals)(nil),            // 7: genswitch.v1.Principals
+	(*GetDocumentRequest)(nil),    // 8: genswitch.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),   // 9: genswitch.v1.GetDocumentResponse
+	(*ResolveUserRequest)(nil),    // 10: genswitch.v1.ResolveUserRequest
+	(*ResolveUserResponse)(nil),   // 11: genswitch.v1.ResolveUserResponse
+	(*ReadChangesRequest)(nil),    // 12: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                // 13: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),   // 14: genswitch.v1.ReadChangesResponse
+	(*SplitPartitionRequest)(nil), // 15: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),     // 16: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),             // 17: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),         // 18: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),        // 19: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),      // 20: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),      // 21: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),         // 22: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),     // 23: genswitch.v1.GetStatusResponse
+	(*GetErasureRequest)(nil),     // 24: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),    // 25: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),             // 26: genswitch.v1.Operation
+	(*Configuration)(nil),         // 27: genswitch.v1.Configuration
+	(*KeyRange)(nil),              // 28: genswitch.v1.KeyRange
+	(*Key)(nil),                   // 29: genswitch.v1.Key
+	(*Split)(nil),                 // 30: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),    // 31: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),         // 32: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),    // 33: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),   // 34: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),        // 35: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),   // 36: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	40, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	26, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	41, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	42, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	42, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	27, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	28, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	28, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	7,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	40, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	26, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
 	7,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	7,  // 11: genswitch.v1.SearchRequest.principals:type_name -> genswitch.v1.Principals
-	12, // 12: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
-	13, // 13: genswitch.v1.SearchRequest.after:type_name -> genswitch.v1.SearchAfter
-	14, // 14: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
-	16, // 15: genswitch.v1.Hit.text:type_name -> genswitch.v1.TextReference
-	42, // 16: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
-	17, // 17: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
-	12, // 18: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	7,  // 19: genswitch.v1.SearchResponse.principals:type_name -> genswitch.v1.Principals
-	15, // 20: genswitch.v1.SearchPartitionsRequest.search:type_name -> genswitch.v1.SearchRequest
-	19, // 21: genswitch.v1.SearchPartitionsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	18, // 22: genswitch.v1.PartitionAnswer.response:type_name -> genswitch.v1.SearchResponse
-	21, // 23: genswitch.v1.SearchPartitionsResponse.answers:type_name -> genswitch.v1.PartitionAnswer
-	16, // 24: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.TextReference
-	23, // 25: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.PartitionTexts
-	17, // 26: genswitch.v1.FetchTextsResponse.hits:type_name -> genswitch.v1.Hit
-	40, // 27: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	42, // 28: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	27, // 29: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	42, // 30: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	43, // 31: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	44, // 32: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	42, // 33: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	42, // 34: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	35, // 35: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	36, // 36: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 37: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 38: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 39: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	15, // 40: genswitch.v1.Data.Search:input_type -> genswitch.v1.SearchRequest
-	20, // 41: genswitch.v1.Data.SearchPartitions:input_type -> genswitch.v1.SearchPartitionsRequest
-	24, // 42: genswitch.v1.Data.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	10, // 43: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	26, // 44: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	29, // 45: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	30, // 46: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	45, // 47: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	38, // 48: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	46, // 49: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	47, // 50: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	32, // 51: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	34, // 52: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 53: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 54: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 55: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	18, // 56: genswitch.v1.Data.Search:output_type -> genswitch.v1.SearchResponse
-	22, // 57: genswitch.v1.Data.SearchPartitions:output_type -> genswitch.v1.SearchPartitionsResponse
-	25, // 58: genswitch.v1.Data.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	11, // 59: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	28, // 60: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	31, // 61: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	31, // 62: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	48, // 63: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	39, // 64: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	49, // 65: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	50, // 66: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	33, // 67: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	37, // 68: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	53, // [53:69] is the sub-list for method output_type
-	37, // [37:53] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	26, // 11: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	28, // 12: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	13, // 13: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	28, // 14: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	29, // 15: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	30, // 16: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	28, // 17: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	28, // 18: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	21, // 19: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	22, // 20: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	2,  // 21: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	5,  // 22: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	8,  // 23: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	10, // 24: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	12, // 25: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	15, // 26: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	16, // 27: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	31, // 28: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	24, // 29: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	32, // 30: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	33, // 31: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	18, // 32: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	20, // 33: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	4,  // 34: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	6,  // 35: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	9,  // 36: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	11, // 37: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	14, // 38: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	17, // 39: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	17, // 40: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	34, // 41: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	25, // 42: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	35, // 43: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	36, // 44: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	19, // 45: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	23, // 46: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -3264,7 +2010,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   38,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,22 +19,19 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Data_Write_FullMethodName            = "/genswitch.v1.Data/Write"
-	Data_Append_FullMethodName           = "/genswitch.v1.Data/Append"
-	Data_GetDocument_FullMethodName      = "/genswitch.v1.Data/GetDocument"
-	Data_Search_FullMethodName           = "/genswitch.v1.Data/Search"
-	Data_SearchPartitions_FullMethodName = "/genswitch.v1.Data/SearchPartitions"
-	Data_FetchTexts_FullMethodName       = "/genswitch.v1.Data/FetchTexts"
-	Data_ResolveUser_FullMethodName      = "/genswitch.v1.Data/ResolveUser"
-	Data_ReadChanges_FullMethodName      = "/genswitch.v1.Data/ReadChanges"
-	Data_SplitPartition_FullMethodName   = "/genswitch.v1.Data/SplitPartition"
-	Data_ListSplits_FullMethodName       = "/genswitch.v1.Data/ListSplits"
-	Data_GetRevision_FullMethodName      = "/genswitch.v1.Data/GetRevision"
-	Data_GetErasure_FullMethodName       = "/genswitch.v1.Data/GetErasure"
-	Data_GetACL_FullMethodName           = "/genswitch.v1.Data/GetACL"
-	Data_ListMembers_FullMethodName      = "/genswitch.v1.Data/ListMembers"
-	Data_Verify_FullMethodName           = "/genswitch.v1.Data/Verify"
-	Data_GetStatus_FullMethodName        = "/genswitch.v1.Data/GetStatus"
+	Data_Write_FullMethodName          = "/genswitch.v1.Data/Write"
+	Data_Append_FullMethodName         = "/genswitch.v1.Data/Append"
+	Data_GetDocument_FullMethodName    = "/genswitch.v1.Data/GetDocument"
+	Data_ResolveUser_FullMethodName    = "/genswitch.v1.Data/ResolveUser"
+	Data_ReadChanges_FullMethodName    = "/genswitch.v1.Data/ReadChanges"
+	Data_SplitPartition_FullMethodName = "/genswitch.v1.Data/SplitPartition"
+	Data_ListSplits_FullMethodName     = "/genswitch.v1.Data/ListSplits"
+	Data_GetRevision_FullMethodName    = "/genswitch.v1.Data/GetRevision"
+	Data_GetErasure_FullMethodName     = "/genswitch.v1.Data/GetErasure"
+	Data_GetACL_FullMethodName         = "/genswitch.v1.Data/GetACL"
+	Data_ListMembers_FullMethodName    = "/genswitch.v1.Data/ListMembers"
+	Data_Verify_FullMethodName         = "/genswitch.v1.Data/Verify"
+	Data_GetStatus_FullMethodName      = "/genswitch.v1.Data/GetStatus"
 )
 
 // DataClient is the client API for Data service.
@@ -50,12 +47,6 @@ type DataClient interface {
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// Any replica, behind the read barrier.
 	GetDocument(ctx context.Context, in *GetDocumentRequest, opts ...grpc.CallOption) (*GetDocumentResponse, error)
-	// Any replica, behind the read barrier.
-	Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error)
-	// One search on several partitions of a node. It fails if one of them does.
-	SearchPartitions(ctx context.Context, in *SearchPartitionsRequest, opts ...grpc.CallOption) (*SearchPartitionsResponse, error)
-	// Any replica. Completes hits of a search with defer_texts.
-	FetchTexts(ctx context.Context, in *FetchTextsRequest, opts ...grpc.CallOption) (*FetchTextsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(ctx context.Context, in *ResolveUserRequest, opts ...grpc.CallOption) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -110,36 +101,6 @@ func (c *dataClient) GetDocument(ctx context.Context, in *GetDocumentRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetDocumentResponse)
 	err := c.cc.Invoke(ctx, Data_GetDocument_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *dataClient) Search(ctx context.Context, in *SearchRequest, opts ...grpc.CallOption) (*SearchResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SearchResponse)
-	err := c.cc.Invoke(ctx, Data_Search_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *dataClient) SearchPartitions(ctx context.Context, in *SearchPartitionsRequest, opts ...grpc.CallOption) (*SearchPartitionsResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(SearchPartitionsResponse)
-	err := c.cc.Invoke(ctx, Data_SearchPartitions_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *dataClient) FetchTexts(ctx context.Context, in *FetchTextsRequest, opts ...grpc.CallOption) (*FetchTextsResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(FetchTextsResponse)
-	err := c.cc.Invoke(ctx, Data_FetchTexts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -259,12 +220,6 @@ type DataServer interface {
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// Any replica, behind the read barrier.
 	GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error)
-	// Any replica, behind the read barrier.
-	Search(context.Context, *SearchRequest) (*SearchResponse, error)
-	// One search on several partitions of a node. It fails if one of them does.
-	SearchPartitions(context.Context, *SearchPartitionsRequest) (*SearchPartitionsResponse, error)
-	// Any replica. Completes hits of a search with defer_texts.
-	FetchTexts(context.Context, *FetchTextsRequest) (*FetchTextsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -303,15 +258,6 @@ func (UnimplementedDataServer) Append(context.Context, *AppendRequest) (*AppendR
 }
 func (UnimplementedDataServer) GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDocument not implemented")
-}
-func (UnimplementedDataServer) Search(context.Context, *SearchRequest) (*SearchResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method Search not implemented")
-}
-func (UnimplementedDataServer) SearchPartitions(context.Context, *SearchPartitionsRequest) (*SearchPartitionsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method SearchPartitions not implemented")
-}
-func (UnimplementedDataServer) FetchTexts(context.Context, *FetchTextsRequest) (*FetchTextsResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method FetchTexts not implemented")
 }
 func (UnimplementedDataServer) ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveUser not implemented")
@@ -414,60 +360,6 @@ func _Data_GetDocument_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DataServer).GetDocument(ctx, req.(*GetDocumentRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Data_Search_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SearchRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(DataServer).Search(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Data_Search_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DataServer).Search(ctx, req.(*SearchRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Data_SearchPartitions_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(SearchPartitionsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(DataServer).SearchPartitions(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Data_SearchPartitions_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DataServer).SearchPartitions(ctx, req.(*SearchPartitionsRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _Data_FetchTexts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(FetchTextsRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(DataServer).FetchTexts(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: Data_FetchTexts_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(DataServer).FetchTexts(ctx, req.(*FetchTextsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -670,18 +562,6 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetDocument",
 			Handler:    _Data_GetDocument_Handler,
-		},
-		{
-			MethodName: "Search",
-			Handler:    _Data_Search_Handler,
-		},
-		{
-			MethodName: "SearchPartitions",
-			Handler:    _Data_SearchPartitions_Handler,
-		},
-		{
-			MethodName: "FetchTexts",
-			Handler:    _Data_FetchTexts_Handler,
 		},
 		{
 			MethodName: "ResolveUser",

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
@@ -18,16 +17,6 @@ const (
 	affinityLoadFactor = 2
 	affinityLoadMargin = 32
 )
-
-// recordPaging ignores a reply that is not that of a search.
-func (p *peer) recordPaging(reply any) {
-	if answer, isAnswer := reply.(*pb.PartitionAnswer); isAnswer {
-		reply = answer.GetResponse()
-	}
-	if response, isSearch := reply.(*pb.SearchResponse); isSearch && response.GetIsPaging() {
-		p.pagingUntil.Store(int64(time.Since(processStartTime) + pagingReportLifetime))
-	}
-}
 
 func (p *peer) isPaging() bool {
 	until := p.pagingUntil.Load()

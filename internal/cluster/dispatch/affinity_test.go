@@ -12,8 +12,8 @@ import (
 func TestPagingReplicasShareNoPartition(t *testing.T) {
 	f := startFixture(t)
 	reportPaging := func(id clustermap.NodeID) {
-		_, err := CallReplicas(t.Context(), f.Dispatcher, []Target{{PartitionID: 1, NodeID: id}}, nil, func(context.Context, pb.DataClient, []int) (Batch[*pb.PartitionAnswer], error) {
-			return Batch[*pb.PartitionAnswer]{Replies: []*pb.PartitionAnswer{{Response: &pb.SearchResponse{IsPaging: true}}}}, nil
+		_, err := CallReplicas(t.Context(), f.Dispatcher, []Target{{PartitionID: 1, NodeID: id}}, nil, func(context.Context, Attempt) (Batch[int], error) {
+			return Batch[int]{Replies: []int{0}, Node: &pb.NodeReport{IsPaging: true}}, nil
 		})
 		if err != nil {
 			t.Fatal(err)

@@ -44,8 +44,8 @@ func (n *fakeNode) admitCall(ctx context.Context) error {
 	return nil
 }
 
-func (n *fakeNode) Search(ctx context.Context, _ *pb.SearchRequest) (*pb.SearchResponse, error) {
-	return &pb.SearchResponse{GenerationId: n.id}, n.admitCall(ctx)
+func (n *fakeNode) GetRevision(ctx context.Context, _ *pb.GetRevisionRequest) (*pb.GetRevisionResponse, error) {
+	return &pb.GetRevisionResponse{ConfigurationRevision: n.id}, n.admitCall(ctx)
 }
 
 func (n *fakeNode) Append(ctx context.Context, _ *pb.AppendRequest) (*pb.AppendResponse, error) {
@@ -120,10 +120,10 @@ func startFixture(t *testing.T) *fixture {
 }
 
 func (f *fixture) callRead() (uint64, error) {
-	response, err := CallAnyReplica(f.t.Context(), f.Dispatcher, 1, func(ctx context.Context, client pb.DataClient) (*pb.SearchResponse, error) {
-		return client.Search(ctx, &pb.SearchRequest{})
+	response, err := CallAnyReplica(f.t.Context(), f.Dispatcher, 1, func(ctx context.Context, client pb.DataClient) (*pb.GetRevisionResponse, error) {
+		return client.GetRevision(ctx, &pb.GetRevisionRequest{})
 	})
-	return response.GetGenerationId(), err
+	return response.GetConfigurationRevision(), err
 }
 
 func (f *fixture) callWrite() (uint64, error) {
@@ -211,14 +211,7 @@ func TestReadRetriesOnlyRefusalsThatAnotherReplicaMayNotGive(t *testing.T) {
 }
 
 func TestReplyThatIsNotPreferredIsStillReturned(t *testing.T) {
-	f := startFixture(t)
-	response, err := CallPreferredReplica(t.Context(), f.Dispatcher, 1, func(*pb.SearchResponse) bool { return false },
-		func(ctx context.Context, client pb.DataClient) (*pb.SearchResponse, error) {
-			return client.Search(ctx, &pb.SearchRequest{})
-		})
-	if err != nil || response.GenerationId == 0 {
-		t.Fatalf("response is %v, error is %v", response, err)
-	}
+	startFixture(t).readAll(func(targetReply) bool { return false }, nil)
 }
 
 func TestWriteFollowsHintsAndLeavesSilentLeader(t *testing.T) {

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"context"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -30,9 +31,11 @@ type peer struct {
 	runningCount atomic.Int64
 	// suspected is true from a failure until the node answers a probe.
 	suspected atomic.Bool
+	// isChecked is true while checkNode waits for the node.
+	isChecked atomic.Bool
 	// isUnready means that a suspected node has not answered a probe, or is recovering.
 	isUnready atomic.Bool
-	// reportedLoad holds the bits of the last Batch.NodeLoad, and reportTime its arrival since processStartTime.
+	// reportedLoad holds the bits of the last reported load, and reportTime its arrival since processStartTime.
 	reportedLoad atomic.Uint32
 	reportTime   atomic.Int64
 	// pagingUntil is when the last report of paging expires, since processStartTime.
@@ -41,8 +44,11 @@ type peer struct {
 
 var processStartTime = time.Now()
 
-func (p *peer) recordLoad(load float32) {
-	if load > 0 {
+func (p *peer) recordReport(report *pb.NodeReport) {
+	if report.GetIsPaging() {
+		p.pagingUntil.Store(int64(time.Since(processStartTime) + pagingReportLifetime))
+	}
+	if load := report.GetLoad(); load > 0 {
 		p.reportedLoad.Store(math.Float32bits(load))
 		p.reportTime.Store(int64(time.Since(processStartTime)))
 	}
@@ -97,6 +103,22 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 				return
 			}
 			peer.isUnready.Store(true)
+		}
+	}()
+}
+
+// checkNode tells a node that is computing a long answer from one that has stopped, and suspects only the latter.
+func (d *Dispatcher) checkNode(node clustermap.Node) {
+	peer := d.getPeer(node.ID)
+	if peer.suspected.Load() || peer.isChecked.Swap(true) {
+		return
+	}
+	go func() {
+		defer peer.isChecked.Store(false)
+		ctx, cancel := context.WithTimeout(d.ctx, probeInterval)
+		defer cancel()
+		if _, err := clustermap.DescribeNode(ctx, d.pool, node.Address, &pb.DescribeNodeRequest{}); err != nil {
+			d.suspectNode(node)
 		}
 	}()
 }

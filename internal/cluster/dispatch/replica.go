@@ -18,7 +18,7 @@ import (
 const (
 	// earlyHedgeDelay is when a silent read is repeated elsewhere, if there is credit for it.
 	earlyHedgeDelay = 60 * time.Millisecond
-	// lateHedgeDelay is when it is repeated regardless.
+	// lateHedgeDelay is when it is repeated without credit. A node stops a hedged search that proves long.
 	lateHedgeDelay = 700 * time.Millisecond
 	// hedgeCost limits early hedges to one read in 20, so that they cannot multiply an overload.
 	hedgeCost      = 20
@@ -32,28 +32,30 @@ type Target struct {
 	NodeID clustermap.NodeID
 }
 
+// Attempt is one call to one node.
+type Attempt struct {
+	Connection grpc.ClientConnInterface
+	// Indexes are those of the targets to read, in ascending order.
+	Indexes []int
+	// IsHedge means that a live node is reading the same targets. The call may then fail with HedgeExpired.
+	IsHedge bool
+}
+
 // Batch is a node's answer for some targets of a read.
 type Batch[Reply any] struct {
 	// Replies has an element for each target that was asked for.
 	Replies []Reply
-	// NodeLoad is the node's recent number of concurrent searches, or 0 if it reported none.
-	NodeLoad float32
+	// Node may be nil.
+	Node *pb.NodeReport
 }
 
 // CallAnyReplica runs a read on the least loaded replica of a partition, with retries and hedging
 // on the others. The error is an *apierror.Error. It is Overloaded only if all replicas said so.
 func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID,
 	call func(context.Context, pb.DataClient) (Reply, error),
-) (Reply, error) {
-	return CallPreferredReplica(ctx, d, id, nil, call)
-}
-
-// CallPreferredReplica is CallReplicas for one partition.
-func CallPreferredReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.PartitionID, isPreferred func(Reply) bool,
-	call func(context.Context, pb.DataClient) (Reply, error),
 ) (reply Reply, err error) {
-	replies, err := CallReplicas(ctx, d, []Target{{PartitionID: id}}, isPreferred, func(ctx context.Context, client pb.DataClient, _ []int) (Batch[Reply], error) {
-		reply, err := call(ctx, client)
+	replies, err := CallReplicas(ctx, d, []Target{{PartitionID: id}}, nil, func(ctx context.Context, attempt Attempt) (Batch[Reply], error) {
+		reply, err := call(ctx, pb.NewDataClient(attempt.Connection))
 		return Batch[Reply]{Replies: []Reply{reply}}, err
 	})
 	if err == nil {
@@ -62,12 +64,11 @@ func CallPreferredReplica[Reply any](ctx context.Context, d *Dispatcher, id keys
 	return reply, err
 }
 
-// CallReplicas is CallAnyReplica for each of targets, and fails if one of them does. call reads
-// the targets with the given indexes from one node. First attempts share calls; retries and hedges do
-// not, so that one partition cannot fail another twice. A reply that isPreferred rejects, such as a
+// CallReplicas is CallAnyReplica for each of targets, and fails if one of them does. Targets share calls,
+// except after ReplicaNotReady, so that one partition cannot fail another twice. A reply that isPreferred rejects, such as a
 // stale one, is held back briefly while another replica is asked. That counts as an early hedge.
 func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Target, isPreferred func(Reply) bool,
-	call func(ctx context.Context, client pb.DataClient, indexes []int) (Batch[Reply], error),
+	call func(context.Context, Attempt) (Batch[Reply], error),
 ) ([]Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
@@ -94,10 +95,14 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Targe
 		case result := <-c.results:
 			err = c.handleResult(ctx, result)
 		case <-c.timer.C:
-			err = c.handleTimer(ctx)
+			err = c.handleTimer()
 		case <-ctx.Done():
 			err = c.handleTimeout()
 		}
+		for i := 0; i < len(c.planned) && err == nil; i++ {
+			c.startAttempt(ctx, c.planned[i], time.Now())
+		}
+		c.planned = nil
 	}
 	return c.replies, err
 }
@@ -105,7 +110,7 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Targe
 // readCall is the state of one CallReplicas. Only the calling goroutine uses its methods.
 type readCall[Reply any] struct {
 	dispatcher  *Dispatcher
-	call        func(context.Context, pb.DataClient, []int) (Batch[Reply], error)
+	call        func(context.Context, Attempt) (Batch[Reply], error)
 	isPreferred func(Reply) bool
 	// targets, states and replies are parallel.
 	targets      []Target
@@ -113,6 +118,8 @@ type readCall[Reply any] struct {
 	replies      []Reply
 	pendingCount int
 	results      chan batchResult[Reply]
+	// planned holds the attempts that start once the current event is handled.
+	planned []assignment
 	// timer fires at timerTime, which is at or before every wakeTime. A zero timerTime means that it has fired.
 	timer     *time.Timer
 	timerTime time.Time
@@ -129,6 +136,8 @@ type targetState struct {
 	// heldNode, if its ID is not 0, gave a reply that is not preferred, which is used at wakeTime.
 	heldNode clustermap.Node
 	isDone   bool
+	// isLong means that a hedge has expired, so no further one starts.
+	isLong bool
 }
 
 type batchResult[Reply any] struct {
@@ -156,17 +165,14 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 	go func() {
 		growstack.GrowStack()
 		result := runAttempt(ctx, d, assigned.node, transport.InteractiveTraffic, func(ctx context.Context, connection grpc.ClientConnInterface) (Batch[Reply], error) {
-			batch, err := call(ctx, pb.NewDataClient(connection), assigned.indexes)
+			batch, err := call(ctx, Attempt{connection, assigned.indexes, assigned.isHedge})
 			if err == nil && len(batch.Replies) != len(assigned.indexes) {
 				err = apierror.New(apierror.Unavailable, "node %s returned %d replies, expected %d", assigned.node.ID, len(batch.Replies), len(assigned.indexes))
 			}
 			return batch, err
 		})
 		peer.runningCount.Add(-weight)
-		peer.recordLoad(result.reply.NodeLoad)
-		if len(result.reply.Replies) > 0 {
-			peer.recordPaging(result.reply.Replies[0])
-		}
+		peer.recordReport(result.reply.Node)
 		select {
 		case results <- batchResult[Reply]{result, assigned.indexes}:
 		case <-ctx.Done():
@@ -174,15 +180,32 @@ func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment,
 	}()
 }
 
-// startNextAttempt tries a further replica of one target, or schedules the next round over them.
-func (c *readCall[Reply]) startNextAttempt(ctx context.Context, index int) error {
-	state := &c.states[index]
-	replicas, err := c.dispatcher.getReplicas(c.targets[index].PartitionID)
+// planNextAttempt tries a further replica of one target, or schedules the next round over them.
+func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
+	d, state := c.dispatcher, &c.states[index]
+	isHedge := slices.ContainsFunc(state.running, func(node clustermap.Node) bool { return !d.getPeer(node.ID).isUnready.Load() })
+	if isHedge && state.isLong {
+		for _, node := range state.running {
+			d.checkNode(node)
+		}
+		state.hedgeTime = time.Time{}
+		c.scheduleWake(state, time.Now().Add(probeInterval))
+		return nil
+	}
+	replicas, err := d.getReplicas(c.targets[index].PartitionID)
 	if err != nil {
 		return err
 	}
-	if node, found := c.dispatcher.chooseNode(replicas, state.running, state.failed); found {
-		c.startAttempt(ctx, assignment{node, []int{index}}, time.Now())
+	for i := range c.planned {
+		open := &c.planned[i]
+		isUntried := slices.Contains(replicas, open.node) && !slices.Contains(state.running, open.node) && !slices.Contains(state.failed, open.node)
+		if mayShareCall && isUntried && open.isHedge == isHedge && len(open.indexes) < getBatchLimit(len(c.targets)) {
+			open.indexes = append(open.indexes, index)
+			return nil
+		}
+	}
+	if node, found := d.chooseNode(replicas, state.running, state.failed); found {
+		c.planned = append(c.planned, assignment{node, []int{index}, isHedge})
 		return nil
 	}
 	if state.overloadCount >= len(replicas) {
@@ -207,7 +230,7 @@ func (c *readCall[Reply]) handleResult(ctx context.Context, result batchResult[R
 		case result.err == nil:
 			c.acceptReply(ctx, index, result.node, result.reply.Replies[i])
 		default:
-			if err := c.handleFailure(ctx, index, result.node, result.err); err != nil {
+			if err := c.handleFailure(index, result.node, result.err); err != nil {
 				return err
 			}
 		}
@@ -230,7 +253,7 @@ func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clust
 		if replicas, err := d.getReplicas(c.targets[index].PartitionID); err == nil {
 			if other, found := d.chooseNode(replicas, state.running, nil); found && !d.getPeer(other.ID).suspected.Load() && d.spendHedgeCredit() {
 				state.heldNode = node
-				c.startAttempt(ctx, assignment{other, []int{index}}, time.Now())
+				c.startAttempt(ctx, assignment{node: other, indexes: []int{index}, isHedge: true}, time.Now())
 				return
 			}
 		}
@@ -238,20 +261,22 @@ func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clust
 	c.finishTarget(state)
 }
 
-func (c *readCall[Reply]) handleFailure(ctx context.Context, index int, node clustermap.Node, err *apierror.Error) error {
+func (c *readCall[Reply]) handleFailure(index int, node clustermap.Node, err *apierror.Error) error {
 	state := &c.states[index]
 	switch err.Code {
 	case apierror.Overloaded:
 		state.overloadCount++
+	case apierror.HedgeExpired:
+		state.isLong = true
 	case apierror.Unavailable, apierror.ReplicaNotReady, apierror.NotLeader:
 	default:
 		return err
 	}
 	state.running, state.failed, state.lastErr = removeNode(state.running, node), append(state.failed, node), err
-	return c.startNextAttempt(ctx, index)
+	return c.planNextAttempt(index, err.Code != apierror.ReplicaNotReady)
 }
 
-func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
+func (c *readCall[Reply]) handleTimer() error {
 	now := time.Now()
 	c.timerTime = time.Time{}
 	for index := range c.states {
@@ -264,7 +289,7 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 		case state.hedgeTime.After(now) && !c.dispatcher.spendHedgeCredit():
 			c.scheduleWake(state, state.hedgeTime)
 		default:
-			if err := c.startNextAttempt(ctx, index); err != nil {
+			if err := c.planNextAttempt(index, true); err != nil {
 				return err
 			}
 		}

@@ -29,11 +29,11 @@ func listAllTargets() []Target {
 func (f *fixture) readAll(isPreferred func(targetReply) bool, isReady func(targetReply) bool) []targetReply {
 	f.t.Helper()
 	targets := listAllTargets()
-	replies, err := CallReplicas(f.t.Context(), f.Dispatcher, targets, isPreferred, func(ctx context.Context, client pb.DataClient, indexes []int) (batch Batch[targetReply], err error) {
-		response, err := client.Search(ctx, &pb.SearchRequest{})
-		for _, index := range indexes {
-			batch.Replies = append(batch.Replies, targetReply{index, response.GetGenerationId()})
-			if err == nil && isReady != nil && !isReady(targetReply{index, response.GenerationId}) {
+	replies, err := CallReplicas(f.t.Context(), f.Dispatcher, targets, isPreferred, func(ctx context.Context, attempt Attempt) (batch Batch[targetReply], err error) {
+		response, err := pb.NewDataClient(attempt.Connection).GetRevision(ctx, &pb.GetRevisionRequest{})
+		for _, index := range attempt.Indexes {
+			batch.Replies = append(batch.Replies, targetReply{index, response.GetConfigurationRevision()})
+			if err == nil && isReady != nil && !isReady(targetReply{index, response.ConfigurationRevision}) {
 				err = apierror.New(apierror.ReplicaNotReady, "")
 			}
 		}
@@ -106,7 +106,7 @@ func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
 
 func TestReportedLoadFades(t *testing.T) {
 	var p peer
-	p.recordLoad(8)
+	p.recordReport(&pb.NodeReport{Load: 8})
 	p.reportTime.Add(int64(loadReportLifetime))
 	if load := p.estimateLoad(); load < 8 {
 		t.Errorf("load is %g after a report of 8", load)

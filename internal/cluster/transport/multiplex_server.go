@@ -141,7 +141,7 @@ func (m *multiplexer) runHandler(call runningCall) ([]byte, error) {
 	}
 	encoded, err := response.(Message).MarshalVT()
 	if len(encoded) > maxResponseBytes {
-		return nil, apierror.New(apierror.Unavailable, "the response of %s has %d bytes, the limit is %d", call.Method, len(encoded), maxResponseBytes)
+		return nil, apierror.New(apierror.TooLarge, "the response of %s has %d bytes, the limit is %d", call.Method, len(encoded), maxResponseBytes)
 	}
 	return encoded, err
 }

@@ -21,7 +21,7 @@ type blockingServer struct {
 	events chan error
 }
 
-func (s blockingServer) Append(ctx context.Context, _ *pb.AppendRequest) (*pb.AppendResponse, error) {
+func (s blockingServer) Score(ctx context.Context, _ *pb.ScoreRequest) (*pb.ScoreResponse, error) {
 	s.events <- nil
 	<-ctx.Done()
 	s.events <- ctx.Err()
@@ -41,20 +41,20 @@ func startBlockingServer(t testing.TB, credentials *Credentials, address string)
 		return handler(ctx, request)
 	})
 	events := make(chan error, 2)
-	pb.RegisterDataServer(server, blockingServer{events: events})
+	pb.RegisterQueryServer(server, blockingServer{events: events})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return server, listener.Addr().String(), events
 }
 
-func dialMultiplexed(t testing.TB, credentials *Credentials, address string) pb.DataClient {
+func dialMultiplexed(t testing.TB, credentials *Credentials, address string) pb.QueryClient {
 	pool := NewPool(credentials)
 	t.Cleanup(pool.Close)
 	connection, err := pool.DialMultiplexed(address, InteractiveTraffic)
 	if err != nil {
 		t.Fatal(err)
 	}
-	return pb.NewDataClient(connection)
+	return pb.NewQueryClient(connection)
 }
 
 func TestMultiplexedCallsGetTheirOwnReplies(t *testing.T) {
@@ -90,7 +90,7 @@ func TestMultiplexedCallEndsWithItsContextOrItsServer(t *testing.T) {
 	for _, interrupt := range []func(){cancel, server.Stop} {
 		results := make(chan error)
 		go func() {
-			_, err := client.Append(ctx, &pb.AppendRequest{})
+			_, err := client.Score(ctx, &pb.ScoreRequest{})
 			results <- err
 		}()
 		if err := <-events; err != nil {

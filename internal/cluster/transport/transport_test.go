@@ -17,7 +17,7 @@ import (
 )
 
 // echoServer returns the query as a generation name, refuses an invalid one, and panics on an empty one.
-type echoServer struct{ pb.UnimplementedDataServer }
+type echoServer struct{ pb.UnimplementedQueryServer }
 
 func (echoServer) Search(_ context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
 	if request.Query == "" {
@@ -50,7 +50,7 @@ func startEchoServer(t *testing.T, credentials *Credentials) string {
 		t.Fatalf("listening on %s, expected loopback", address)
 	}
 	server := NewServer(credentials)
-	pb.RegisterDataServer(server, echoServer{})
+	pb.RegisterQueryServer(server, echoServer{})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
@@ -59,8 +59,8 @@ func startEchoServer(t *testing.T, credentials *Credentials) string {
 func callEcho(t *testing.T, credentials *Credentials, address, query string) (string, error) {
 	pool := NewPool(credentials)
 	defer pool.Close()
-	response, err := Call(t.Context(), pool, address, time.Minute, pb.NewDataClient,
-		func(ctx context.Context, client pb.DataClient) (*pb.SearchResponse, error) {
+	response, err := Call(t.Context(), pool, address, time.Minute, pb.NewQueryClient,
+		func(ctx context.Context, client pb.QueryClient) (*pb.SearchResponse, error) {
 			return client.Search(ctx, &pb.SearchRequest{Query: query})
 		})
 	return response.GetGenerationName(), err

@@ -56,9 +56,31 @@ type readBarrier struct {
 // the call. It works on any replica and depends on no clock. It returns apierror.ReplicaNotReady if
 // another replica is likely to do better.
 func (g *Group) WaitForReadBarrier(ctx context.Context) error {
-	var round *readRound
+	return WaitForReadBarriers(ctx, []*Group{g})
+}
+
+// WaitForReadBarriers is WaitForReadBarrier for one or more groups of a Host. Their messages to a node share one frame.
+func WaitForReadBarriers(ctx context.Context, groups []*Group) (err error) {
+	rounds := make([]*readRound, len(groups))
+	for i := 0; i < len(groups) && err == nil; i++ {
+		rounds[i], err = groups[i].joinReadRound()
+	}
+	groups[0].host.messenger.flushMessages()
+	for i := 0; i < len(groups) && err == nil; i++ {
+		select {
+		case <-rounds[i].done:
+			err = rounds[i].err
+		case <-ctx.Done():
+			err = apierror.New(apierror.Unavailable, "read barrier of group %d: %v", groups[i].id, ctx.Err())
+		}
+	}
+	return err
+}
+
+// joinReadRound returns a round that has not been sent yet. The caller must call flushMessages.
+func (g *Group) joinReadRound() (round *readRound, _ error) {
 	reason := "is stopped"
-	g.update(func() {
+	g.updateWithoutFlush(func() {
 		if reason = g.findUnreadableReason(); reason != "" {
 			return
 		}
@@ -69,14 +91,9 @@ func (g *Group) WaitForReadBarrier(ctx context.Context) error {
 		g.barrier.readCount++
 	})
 	if round == nil {
-		return g.newNotReadyError(reason)
+		return nil, g.newNotReadyError(reason)
 	}
-	select {
-	case <-round.done:
-		return round.err
-	case <-ctx.Done():
-		return apierror.New(apierror.Unavailable, "read barrier of group %d: %v", g.id, ctx.Err())
-	}
+	return round, nil
 }
 
 func (g *Group) findUnreadableReason() string {

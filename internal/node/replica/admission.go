@@ -15,7 +15,6 @@ const (
 	// A record whose cost exceeds largeRecordBytes delays the requests behind it noticeably.
 	largeRecordBytes = 128 << 10
 
-	maxQueryWait       = 250 * time.Millisecond
 	maxEditWait        = 500 * time.Millisecond
 	maxLargeRecordWait = 2 * time.Second
 	// maxQueuedBytes bounds the cost of the waiting records of each limiter.
@@ -25,7 +24,7 @@ const (
 // requestLimiter keeps the work on a node short of the point at which every request queues for a
 // core or behind the log. Small permission changes pass no limiter.
 type requestLimiter struct {
-	queries, pagingQueries, edits      *admission.Limiter
+	edits                              *admission.Limiter
 	bulk, largeEdits, largePermissions *admission.Limiter
 	pressure                           *pressure.Controller
 	coreCount                          int64
@@ -40,19 +39,9 @@ func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 			QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
 		})
 	}
-	// Searches do not block, so one organization must leave a scheduler thread for the network poller.
-	newQueryLimiter := func(threadCount int64) *admission.Limiter {
-		return admission.NewLimiter(admission.Config{
-			Refusal: "the node has no capacity for further queries", MaxWait: maxQueryWait,
-			Capacity: admission.Usage{RequestCount: threadCount + max(1, threadCount/4)}, OrgRequestCount: threadCount * 3 / 4,
-			QueueCapacity: admission.Usage{RequestCount: 256 * coreCount},
-		})
-	}
 	l := &requestLimiter{
 		pressure:         controller,
 		coreCount:        coreCount,
-		queries:          newQueryLimiter(coreCount),
-		pagingQueries:    newQueryLimiter(coreCount * pressure.PagingConcurrencyFactor),
 		edits:            newWriteLimiter("edits", maxEditWait),
 		largeEdits:       newWriteLimiter("large edits", maxLargeRecordWait),
 		largePermissions: newWriteLimiter("batches of permission changes", maxLargeRecordWait),
@@ -73,16 +62,6 @@ func (l *requestLimiter) applyState(state pressure.State) {
 	}
 	// Only one organization's share shrinks: a slow disk looks the same, and must not refuse ordinary traffic.
 	l.edits.SetOrgRequestCount(min(max(int64(state.WindowBytes)/largeRecordBytes, 2*l.coreCount), 24*l.coreCount))
-}
-
-// acquireSlot admits one search, or fails with Overloaded.
-func (l *requestLimiter) acquireSlot(ctx context.Context, org string, isPaging bool) (release func(), err error) {
-	limiter := l.queries
-	if isPaging {
-		limiter = l.pagingQueries
-	}
-	ticket, err := limiter.Acquire(ctx, org, 0)
-	return ticket.Release, err
 }
 
 // estimateCost returns the work of a record, in bytes of text.

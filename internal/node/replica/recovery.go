@@ -6,6 +6,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
 
 const recoveryPollInterval = 50 * time.Millisecond
@@ -32,7 +33,7 @@ func (s *Service) WaitUntilRecovered(ctx context.Context) error {
 // isIndexed reports whether no ready generation lags by more than a query would wait.
 func (s *state) isIndexed() bool {
 	for _, g := range s.generations {
-		if settings := g.GetSettings(); settings.Ready && !settings.Paused && g.GetBacklog().GetAge() > maxFreshnessWait {
+		if settings := g.GetSettings(); settings.Ready && !settings.Paused && g.GetBacklog().GetAge() > query.MaxFreshnessWait {
 			return false
 		}
 	}

@@ -2,20 +2,34 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
-// searchParent passes no read barrier.
-func (n splitNode) searchParent(minTimestamp uint64, request *pb.SearchRequest) (*pb.PartitionAnswer, error) {
-	r := n.getReplica(1)
-	return n.searchState(n.Context(), r, r.state.Load(), &pb.PartitionRead{MinTimestamp: minTimestamp}, request)
+// ReadReplicas implements query.Source without read barriers.
+func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, read func([]query.Replica) error) error {
+	var replicas []query.Replica
+	for _, read := range reads {
+		replicas = append(replicas, n.getReplica(keyspace.PartitionID(read.PartitionId)))
+	}
+	return read(replicas)
+}
+
+func (n splitNode) collectParentStatistics() *pb.PartitionStatistics {
+	reply, err := n.newQueryServer(n).CollectStatistics(n.Context(), &pb.StatisticsRequest{
+		Partitions: []*pb.PartitionRead{{PartitionId: 1}}, Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket"},
+	})
+	storetest.Check(n, err)
+	return reply.Answers[0]
 }
 
 // restoreFrom replaces the state of target by a snapshot of source, so its catalog is loaded from the store.
@@ -26,15 +40,13 @@ func (n splitNode) restoreFrom(target, source *replica) {
 
 // searchInTwoRounds collects statistics on one node, and scores on another.
 func searchInTwoRounds(first, second splitNode) *pb.SearchResponse {
-	collected, err := first.searchParent(0, &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket", StatisticsOnly: true})
-	storetest.Check(first, err)
-	scored, err := second.searchParent(collected.Timestamp,
-		&pb.SearchRequest{
-			Org: splitOrg, Query: "ticket", Principals: collected.Response.Principals, Statistics: collected.Response.Statistics,
-			GenerationId: 1, Limit: 100, DeferTexts: true, CountTotal: true,
-		})
-	storetest.Check(first, err)
-	return scored.Response
+	collected := first.collectParentStatistics()
+	reply, err := second.newQueryServer(second).Score(second.Context(), &pb.ScoreRequest{
+		Partitions: []*pb.PartitionRead{{PartitionId: 1, MinTimestamp: collected.Timestamp}}, Principals: collected.Principals,
+		Search: &pb.SearchRequest{Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 100, CountTotal: true},
+	})
+	storetest.Check(second, err)
+	return reply.Answers[0]
 }
 
 func newACLWrite(id string, version int64, allow ...string) *pb.Operation {

@@ -1,5 +1,5 @@
 // Package replica is a node's data plane: it applies each partition's log to the store, the catalog
-// and the generations, and serves writes, reads, searches and the gate's checks.
+// and the generations, and serves writes, reads and the gate's checks.
 package replica
 
 import (
@@ -55,12 +55,10 @@ type Service struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedDigestsServer
 	pb.UnimplementedSegmentsServer
-	config     Config
-	store      *store.Store
-	indexer    *generation.Indexer
-	cache      *resultCache // nil if disabled
-	limiter    *requestLimiter
-	searchLoad searchLoad
+	config  Config
+	store   *store.Store
+	indexer *generation.Indexer
+	limiter *requestLimiter
 
 	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
 	rangeMutex sync.Mutex
@@ -93,7 +91,7 @@ func Open(config Config) (*Service, error) {
 		return nil, errors.Join(err, documents.Close())
 	}
 	s := &Service{
-		config: config, store: documents, indexer: indexer, cache: newResultCache(config.ResultCacheBytes), limiter: newRequestLimiter(config.Pressure),
+		config: config, store: documents, indexer: indexer, limiter: newRequestLimiter(config.Pressure),
 		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.runSweeper)
@@ -175,7 +173,7 @@ func serveRequest[Response any](s *Service, partition uint32, handle func(*repli
 	r := s.replicas[keyspace.PartitionID(partition)]
 	if r == nil || group == nil || s.isClosed {
 		s.mutex.RUnlock()
-		return nil, apierror.New(apierror.ReplicaNotReady, "the node has no replica of partition %d", partition)
+		return nil, newNoReplicaError(partition)
 	}
 	s.storeUsers.Add(1)
 	s.mutex.RUnlock()
@@ -193,23 +191,25 @@ func serveRequest[Response any](s *Service, partition uint32, handle func(*repli
 // serveRead runs handle after the read barrier: state reflects every write that was acknowledged
 // before the request arrived.
 func serveRead[Response any](ctx context.Context, s *Service, partition uint32, handle func(*replica, *state) (*Response, error)) (*Response, error) {
-	return serveReadFrom(ctx, s, partition, 0, handle)
-}
-
-// serveReadFrom skips the barrier if minTimestamp is not 0 and the replica has applied it. The
-// caller has that position from a read behind the barrier, on any replica of the partition.
-func serveReadFrom[Response any](ctx context.Context, s *Service, partition uint32, minTimestamp keyspace.Timestamp, handle func(*replica, *state) (*Response, error)) (*Response, error) {
 	return serveRequest(s, partition, func(r *replica, group *changelog.Group) (*Response, error) {
-		if !r.hasApplied(minTimestamp) && !fault.IsPlanted(fault.SkipReadBarrier) {
-			wait := s.config.Pressure.StartWait()
-			err := group.WaitForReadBarrier(ctx)
-			wait.End()
-			if err != nil {
-				return nil, err
-			}
+		if err := s.waitForReadBarriers(ctx, group); err != nil {
+			return nil, err
 		}
 		return readWithinRange(r, func(current *state) (*Response, error) { return handle(r, current) })
 	})
+}
+
+func (s *Service) waitForReadBarriers(ctx context.Context, groups ...*changelog.Group) error {
+	if len(groups) == 0 || fault.IsPlanted(fault.SkipReadBarrier) {
+		return nil
+	}
+	wait := s.config.Pressure.StartWait()
+	defer wait.End()
+	return changelog.WaitForReadBarriers(ctx, groups)
+}
+
+func newNoReplicaError(partition uint32) error {
+	return apierror.New(apierror.ReplicaNotReady, "the node has no replica of partition %d", partition)
 }
 
 // GetStatus implements pb.DataServer.

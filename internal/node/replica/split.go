@@ -21,9 +21,6 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-// splitFreshnessWait is how long after a split queries wait for the indexes instead of answering stale.
-const splitFreshnessWait = time.Second
-
 // splitState is the part of a replica that concerns splits.
 //
 // All replicas of a node share the store, so no two of them may own the same key. A replica owns its

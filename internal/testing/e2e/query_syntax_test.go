@@ -103,6 +103,7 @@ func checkSyntaxHighlights(t *testing.T, search func(client.SearchRequest) []cli
 		{`"access denied"`, "", "Access worked before. Now: [access] [denied]."},
 		{`"access denied" access`, "", "[Access] worked before. Now: [access] [denied]."},
 		{"access-den*", "", "Access worked before. Now: [access] [denied]."},
+		{"access-denied", client.OperatorOr, "[Access] worked before. Now: [access] [denied]."},
 		{`worked OR "denied access"`, "", "Access [worked] before. Now: access denied."},
 		{"title:access worked", "", "Access [worked] before. Now: access denied."},
 		{`title:long "access denied"`, "", "y y [access] [denied]"},

@@ -1,0 +1,90 @@
+package query
+
+import (
+	"github.com/maypok86/otter/v2"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+const (
+	// DefaultCacheBytes is the usual value of Config.CacheBytes.
+	DefaultCacheBytes = 32 << 20
+	// cacheEntryOverheadBytes approximates the heap of an entry beyond its request and its answer.
+	cacheEntryOverheadBytes = 160
+	// maxCachedAnswerBytes keeps one page of long titles from evicting thousands of others.
+	maxCachedAnswerBytes = 1 << 20
+)
+
+// callKind separates the cache entries of the calls.
+type callKind string
+
+const (
+	searchCall     callKind = "q"
+	statisticsCall callKind = "t"
+	scoreCall      callKind = "s"
+)
+
+// cacheKey holds everything that a fresh answer depends on. The revision is read after the barrier,
+// so no write and no switch has to invalidate anything.
+type cacheKey struct {
+	catalogNumber, generationID uint64
+	revision                    keyspace.Timestamp
+	minScore                    float64
+	// request includes the user or the principals. It is empty if the cache is not to be used.
+	request string
+}
+
+// answerCache holds fresh answers. They are encoded, so the garbage collector need not scan them.
+type answerCache = otter.Cache[cacheKey, []byte]
+
+// newAnswerCache returns nil if maxBytes is 0.
+func newAnswerCache(maxBytes uint64) *answerCache {
+	if maxBytes == 0 {
+		return nil
+	}
+	return otter.Must(&otter.Options[cacheKey, []byte]{
+		MaximumWeight: maxBytes,
+		Weigher: func(key cacheKey, answer []byte) uint32 {
+			return uint32(len(key.request) + len(answer) + cacheEntryOverheadBytes)
+		},
+		// The default starts a goroutine, and so wakes a thread, for nearly every insertion.
+		Executor: func(maintain func()) { maintain() },
+	})
+}
+
+// encodeForCache returns the value of cacheKey.request.
+func (c *call) encodeForCache(kind callKind, request transport.Message) string {
+	if c.cache == nil || c.request.BypassCache {
+		return ""
+	}
+	encoded, err := request.MarshalVT()
+	if err != nil {
+		return ""
+	}
+	return string(kind) + string(encoded)
+}
+
+func (v *view) buildCacheKey(request string, minScore float64) cacheKey {
+	return cacheKey{v.CatalogNumber, v.generation.GetSettings().Id, v.Catalog.Revision, minScore, request}
+}
+
+// fillCached sets the empty answer from the cache, or else by calling fill.
+func (c *call) fillCached(key cacheKey, v *view, answer transport.Message, fill func() error) error {
+	if key.request != "" {
+		if encoded, found := c.cache.GetIfPresent(key); found {
+			return answer.UnmarshalVT(encoded)
+		}
+	}
+	if err := fill(); err != nil {
+		return v.reportIndexError(c.request.Org, err)
+	}
+	if key.request == "" || v.IsStale || answer.SizeVT() > maxCachedAnswerBytes {
+		return nil
+	}
+	encoded, err := answer.MarshalVT()
+	if err == nil {
+		c.cache.Set(key, encoded)
+	}
+	return err
+}

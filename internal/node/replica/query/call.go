@@ -1,0 +1,106 @@
+package query
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+)
+
+// maxHedgeTime bounds the work that hedging duplicates.
+const maxHedgeTime = 100 * time.Millisecond
+
+// call is one request on one or more partitions.
+type call struct {
+	*Server
+	ctx     context.Context
+	request *pb.SearchRequest
+	isHedge bool
+	// reads, replicas and views are parallel.
+	reads    []*pb.PartitionRead
+	replicas []Replica
+	views    []view
+
+	nextTask  atomic.Int64
+	pageBytes atomic.Int64
+	helpers   errgroup.Group
+}
+
+// worker runs tasks of a call, one for each partition, in one slot.
+type worker struct {
+	*call
+	runTask func(w *worker, index int) error
+	// ticket and query are nil until a task misses the cache.
+	ticket *ticket
+	query  *search.Query
+	// generationID is that of the scheme of query.
+	generationID uint64
+}
+
+// runTasks calls runTask for each partition. Short tasks all run on the calling goroutine, since waking another thread
+// would cost more than they do.
+func (c *call) runTasks(runTask func(w *worker, index int) error) error {
+	err := (&worker{call: c, runTask: runTask}).runRemainingTasks()
+	return cmp.Or(err, c.helpers.Wait())
+}
+
+func (w *worker) runRemainingTasks() (err error) {
+	defer func() {
+		if w.nextTask.Store(int64(len(w.reads))); w.ticket != nil {
+			w.ticket.release()
+		}
+	}()
+	defer transport.RecoverPanic(pb.Query_ServiceDesc.ServiceName, &err)
+	for index := int(w.nextTask.Add(1)) - 1; index < len(w.reads) && err == nil; index = int(w.nextTask.Add(1)) - 1 {
+		err = w.runTask(w, index)
+	}
+	return err
+}
+
+// acquireSlot must precede any work whose cost depends on the query or the documents. It sets w.query.
+func (w *worker) acquireSlot(g *generation.Generation) (err error) {
+	if w.ticket != nil {
+		err = w.yieldIfDue()
+	} else {
+		w.ticket, err = w.scheduler.acquireSlot(w.ctx, w.request.Org)
+	}
+	// The home partition's generation differs from that of the others after a wrong guess.
+	if id := g.GetSettings().Id; err == nil && id != w.generationID {
+		w.query, w.generationID = search.ParseQuery(g.Scheme, w.request.Query, w.request.MatchAny), id
+	}
+	return err
+}
+
+// yieldIfDue is called between units of work. After each time slice, it offers the slot to other calls, and starts a
+// further worker if a slot is idle.
+func (w *worker) yieldIfDue() error {
+	if !w.ticket.isSliceOver() {
+		return nil
+	}
+	if err := w.ticket.yieldSlot(w.ctx); err != nil {
+		return err
+	}
+	if w.isHedge && w.ticket.usedTime > maxHedgeTime {
+		return apierror.New(apierror.HedgeExpired, "the search needs over %s of a core", maxHedgeTime)
+	}
+	if !w.isHedge && w.nextTask.Load() < int64(len(w.reads)) {
+		if idle := w.scheduler.tryAcquireSlot(w.request.Org); idle != nil {
+			w.helpers.Go((&worker{call: w.call, runTask: w.runTask, ticket: idle}).runRemainingTasks)
+		}
+	}
+	return nil
+}
+
+// chargePage counts bytes toward the limit of a page, before they are copied.
+func (c *call) chargePage(byteCount int) error {
+	return document.CheckPageBytes(c.pageBytes.Add(int64(byteCount)))
+}

@@ -1,0 +1,171 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// collectStatistics takes the value of cacheKey.request.
+func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.PartitionStatistics, error) {
+	answer := &pb.PartitionStatistics{}
+	if v.generation != nil && w.request.Statistics == nil {
+		err := w.fillCached(v.buildCacheKey(encodedRequest, 0), v, answer, func() error {
+			lookup, err := w.startLookup(v)
+			if err != nil {
+				return err
+			}
+			statistics, err := lookup.CollectStatistics()
+			if err == nil {
+				answer.Statistics, answer.HasNoMatch = statistics.Encode(), !w.query.CanMatch(statistics)
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	if answer.Range = v.Keys.Encode(); v.generation == nil {
+		return answer, nil
+	}
+	if v.isHome(w.request.Org) {
+		answer.Principals = v.Catalog.GetPrincipals(w.request.User)
+	}
+	settings := v.generation.GetSettings()
+	answer.GenerationId, answer.GenerationName, answer.Stale = settings.Id, settings.Name, v.IsStale
+	// The view can be later than Clock. A replica at Clock would apply its memberships to earlier ACLs.
+	answer.Timestamp = max(uint64(v.Clock), answer.Principals.GetMembershipTimestamp())
+	return answer, nil
+}
+
+func (w *worker) startLookup(v *view) (*search.Lookup, error) {
+	if err := w.acquireSlot(v.generation); err != nil {
+		return nil, err
+	}
+	lookup := v.Index.NewLookup(w.query)
+	lookup.Prefetches, lookup.Checkpoint = w.config.IsPaging(), w.yieldIfDue
+	return lookup, nil
+}
+
+// searchPartition answers a query of the home partition alone.
+func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
+	err := w.rankDocuments(v, v.Catalog.ResolveUser(w.request.User), 0, answer)
+	for i := 0; i < len(answer.Hits) && err == nil; i++ {
+		hit := answer.Hits[i]
+		hit.Text, err = w.readText(hit.Reference)
+		hit.Reference = nil
+	}
+	return err
+}
+
+// rankDocuments fills answer, except for its texts and its read token.
+func (w *worker) rankDocuments(v *view, subject *catalog.Subject, minScore float64, answer *pb.SearchResponse) error {
+	lookup, err := w.startLookup(v)
+	if err != nil {
+		return err
+	}
+	request, settings := w.request, v.generation.GetSettings()
+	answer.Range, answer.GenerationId, answer.GenerationName = v.Keys.Encode(), settings.Id, settings.Name
+	answer.Stale, answer.AclTimestamp, answer.MinScore = v.IsStale, uint64(v.Catalog.ACLRevision), minScore
+	// One more hit than the limit tells whether another page follows.
+	options := search.Options{Limit: int(request.Limit) + 1, MinScore: minScore}
+	if request.Statistics != nil {
+		options.Statistics = search.DecodeStatistics(request.Statistics)
+	} else if options.Statistics, err = lookup.CollectStatistics(); err == nil {
+		answer.Statistics = options.Statistics.Encode()
+	}
+	if err := cmp.Or(err, setFilters(&options, request, v.Catalog, subject)); err != nil {
+		return err
+	}
+	if after := request.After; after != nil {
+		options.After = &search.After{Score: after.Score, ID: after.Id, SortKey: after.SortKey}
+	}
+	hits, err := lookup.Search(w.ctx, options)
+	if errors.Is(err, search.ErrStatisticsMismatch) {
+		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
+	} else if err != nil {
+		return err
+	}
+	if request.CountTotal {
+		total, err := lookup.CountMatches(w.ctx, options)
+		if err != nil {
+			return err
+		}
+		answer.Total = uint64(total)
+	}
+	if len(hits) > int(request.Limit) {
+		hits, answer.HasMore = hits[:request.Limit], true
+	}
+	answer.Hits, err = v.convertHits(hits)
+	return err
+}
+
+// setFilters makes the catalog decide on each proposed hit: it must be the document's
+// current text, readable by the user, and pass the filter.
+func setFilters(options *search.Options, request *pb.SearchRequest, documents *catalog.View, subject *catalog.Subject) (err error) {
+	var filter *attribute.Filter
+	if len(request.Filter) > 0 && !fault.IsPlanted(fault.IgnoreFilters) {
+		if filter, err = attribute.ParseFilter(request.Filter); err != nil {
+			return apierror.New(apierror.InvalidRequest, "filter: %v", err)
+		}
+	}
+	matcher := documents.NewMatcher(subject, filter)
+	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
+		return matcher.Accept(catalog.Ordinal(ordinal), keyspace.Timestamp(textTimestamp))
+	}
+	if sort := request.Sort; sort != nil {
+		// Accept must not overwrite a key, so keys come from a matcher of their own.
+		order, source := attribute.SortOrder{Name: sort.Attribute, IsDescending: sort.Descending}, documents.NewMatcher(subject, nil)
+		options.GetSortKey = func(ordinal search.Ordinal) []byte {
+			return order.BuildKey(source.GetAttributes(catalog.Ordinal(ordinal)))
+		}
+	}
+	options.Prefetch = func(ordinals []search.Ordinal) { catalog.PrefetchDocuments(matcher, ordinals) }
+	options.MaskAccepted = func(maxWriteCount int, buffer []uint64) []uint64 {
+		return documents.MaskReadable(subject, maxWriteCount, buffer)
+	}
+	options.ListAccepted = func(maxCount int) ([]search.Ordinal, bool) {
+		readable, isComplete := documents.ListReadable(subject, maxCount)
+		ordinals := make([]search.Ordinal, len(readable))
+		for i, ordinal := range readable {
+			ordinals[i] = search.Ordinal(ordinal)
+		}
+		return ordinals, isComplete
+	}
+	return nil
+}
+
+// convertHits returns hits that refer to exactly the texts that the view names.
+func (v *view) convertHits(hits []search.Hit) ([]*pb.Hit, error) {
+	converted, values, texts := make([]*pb.Hit, len(hits)), make([]pb.Hit, len(hits)), make([]pb.TextReference, len(hits))
+	for i, hit := range hits {
+		entry := v.Catalog.GetDocument(catalog.Ordinal(hit.Ordinal))
+		if keyspace.HashName(hit.ID) != entry.DocumentHash {
+			return nil, newIDMismatchError(v.Index, hit.Ordinal)
+		}
+		texts[i] = pb.TextReference{
+			DocumentHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), MatchStart: hit.ChunkStart, MatchEnd: hit.ChunkEnd,
+		}
+		values[i] = pb.Hit{Id: hit.ID, Version: entry.Version, Score: hit.Score, SortKey: hit.SortKey, Reference: &texts[i]}
+		converted[i], values[i].WriteTimestamp = &values[i], uint64(entry.WriteTimestamp)
+	}
+	return converted, nil
+}
+
+// newIDMismatchError reports the segment whose ID for ordinal differs from the catalog's.
+func newIDMismatchError(index *search.View, ordinal search.Ordinal) error {
+	for document := range index.GetDocuments() {
+		if document.Ordinal == ordinal {
+			return &segment.CorruptionError{Segment: document.Segment, Detail: "a document ID does not have the hash that the catalog lists"}
+		}
+	}
+	return apierror.New(apierror.ReplicaNotReady, "the segment of ordinal %d is unreadable", ordinal)
+}

@@ -1,0 +1,223 @@
+package query
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/load/pressure"
+)
+
+const (
+	timeSlice = 2 * time.Millisecond
+	// A search that has used longSearchTime is long.
+	longSearchTime = 20 * time.Millisecond
+	// maxSlotWait bounds the wait for the first time slice.
+	maxSlotWait = 250 * time.Millisecond
+	// An organization's started searches, which hold their buffers while they wait, and all its searches are bounded.
+	maxStartedPerCore = 8
+	maxTicketsPerCore = 128
+)
+
+var errNoSlot = apierror.New(apierror.Overloaded, "the node has no capacity for further queries")
+
+// scheduler shares the cores among organizations by the time that their searches use. A free slot goes to the organization that
+// has used the least, and within it to the search that has waited longest. Searches give their slots back after each time slice.
+type scheduler struct {
+	coreCount int
+	isPaging  func() bool
+
+	// mutex guards the fields below, and those of orgShare.
+	mutex sync.Mutex
+	// orgs holds the organizations that have a ticket, and waiting those of them that have a waiter.
+	orgs                    map[string]*orgShare
+	waiting                 []*orgShare
+	runningCount, longCount int
+	// virtualTime is the greatest usedTime with which an organization got a slot. A new one starts there, so idleness earns no credit.
+	virtualTime time.Duration
+}
+
+type orgShare struct {
+	name                                    string
+	usedTime                                time.Duration
+	ticketCount, startedCount, runningCount int
+	waiters                                 []*ticket
+}
+
+// ticket is one goroutine's claim on a slot.
+type ticket struct {
+	scheduler            *scheduler
+	org                  *orgShare
+	usedTime             time.Duration
+	sliceStart           time.Time
+	isStarted, isRunning bool
+	// granted receives when a ticket that had to wait is running.
+	granted chan struct{}
+}
+
+func newScheduler(coreCount int, isPaging func() bool) *scheduler {
+	return &scheduler{coreCount: coreCount, isPaging: isPaging, orgs: map[string]*orgShare{}}
+}
+
+// acquireSlot returns a running ticket, or fails with Overloaded within maxSlotWait.
+func (s *scheduler) acquireSlot(ctx context.Context, org string) (*ticket, error) {
+	s.mutex.Lock()
+	t := s.newTicketLocked(org)
+	mayWait := t.org.ticketCount <= maxTicketsPerCore*s.coreCount
+	isRunning := mayWait && s.requestSlotLocked(t)
+	s.mutex.Unlock()
+	if mayWait && !isRunning {
+		select {
+		case <-t.granted:
+			isRunning = true
+		case <-time.After(maxSlotWait):
+		case <-ctx.Done():
+		}
+	}
+	if !isRunning {
+		t.release()
+		return nil, errNoSlot
+	}
+	return t, nil
+}
+
+// tryAcquireSlot returns a running ticket if that takes a slot from no search, and otherwise nil.
+func (s *scheduler) tryAcquireSlot(org string) *ticket {
+	s.mutex.Lock()
+	t := s.newTicketLocked(org)
+	isRunning := len(s.waiting) == 0 && s.requestSlotLocked(t)
+	s.mutex.Unlock()
+	if !isRunning {
+		t.release()
+		return nil
+	}
+	return t
+}
+
+func (s *scheduler) newTicketLocked(name string) *ticket {
+	org := s.orgs[name]
+	if org == nil {
+		org = &orgShare{name: name, usedTime: s.virtualTime}
+		s.orgs[name] = org
+	}
+	org.ticketCount++
+	return &ticket{scheduler: s, org: org}
+}
+
+// requestSlotLocked queues t. If it returns false, t.granted receives later.
+func (s *scheduler) requestSlotLocked(t *ticket) (isRunning bool) {
+	if t.org.waiters = append(t.org.waiters, t); len(t.org.waiters) == 1 {
+		s.waiting = append(s.waiting, t.org)
+	}
+	t.granted = nil
+	if s.grantSlotsLocked(); !t.isRunning {
+		t.granted = make(chan struct{}, 1)
+	}
+	return t.isRunning
+}
+
+// grantSlotsLocked starts waiters while slots are free.
+func (s *scheduler) grantSlotsLocked() {
+	threadCount := s.coreCount
+	if s.isPaging() {
+		threadCount *= pressure.PagingConcurrencyFactor
+	}
+	// Searches do not block, so neither one organization nor all long searches may take the last thread from the network poller.
+	slotCount, shareCount := threadCount+max(1, threadCount/4), max(1, threadCount*3/4)
+	canRun := func(t *ticket) bool {
+		return (t.isStarted || t.org.startedCount < maxStartedPerCore*s.coreCount) && (!t.isLong() || s.longCount < shareCount)
+	}
+	for s.runningCount < slotCount {
+		var next *ticket
+		for _, org := range s.waiting {
+			if org.runningCount < shareCount && (next == nil || org.usedTime < next.org.usedTime) {
+				if index := slices.IndexFunc(org.waiters, canRun); index >= 0 {
+					next = org.waiters[index]
+				}
+			}
+		}
+		if next == nil {
+			return
+		}
+		s.startSliceLocked(next)
+	}
+}
+
+func (s *scheduler) removeWaiterLocked(t *ticket) {
+	index := slices.Index(t.org.waiters, t)
+	if index < 0 {
+		return
+	}
+	if t.org.waiters = slices.Delete(t.org.waiters, index, index+1); len(t.org.waiters) == 0 {
+		s.waiting = slices.DeleteFunc(s.waiting, func(org *orgShare) bool { return org == t.org })
+	}
+}
+
+func (s *scheduler) startSliceLocked(t *ticket) {
+	s.removeWaiterLocked(t)
+	if !t.isStarted {
+		t.isStarted = true
+		t.org.startedCount++
+	}
+	// An organization that a limit has held back may be ahead of the others by one slice at most.
+	t.org.usedTime = max(t.org.usedTime, s.virtualTime-timeSlice)
+	s.virtualTime = max(s.virtualTime, t.org.usedTime)
+	t.isRunning, t.sliceStart = true, time.Now()
+	if s.countRunningLocked(t, 1); t.granted != nil {
+		t.granted <- struct{}{}
+	}
+}
+
+func (s *scheduler) endSliceLocked(t *ticket) {
+	s.countRunningLocked(t, -1)
+	elapsed := time.Since(t.sliceStart)
+	t.isRunning, t.usedTime, t.org.usedTime = false, t.usedTime+elapsed, t.org.usedTime+elapsed
+}
+
+func (s *scheduler) countRunningLocked(t *ticket, delta int) {
+	s.runningCount += delta
+	if t.org.runningCount += delta; t.isLong() {
+		s.longCount += delta
+	}
+}
+
+func (t *ticket) isLong() bool { return t.usedTime >= longSearchTime }
+
+func (t *ticket) isSliceOver() bool { return time.Since(t.sliceStart) >= timeSlice }
+
+// yieldSlot ends the time slice and waits for the next one. It fails only if ctx ends.
+func (t *ticket) yieldSlot(ctx context.Context) error {
+	s := t.scheduler
+	s.mutex.Lock()
+	s.endSliceLocked(t)
+	isRunning := s.requestSlotLocked(t)
+	s.mutex.Unlock()
+	if !isRunning {
+		select {
+		case <-t.granted:
+		case <-ctx.Done():
+		}
+	}
+	return ctx.Err()
+}
+
+// release ends the ticket, whether it runs or waits. It must be called once.
+func (t *ticket) release() {
+	s := t.scheduler
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if t.isRunning {
+		s.endSliceLocked(t)
+	} else {
+		s.removeWaiterLocked(t)
+	}
+	if t.isStarted {
+		t.org.startedCount--
+	}
+	if t.org.ticketCount--; t.org.ticketCount == 0 {
+		delete(s.orgs, t.org.name)
+	}
+	s.grantSlotsLocked()
+}

@@ -1,0 +1,88 @@
+package query
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+const testCoreCount = 4
+
+// runSearch holds a slot for duration, in time slices.
+func runSearch(ctx context.Context, s *scheduler, org string, duration time.Duration) (usedTime time.Duration, err error) {
+	ticket, err := s.acquireSlot(ctx, org)
+	if err != nil {
+		return 0, err
+	}
+	defer ticket.release()
+	for usedTime < duration && err == nil {
+		time.Sleep(time.Millisecond)
+		if usedTime += time.Millisecond; ticket.isSliceOver() && usedTime < duration {
+			err = ticket.yieldSlot(ctx)
+		}
+	}
+	return usedTime, err
+}
+
+func TestFloodsShareCoresEquallyAndDelayNoShortSearch(t *testing.T) {
+	for _, floodDuration := range []time.Duration{time.Millisecond, 10 * time.Millisecond, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			s := newScheduler(testCoreCount, func() bool { return false })
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			var usedTimes [4]atomic.Int64
+			var clients sync.WaitGroup
+			for org := range usedTimes {
+				for range 4 << org {
+					clients.Go(func() {
+						for ctx.Err() == nil {
+							usedTime, _ := runSearch(ctx, s, fmt.Sprint(org), floodDuration)
+							usedTimes[org].Add(int64(usedTime))
+						}
+					})
+				}
+			}
+			for range 100 {
+				time.Sleep(30 * time.Millisecond)
+				start := time.Now()
+				if _, err := runSearch(t.Context(), s, "other", 5*time.Millisecond); err != nil || time.Since(start) > 20*time.Millisecond {
+					t.Fatalf("floodDuration=%s: a search of 5 ms took %s, error = %v", floodDuration, time.Since(start), err)
+				}
+			}
+			clients.Wait()
+			if fewest, most := usedTimes[0].Load(), usedTimes[3].Load(); most > fewest*5/4 {
+				t.Errorf("floodDuration=%s: 32 clients got %s, and 4 clients %s", floodDuration, time.Duration(most), time.Duration(fewest))
+			}
+			if len(s.orgs)+len(s.waiting)+s.runningCount+s.longCount != 0 {
+				t.Errorf("the idle scheduler holds %d organizations and %d slots", len(s.orgs), s.runningCount)
+			}
+		})
+	}
+}
+
+func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(testCoreCount, func() bool { return false })
+		var answeredCount atomic.Int64
+		var clients sync.WaitGroup
+		start := time.Now()
+		for range 2 * maxTicketsPerCore * testCoreCount {
+			clients.Go(func() {
+				if _, err := runSearch(t.Context(), s, "org", 100*time.Millisecond); err == nil {
+					answeredCount.Add(1)
+				} else if !apierror.HasCode(err, apierror.Overloaded) || time.Since(start) > maxSlotWait {
+					t.Errorf("error = %v after %s, expected overloaded within %s", err, time.Since(start), maxSlotWait)
+				}
+			})
+		}
+		if clients.Wait(); answeredCount.Load() != maxStartedPerCore*testCoreCount {
+			t.Errorf("answeredCount=%d, expected %d", answeredCount.Load(), maxStartedPerCore*testCoreCount)
+		}
+	})
+}

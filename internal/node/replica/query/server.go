@@ -1,0 +1,145 @@
+// Package query serves the searches of a node. It reads partitions through a Source, and knows nothing of Raft.
+package query
+
+import (
+	"context"
+	"math"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// loadSampleCount is the number of calls over which a node averages its load.
+const loadSampleCount = 32
+
+// Config configures a Server.
+type Config struct {
+	Source Source
+	Store  *store.Store
+	// IsPaging reports whether searches have recently read their indexes from the disk.
+	IsPaging  func() bool
+	CoreCount int
+	// CacheBytes bounds the cache of answers. 0 disables it.
+	CacheBytes uint64
+}
+
+// Server implements pb.QueryServer.
+type Server struct {
+	pb.UnimplementedQueryServer
+	config    Config
+	cache     *answerCache // nil if disabled
+	scheduler *scheduler
+	// partitionCount counts the partitions of the running calls, including those that wait.
+	partitionCount atomic.Int64
+	// load holds the bits of a moving average of partitionCount at arrivals. Racing updates lose a sample.
+	load atomic.Uint32
+}
+
+// NewServer returns a Server, which has no goroutine of its own.
+func NewServer(config Config) *Server {
+	return &Server{config: config, cache: newAnswerCache(config.CacheBytes), scheduler: newScheduler(config.CoreCount, config.IsPaging)}
+}
+
+func (s *Server) buildReport() *pb.NodeReport {
+	return &pb.NodeReport{Load: math.Float32frombits(s.load.Load()), IsPaging: s.config.IsPaging()}
+}
+
+// serveCall runs handle behind the read barriers of reads.
+func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads []*pb.PartitionRead, isHedge bool,
+	handle func(*call) error,
+) error {
+	if request == nil {
+		return apierror.New(apierror.InvalidRequest, "search is unset")
+	}
+	load, count := math.Float32frombits(s.load.Load()), int64(len(reads))
+	s.load.Store(math.Float32bits(load + (float32(s.partitionCount.Add(count))-load)/loadSampleCount))
+	defer s.partitionCount.Add(-count)
+	return s.config.Source.ReadReplicas(ctx, reads, func(replicas []Replica) error {
+		c := &call{Server: s, ctx: ctx, request: request, reads: reads, replicas: replicas, isHedge: isHedge}
+		defer c.releaseViews()
+		return handle(c)
+	})
+}
+
+// Search implements pb.QueryServer.
+func (s *Server) Search(ctx context.Context, request *pb.SearchRequest) (*pb.SearchResponse, error) {
+	answer := &pb.SearchResponse{}
+	err := s.serveCall(ctx, request, []*pb.PartitionRead{{PartitionId: request.PartitionId}}, request.IsHedge, func(c *call) error {
+		if err := c.pinViews(0); err != nil {
+			return err
+		}
+		v := &c.views[0]
+		if err := v.checkKey(keyspace.GetHomeKey(request.Org)); err != nil {
+			return err
+		}
+		return c.runTasks(func(w *worker, _ int) error {
+			return c.fillCached(v.buildCacheKey(c.encodeForCache(searchCall, request), 0), v, answer, func() error {
+				return w.searchPartition(v, answer)
+			})
+		})
+	})
+	answer.Node = s.buildReport()
+	return answer, err
+}
+
+// CollectStatistics implements pb.QueryServer.
+func (s *Server) CollectStatistics(ctx context.Context, request *pb.StatisticsRequest) (*pb.StatisticsResponse, error) {
+	answers := make([]*pb.PartitionStatistics, len(request.Partitions))
+	err := s.serveCall(ctx, request.Search, request.Partitions, request.IsHedge, func(c *call) error {
+		if err := c.pinViews(request.GuessedGenerationId); err != nil {
+			return err
+		}
+		// Statistics are the same for all users, filters and pages.
+		encoded := c.encodeForCache(statisticsCall, &pb.SearchRequest{Org: c.request.Org, Query: c.request.Query, MatchAny: c.request.MatchAny})
+		return c.runTasks(func(w *worker, i int) (err error) {
+			answers[i], err = w.collectStatistics(&c.views[i], encoded)
+			return err
+		})
+	})
+	return &pb.StatisticsResponse{Answers: answers, Node: s.buildReport()}, err
+}
+
+// Score implements pb.QueryServer.
+func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.ScoreResponse, error) {
+	answers := make([]*pb.SearchResponse, len(request.Partitions))
+	err := s.serveCall(ctx, request.Search, request.Partitions, request.IsHedge, func(c *call) error {
+		if err := c.pinViews(0); err != nil {
+			return err
+		}
+		encoded := c.encodeForCache(scoreCall, &pb.ScoreRequest{Search: c.request, Principals: request.Principals})
+		threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
+		return c.runTasks(func(w *worker, i int) error {
+			v, answer, minScore := &c.views[i], &pb.SearchResponse{}, threshold.getMinScore()
+			err := c.fillCached(v.buildCacheKey(encoded, minScore), v, answer, func() error {
+				return w.rankDocuments(v, v.Catalog.NewSubject(request.Principals.GetNames()), minScore, answer)
+			})
+			if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
+				threshold.addAnswer(answer)
+			}
+			return err
+		})
+	})
+	return &pb.ScoreResponse{Answers: answers, Node: s.buildReport()}, err
+}
+
+// FetchTexts implements pb.QueryServer.
+func (s *Server) FetchTexts(ctx context.Context, request *pb.FetchTextsRequest) (*pb.FetchTextsResponse, error) {
+	answers, reads := make([]*pb.PartitionTexts, len(request.Partitions)), make([]*pb.PartitionRead, len(request.Partitions))
+	for i, read := range request.Partitions {
+		reads[i] = &pb.PartitionRead{PartitionId: read.PartitionId}
+		// A text never changes, so a replica needs no barrier once it has applied the text's position.
+		for j := 0; j < len(read.References) && read.User == ""; j++ {
+			reads[i].MinTimestamp = max(reads[i].MinTimestamp, read.References[j].Timestamp)
+		}
+	}
+	err := s.serveCall(ctx, request.Search, reads, request.IsHedge, func(c *call) error {
+		return c.runTasks(func(w *worker, i int) (err error) {
+			answers[i], err = w.fetchTexts(c.replicas[i], request.Partitions[i])
+			return err
+		})
+	})
+	return &pb.FetchTextsResponse{Answers: answers, Node: s.buildReport()}, err
+}

@@ -1,0 +1,95 @@
+package query
+
+import (
+	"cmp"
+	"errors"
+	"sync"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+// maxPooledExcerptBytes exceeds the frames that a snippet usually needs.
+const maxPooledExcerptBytes = 128 << 10
+
+var excerptPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTexts, error) {
+	answer, org := &pb.PartitionTexts{Texts: make([]*pb.HitText, len(read.References))}, w.request.Org
+	var g *generation.Generation
+	err := replica.ReadState(func(current State) (err error) {
+		g, err = current.getGeneration(org, w.request.GenerationId)
+		for _, reference := range read.References {
+			err = cmp.Or(current.checkKey(getTextKey(org, reference).Key), err)
+		}
+		if read.User != "" {
+			answer.Principals = current.Documents.GetView(org).GetPrincipals(read.User)
+			err = cmp.Or(current.checkKey(keyspace.GetHomeKey(org)), err)
+		}
+		return err
+	})
+	if err == nil && len(read.References) > 0 {
+		err = w.acquireSlot(g)
+	}
+	for i := 0; i < len(read.References) && err == nil; i++ {
+		answer.Texts[i], err = w.readText(read.References[i])
+	}
+	return answer, err
+}
+
+func getTextKey(org string, reference *pb.TextReference) store.TextKey {
+	return store.TextKey{
+		Key:       keyspace.Key{OrgHash: keyspace.HashName(org), DocumentHash: reference.GetDocumentHash()},
+		Timestamp: keyspace.Timestamp(reference.GetTimestamp()),
+	}
+}
+
+// readText requires a slot.
+func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
+	text := &pb.HitText{}
+	err := w.config.Store.ReadHitText(getTextKey(w.request.Org, reference), func(_, encoded []byte) error {
+		title, compressedBody, err := document.DecodeTitle(encoded)
+		if err := cmp.Or(err, w.chargePage(len(title))); err != nil {
+			return err
+		}
+		if text.Title = string(title); !w.request.Snippets {
+			return nil
+		}
+		return fillSnippet(text, w.query, search.Hit{ChunkStart: reference.GetMatchStart(), ChunkEnd: reference.GetMatchEnd()}, compressedBody)
+	})
+	if errors.Is(err, store.ErrTextNotFound) {
+		return nil, apierror.New(apierror.ReplicaNotReady, "%v", err)
+	} else if err != nil {
+		return nil, err
+	}
+	return text, w.yieldIfDue()
+}
+
+func fillSnippet(text *pb.HitText, query *search.Query, match search.Hit, compressedBody []byte) (err error) {
+	buffer := excerptPool.Get().(*[]byte)
+	start, end := match.GetExcerptRange()
+	if query.NeedsWholeBody() {
+		start, end = 0, document.MaxTextBytes
+	}
+	if *buffer, start, err = document.DecodeExcerpt(compressedBody, start, end, (*buffer)[:0]); err != nil {
+		return err
+	}
+	snippet, highlights := query.BuildSnippet(match, *buffer, start)
+	if text.Snippet, text.Highlights = snippet, encodeHighlights(highlights); cap(*buffer) <= maxPooledExcerptBytes {
+		excerptPool.Put(buffer)
+	}
+	return nil
+}
+
+func encodeHighlights(highlights [][2]int) []uint32 {
+	encoded := make([]uint32, 0, 2*len(highlights))
+	for _, highlight := range highlights {
+		encoded = append(encoded, uint32(highlight[0]), uint32(highlight[1]))
+	}
+	return encoded
+}

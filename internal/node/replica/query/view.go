@@ -1,0 +1,157 @@
+package query
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/rollout"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+)
+
+const (
+	// MaxFreshnessWait is how long a call waits for the indexer before it answers stale.
+	MaxFreshnessWait = 60 * time.Millisecond
+	// splitFreshnessWait is how long after a split calls wait for it instead.
+	splitFreshnessWait = time.Second
+)
+
+// Source holds the partition replicas of a node.
+type Source interface {
+	// ReadReplicas calls read with a replica for each of reads, which has applied MinTimestamp if that is not 0, and otherwise
+	// has passed a read barrier. The store stays open until read returns.
+	ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, read func([]Replica) error) error
+}
+
+// Replica is one partition on this node.
+type Replica interface {
+	// ReadState calls read with the current state, and again if a split overlapped that call.
+	ReadState(read func(State) error) error
+	// RecordSearch counts a search toward the partition's load.
+	RecordSearch(org string)
+}
+
+// State is a partition after one record of its log. Documents goes on changing.
+type State struct {
+	Keys          keyspace.Range
+	Clock         keyspace.Timestamp
+	Configuration *pb.Configuration
+	Generations   map[generation.ID]*generation.Generation
+	Documents     *catalog.Catalog
+	// CatalogNumber is unique to Documents and Keys within the process.
+	CatalogNumber uint64
+	// SplitTime is when this process applied the last split from or of the partition.
+	SplitTime time.Time
+}
+
+func (s *State) checkKey(key keyspace.Key) error {
+	if !s.Keys.Contains(key) {
+		return apierror.New(apierror.WrongRange, "key %s is outside the partition's range %s", key, s.Keys)
+	}
+	return nil
+}
+
+func (s *State) isHome(org string) bool { return s.Keys.Contains(keyspace.GetHomeKey(org)) }
+
+// getGeneration returns a generation that the home partition has named, possibly from a later configuration than this one.
+func (s *State) getGeneration(org string, id uint64) (*generation.Generation, error) {
+	g := s.Generations[generation.ID(id)]
+	switch {
+	case g == nil && id <= s.Configuration.LastGenerationId:
+		return nil, apierror.New(apierror.GenerationGone, "generation %d has been dropped", id)
+	case g == nil:
+		return nil, apierror.New(apierror.ReplicaNotReady, "the partition does not know generation %d yet", id)
+	case !g.GetSettings().Ready && (g.GetSettings().Paused || s.isHome(org)):
+		return nil, apierror.New(apierror.GenerationNotReady, "generation %q is not ready", g.GetSettings().Name)
+	}
+	return g, nil
+}
+
+// selectGeneration returns the generation that answers request, or nil if that would be guessedID and is not served.
+func (s *State) selectGeneration(request *pb.SearchRequest, guessedID uint64) (*generation.Generation, error) {
+	switch {
+	case !s.Keys.Overlaps(keyspace.GetOrgRange(request.Org)):
+		return nil, apierror.New(apierror.WrongRange, "organization %q is outside the partition's range %s", request.Org, s.Keys)
+	case request.GenerationId != 0:
+		return s.getGeneration(request.Org, request.GenerationId)
+	case !s.isHome(request.Org):
+		g, _ := s.getGeneration(request.Org, guessedID)
+		return g, nil
+	case request.GenerationName == "":
+		return s.Generations[generation.ID(rollout.GetGenerationID(s.Configuration.Route, request.Org))], nil
+	}
+	for _, description := range s.Configuration.Generations {
+		if description.Name == request.GenerationName && description.Ready {
+			return s.Generations[generation.ID(description.Id)], nil
+		}
+	}
+	return nil, apierror.New(apierror.GenerationNotReady, "no ready or active generation is named %q", request.GenerationName)
+}
+
+// view is an organization in one partition and generation. View is at least as new as State, and has the same range.
+type view struct {
+	State
+	generation.View
+	// generation is nil, and View is unset, after a wrong guess.
+	generation *generation.Generation
+}
+
+// pinViews sets c.views. It holds no slot, because it may wait for the indexer.
+func (c *call) pinViews(guessedID uint64) error {
+	c.views = make([]view, len(c.replicas))
+	start := time.Now()
+	for i, replica := range c.replicas {
+		v, org := &c.views[i], c.request.Org
+		replica.RecordSearch(org)
+		err := replica.ReadState(func(current State) (err error) {
+			v.release()
+			v.State = current
+			if v.generation, err = current.selectGeneration(c.request, guessedID); v.generation == nil {
+				return err
+			}
+			v.View, err = v.generation.PinView(c.ctx, org, max(MaxFreshnessWait-time.Since(start), splitFreshnessWait-time.Since(v.SplitTime)))
+			if fault.IsPlanted(fault.ScoreIndexedView) && c.reads[i].MinTimestamp != 0 {
+				v.View = v.generation.RewindView(org, v.View)
+			}
+			return err
+		})
+		if errors.Is(err, generation.ErrCatchingUp) && c.request.GenerationId == 0 && !v.isHome(org) {
+			v.generation = nil
+		} else if errors.Is(err, generation.ErrCatchingUp) {
+			name, id := v.generation.GetSettings().Name, c.reads[i].PartitionId
+			return apierror.New(apierror.ReplicaNotReady, "generation %q is catching up on this replica of partition %d", name, id)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *view) release() {
+	v.Release()
+	v.View = generation.View{}
+}
+
+func (c *call) releaseViews() {
+	for i := range c.views {
+		c.views[i].release()
+	}
+}
+
+// reportIndexError has a corrupt segment indexed again, and then returns an error that sends the router to another replica.
+func (v *view) reportIndexError(orgName string, err error) error {
+	if _, isCorrupt := errors.AsType[*segment.CorruptionError](err); !isCorrupt {
+		return err
+	}
+	// A split may have moved the organization away.
+	if org := v.Documents.GetOrg(orgName); org != nil {
+		v.generation.ReportIndexError(org, err)
+	}
+	return apierror.New(apierror.ReplicaNotReady, "the replica is rebuilding a corrupt segment")
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
+)
+
+// NewQueryServer returns the server of searches on the service's replicas.
+func (s *Service) NewQueryServer() *query.Server { return s.newQueryServer(s) }
+
+func (s *Service) newQueryServer(source query.Source) *query.Server {
+	return query.NewServer(query.Config{
+		Source: source, Store: s.store, CacheBytes: s.config.ResultCacheBytes,
+		CoreCount: max(2, pressure.GetCoreCount()), IsPaging: s.config.Pressure.IsPaging,
+	})
+}
+
+// ReadReplicas implements query.Source. All barriers start before it waits for the first, so they share their messages.
+func (s *Service) ReadReplicas(ctx context.Context, reads []*pb.PartitionRead, read func([]query.Replica) error) error {
+	if len(reads) == 0 {
+		return nil
+	}
+	_, err := serveRequest(s, reads[0].PartitionId, func(*replica, *changelog.Group) (*struct{}, error) {
+		replicas, barriers := make([]query.Replica, len(reads)), make([]*changelog.Group, 0, len(reads))
+		for i, read := range reads {
+			r, group := s.getReplica(keyspace.PartitionID(read.PartitionId)), s.config.GetGroup(changelog.GroupID(read.PartitionId))
+			if r == nil || group == nil {
+				return nil, newNoReplicaError(read.PartitionId)
+			}
+			if replicas[i] = r; !r.hasApplied(keyspace.Timestamp(read.MinTimestamp)) {
+				barriers = append(barriers, group)
+			}
+		}
+		if err := s.waitForReadBarriers(ctx, barriers...); err != nil {
+			return nil, err
+		}
+		return nil, read(replicas)
+	})
+	return err
+}
+
+// ReadState implements query.Replica.
+func (r *replica) ReadState(read func(query.State) error) error {
+	_, err := readWithinRange(r, func(current *state) (*struct{}, error) {
+		return nil, read(query.State{
+			Keys: current.keys, Clock: current.clock, Configuration: current.configuration, Generations: current.generations,
+			Documents: current.catalog, CatalogNumber: current.catalogNumber, SplitTime: current.splitTime,
+		})
+	})
+	return err
+}
+
+// RecordSearch implements query.Replica.
+func (r *replica) RecordSearch(org string) {
+	r.load.recordRequest(func() keyspace.Key { return keyspace.GetHomeKey(org) })
+}

@@ -1,0 +1,172 @@
+// Package coordinator orders the rounds of a search over several partitions, and decides when their answers form a page.
+// It performs no I/O, starts no goroutine and reads no clock, so package model can run it through every interleaving.
+//
+// The user's memberships are in the home partition's log and the documents are in all logs. A page is returned only if,
+// for each hit, there was an instant of the search at which both the principals and the hit's state were current.
+package coordinator
+
+import (
+	"cmp"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// minExactRounds is the number of scoring rounds before which no search settles for a stale page.
+const minExactRounds = 4
+
+// Cluster runs one round at a time, and returns an answer for each of the request's partitions, in their order.
+// Any replica may give each answer. Neither side modifies a request once it is passed.
+type Cluster interface {
+	CollectStatistics(*pb.StatisticsRequest) ([]*pb.PartitionStatistics, error)
+	Score(*pb.ScoreRequest) ([]*pb.SearchResponse, error)
+	FetchTexts(*pb.FetchTextsRequest) ([]*pb.PartitionTexts, error)
+	// IsOverdue reports whether a search under constant permission changes should settle for a stale page.
+	IsOverdue() bool
+}
+
+// Search is one attempt to answer a query. It fails with WrongRange if a partition has split, and with GenerationGone
+// or GenerationNotReady if a partition does not serve the generation that the home partition named.
+type Search struct {
+	// HasMissedThreshold means that partitions had to score again, because they had skipped too much.
+	HasMissedThreshold bool
+
+	cluster   Cluster
+	positions *Positions
+	query     *pb.SearchRequest
+	// parts is in key order, so the home partition is the first.
+	parts []*part
+}
+
+// part is one partition's share of a Search.
+type part struct {
+	*clustermap.Partition
+	// baseline is a position that was committed before the read barrier of the current principals began.
+	baseline keyspace.Timestamp
+	// token, if not 0, is from a read whose barrier began when the current principals were already committed.
+	// Without that condition, new memberships could be applied to an ACL that had been replaced before them.
+	token keyspace.Timestamp
+	// answer is from the last scoring round, and nil if the partition was left out.
+	answer     *pb.SearchResponse
+	hasNoMatch bool
+}
+
+// NewSearch returns the search of partitions, which are all those of the query's organization in key order.
+func NewSearch(cluster Cluster, positions *Positions, partitions []*clustermap.Partition, query *pb.SearchRequest) *Search {
+	s := &Search{cluster: cluster, positions: positions, query: query, parts: make([]*part, len(partitions))}
+	for i, partition := range partitions {
+		s.parts[i] = &part{Partition: partition, baseline: positions.getPosition(partition.ID)}
+	}
+	return s
+}
+
+// FindPage runs all rounds. guessedGenerationID is the generation that the home partition will probably name.
+func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error) {
+	plan, err := s.CollectStatistics(guessedGenerationID)
+	if err != nil {
+		return nil, err
+	}
+	s.query = s.query.CloneVT()
+	s.query.GenerationId, s.query.Statistics = plan.GenerationId, cmp.Or(s.query.Statistics, plan.Statistics)
+	principals := plan.Principals
+	if keyspace.Timestamp(principals.MembershipTimestamp) > s.parts[0].baseline {
+		s.requireBarriers()
+	}
+	for round := 1; ; round++ {
+		page, err := s.scoreParts(principals)
+		if err != nil {
+			return nil, err
+		}
+		page.GenerationId, page.GenerationName, page.Statistics = plan.GenerationId, plan.GenerationName, s.query.Statistics
+		page.Stale = page.Stale || plan.Stale
+		// A count covers documents whose positions the answers do not state.
+		if !s.query.CountTotal && s.areHitsAtBaseline(page) {
+			if isComplete := s.areACLsAtBaseline(); isComplete || round >= minExactRounds && s.cluster.IsOverdue() {
+				page.Stale = page.Stale || !isComplete
+				_, err := s.fetchTexts(page, "")
+				return page, err
+			}
+		}
+		// With an equal timestamp, the principals were current during the whole scoring round.
+		confirmed, err := s.fetchTexts(page, s.query.User)
+		if err != nil || confirmed.MembershipTimestamp == principals.MembershipTimestamp {
+			return page, err
+		}
+		principals = confirmed
+		for _, p := range s.parts {
+			p.baseline = max(p.baseline, p.token)
+		}
+		s.requireBarriers()
+	}
+}
+
+// areHitsAtBaseline reports whether every hit has WriteTimestamp <= baseline. Its state then lasted from before the barrier of
+// the principals to the barrier of its token, and the principals were current at an instant in between.
+func (s *Search) areHitsAtBaseline(page *pb.SearchResponse) bool {
+	for _, p := range s.parts {
+		for _, hit := range p.listPageHits(page) {
+			if keyspace.Timestamp(hit.WriteTimestamp) > p.baseline {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// areACLsAtBaseline reports whether the same holds for all ACLs, so that no document is missing because the principals
+// were applied to a later ACL.
+func (s *Search) areACLsAtBaseline() bool {
+	for _, p := range s.parts {
+		if keyspace.Timestamp(p.answer.GetAclTimestamp()) > p.baseline {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Search) requireBarriers() {
+	for _, p := range s.parts {
+		p.token = 0
+	}
+}
+
+func listReads(parts []*part) []*pb.PartitionRead {
+	reads := make([]*pb.PartitionRead, len(parts))
+	for i, p := range parts {
+		reads[i] = &pb.PartitionRead{PartitionId: uint32(p.ID), MinTimestamp: uint64(p.token)}
+	}
+	return reads
+}
+
+// acceptAnswer takes the range and the read token of an answer.
+func (s *Search) acceptAnswer(p *part, covered *pb.KeyRange, token uint64) error {
+	if p.token = keyspace.Timestamp(token); token != 0 {
+		s.positions.RecordPosition(p.ID, p.token)
+	}
+	return CheckRange(p.Partition, covered)
+}
+
+// CheckRange accepts an answer only if it covered the range that the map assigns to its partition.
+// Those ranges tile the key space, so accepted answers cover an organization exactly once.
+func CheckRange(partition *clustermap.Partition, covered *pb.KeyRange) error {
+	if actual := keyspace.DecodeRange(covered); actual != partition.Range {
+		return apierror.New(apierror.WrongRange, "partition %d covered the range %s, expected %s", partition.ID, actual, partition.Range)
+	}
+	return nil
+}
+
+func (p *part) checkGeneration(actualID, expectedID uint64) error {
+	if actualID != expectedID {
+		return apierror.New(apierror.Unavailable, "partition %d answered from generation %d, expected %d", p.ID, actualID, expectedID)
+	}
+	return nil
+}
+
+func (p *part) checkPrincipals(principals *pb.Principals) error {
+	if principals == nil {
+		return apierror.New(apierror.Unavailable, "partition %d resolved no principals", p.ID)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package coordinator
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	// partsPerSamplePart sets the size of the sample, which is scored first. Fewer partitions have none.
+	partsPerSamplePart = 8
+	// maxThresholdMissChance bounds the chance that a threshold is above the page's last score.
+	maxThresholdMissChance = 0.02
+)
+
+// scoreParts runs a scoring round, and returns its page without texts. Partitions skip the matches below a threshold.
+// One that proves too high costs a further round, and never changes the page.
+func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, error) {
+	// A partition had no match in the view of its statistics, whatever the principals. That is a valid answer.
+	parts := slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.hasNoMatch })
+	if s.query.Sort != nil || s.query.CountTotal {
+		err := s.requestScores(parts, principals, nil)
+		return s.mergeAnswers(parts), err
+	}
+	sample, others := s.selectSample(parts)
+	if err := s.requestScores(sample, principals, nil); err != nil {
+		return nil, err
+	}
+	if err := s.requestScores(others, principals, new(s.estimateThreshold(sample, parts))); err != nil {
+		return nil, err
+	}
+	page := s.mergeAnswers(parts)
+	if page.MinScore == 0 || page.HasMore && page.Hits[len(page.Hits)-1].Score >= page.MinScore {
+		return page, nil
+	}
+	s.HasMissedThreshold = true
+	err := s.requestScores(others, principals, nil)
+	return s.mergeAnswers(parts), err
+}
+
+func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScore *float64) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	answers, err := s.cluster.Score(&pb.ScoreRequest{Partitions: listReads(parts), Search: s.query, Principals: principals, MinScore: minScore})
+	for i := 0; i < len(parts) && err == nil; i++ {
+		p := parts[i]
+		p.answer = answers[i]
+		err = cmp.Or(s.acceptAnswer(p, p.answer.Range, p.answer.Timestamp), p.checkGeneration(p.answer.GenerationId, s.query.GenerationId))
+	}
+	return err
+}
+
+// selectSample rotates with the query text, which spreads the samples' work and keeps a repeated query cacheable.
+func (s *Search) selectSample(parts []*part) (sample, others []*part) {
+	sampleCount := len(parts) / partsPerSamplePart
+	if sampleCount == 0 {
+		return nil, parts
+	}
+	offset := keyspace.HashName(s.query.Query) % uint64(len(parts))
+	rotated := slices.Concat(parts[offset:], parts[:offset])
+	return rotated[:sampleCount], rotated[sampleCount:]
+}
+
+// estimateThreshold returns a score that the whole page of parts probably reaches, or 0. Partitions are uniform
+// samples of the organization.
+func (s *Search) estimateThreshold(sample, parts []*part) float64 {
+	hits, orgHash := s.mergeAnswers(sample).Hits, keyspace.HashName(s.query.Org)
+	if len(hits) == 0 {
+		return 0
+	}
+	rank := findThresholdRank(int(s.query.Limit), measureKeyCount(sample, orgHash)/measureKeyCount(parts, orgHash))
+	if rank > len(hits) {
+		return 0
+	}
+	return hits[rank-1].Score
+}
+
+func measureKeyCount(parts []*part, orgHash uint64) (keyCount float64) {
+	for _, p := range parts {
+		first, last := p.Range.GetDocumentHashes(orgHash)
+		keyCount += float64(last-first) + 1
+	}
+	return keyCount
+}
+
+// findThresholdRank returns the lowest rank, from 1, at which a sample's hit is unlikely to be on
+// the page. That hit is on it if the sample holds rank of the page's hits, whose number is binomial.
+func findThresholdRank(limit int, sampleShare float64) int {
+	// In logarithms, because the first terms underflow for a long page.
+	logChance, tailChance := float64(limit)*math.Log1p(-sampleShare), 1.0
+	for count := range limit {
+		if tailChance -= math.Exp(logChance); tailChance <= maxThresholdMissChance {
+			return count + 1
+		}
+		logChance += math.Log(float64(limit-count) / float64(count+1) * sampleShare / (1 - sampleShare))
+	}
+	return limit + 1
+}

@@ -1,0 +1,186 @@
+package model
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// A user's membership and the route are in the home partition. One document is in the second, until a split moves it to the third.
+const (
+	homeID, parentID, childID = 1, 2, 3
+	noGroup                   = -1
+)
+
+// instant is the committed state of all logs after one write.
+type instant struct {
+	// positions is indexed by partition ID. The positions of different partitions are unrelated.
+	positions [4]uint64
+	// userGroups is a bit set.
+	userGroups, allowedGroup                            int
+	membershipTimestamp, aclTimestamp, contentTimestamp uint64
+	isDeleted, isSplit                                  bool
+	generationID                                        uint64
+}
+
+func (i *instant) getDocumentPartition() uint32 { return parentID + uint32(convertToBit(i.isSplit)) }
+
+// getVisibleVersion returns 0 if a member of groups cannot read the document.
+func (i *instant) getVisibleVersion(groups int) int64 {
+	if i.isDeleted || i.allowedGroup == noGroup || groups>>i.allowedGroup&1 == 0 {
+		return 0
+	}
+	return int64(i.contentTimestamp)
+}
+
+func (i *instant) takePosition(partition uint32) uint64 {
+	i.positions[partition]++
+	return i.positions[partition]
+}
+
+func (i *instant) getRange(partition uint32) keyspace.Range {
+	keys := keyspace.Range{First: keyspace.Key{DocumentHash: uint64(partition)}, Last: keyspace.Key{DocumentHash: uint64(partition)}}
+	if partition == parentID && !i.isSplit {
+		keys.Last.DocumentHash = childID
+	}
+	return keys
+}
+
+// getPrincipals encodes userGroups as the number of names.
+func (i *instant) getPrincipals() *pb.Principals {
+	return &pb.Principals{Names: make([]string, i.userGroups), MembershipTimestamp: i.membershipTimestamp}
+}
+
+var writes = []struct {
+	name  string
+	apply func(*instant)
+}{
+	{"the user joins or leaves group 0", func(i *instant) { i.userGroups, i.membershipTimestamp = i.userGroups^1, i.takePosition(homeID) }},
+	{"the user joins or leaves group 1", func(i *instant) { i.userGroups, i.membershipTimestamp = i.userGroups^2, i.takePosition(homeID) }},
+	{"the ACL changes group", func(i *instant) {
+		i.allowedGroup, i.aclTimestamp = (i.allowedGroup+1)%2, i.takePosition(i.getDocumentPartition())
+	}},
+	{"the ACL is reset", func(i *instant) { i.allowedGroup, i.aclTimestamp = noGroup, i.takePosition(i.getDocumentPartition()) }},
+	{"a put", func(i *instant) { i.isDeleted, i.contentTimestamp = false, i.takePosition(i.getDocumentPartition()) }},
+	{"a delete", func(i *instant) { i.isDeleted, i.contentTimestamp = true, i.takePosition(i.getDocumentPartition()) }},
+	{"a cutover", func(i *instant) { i.generationID, _ = i.generationID+1, i.takePosition(homeID) }},
+	// It is last, because it happens at most once.
+	{"a split", func(i *instant) { i.isSplit, i.positions[childID] = true, i.takePosition(parentID) }},
+}
+
+// replicaDefects are ways in which replicas can break their side of the protocol. The zero value is the design.
+type replicaDefects struct {
+	ignoresTokens, omitsFirstBarrier, omitsLastBarrier, forgetsWriteTimestamps, forgetsACLTimestamps bool
+}
+
+// modelCluster implements coordinator.Cluster. Writes commit during each round, and each answer is from any state that its
+// barrier or read token allows. That covers any number of replicas with any lag, and so every hedge and failover.
+type modelCluster struct {
+	replicaDefects
+	*choices
+	history             []instant
+	remainingWriteCount int
+	// roundStart is the index in history of the state in which the current round began.
+	roundStart int
+	// scoredGenerationID is that of the last scoring round.
+	scoredGenerationID uint64
+}
+
+func (c *modelCluster) getNewest() *instant { return &c.history[len(c.history)-1] }
+
+func (c *modelCluster) startRound(name string) {
+	c.logStep(name)
+	for c.roundStart = len(c.history) - 1; c.remainingWriteCount > 0; c.remainingWriteCount-- {
+		next := *c.getNewest()
+		choice := c.choose(len(writes) + 1 - int(convertToBit(next.isSplit)))
+		if choice == 0 {
+			return
+		}
+		writes[choice-1].apply(&next)
+		c.logStep(writes[choice-1].name)
+		c.history = append(c.history, next)
+	}
+}
+
+// chooseState returns any state of partition from history[first] and from minPosition on.
+func (c *modelCluster) chooseState(partition uint32, first int, minPosition uint64) *instant {
+	var buffer [8]*instant
+	candidates := buffer[:0]
+	for index := first; index < len(c.history); index++ {
+		if state := &c.history[index]; state.positions[partition] >= minPosition {
+			candidates, minPosition = append(candidates, state), state.positions[partition]+1
+		}
+	}
+	return candidates[c.choose(len(candidates))]
+}
+
+func (c *modelCluster) readReplica(read *pb.PartitionRead, omitsBarrier bool) (state *instant) {
+	switch {
+	case read.MinTimestamp == 0 && omitsBarrier, read.MinTimestamp != 0 && c.ignoresTokens:
+		state = c.chooseState(read.PartitionId, 0, 1)
+	case read.MinTimestamp == 0:
+		state = c.chooseState(read.PartitionId, c.roundStart, 1)
+	default:
+		state = c.chooseState(read.PartitionId, 0, read.MinTimestamp)
+	}
+	if c.isTracing {
+		c.logStep(fmt.Sprintf("  partition %d answers at position %d", read.PartitionId, state.positions[read.PartitionId]))
+	}
+	return state
+}
+
+func (c *modelCluster) IsOverdue() bool { return true }
+
+func (c *modelCluster) CollectStatistics(request *pb.StatisticsRequest) (answers []*pb.PartitionStatistics, _ error) {
+	c.startRound("CollectStatistics")
+	for _, read := range request.Partitions {
+		id, state := read.PartitionId, c.readReplica(read, c.omitsFirstBarrier)
+		answer := &pb.PartitionStatistics{Range: state.getRange(id).Encode(), Timestamp: state.positions[id]}
+		answer.GenerationId = cmp.Or(request.Search.GenerationId, request.GuessedGenerationId)
+		answer.HasNoMatch = request.Search.Statistics == nil && (state.isDeleted || id != state.getDocumentPartition())
+		if id == homeID {
+			answer.GenerationId, answer.Principals = cmp.Or(request.Search.GenerationId, state.generationID), state.getPrincipals()
+		}
+		answers = append(answers, answer)
+	}
+	return answers, nil
+}
+
+func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResponse, _ error) {
+	c.startRound("Score")
+	c.scoredGenerationID = request.Search.GenerationId
+	for _, read := range request.Partitions {
+		id, state := read.PartitionId, c.readReplica(read, false)
+		answer := &pb.SearchResponse{Range: state.getRange(id).Encode(), Timestamp: state.positions[id], GenerationId: c.scoredGenerationID}
+		if answers = append(answers, answer); id != state.getDocumentPartition() {
+			continue
+		}
+		// A catalog that was loaded from the store has no trace of a reset ACL, or of that of a deleted document.
+		if isForgotten := (state.isDeleted || state.allowedGroup == noGroup) && c.choose(2) == 1; !isForgotten && !c.forgetsACLTimestamps {
+			answer.AclTimestamp = state.aclTimestamp
+		}
+		if version := state.getVisibleVersion(len(request.Principals.Names)); version != 0 {
+			// With a total, the document stands for a match beyond the page.
+			if request.Search.CountTotal {
+				answer.Total = uint64(version)
+			} else if answer.Hits = []*pb.Hit{{Version: version}}; !c.forgetsWriteTimestamps {
+				answer.Hits[0].WriteTimestamp = max(state.contentTimestamp, state.aclTimestamp)
+			}
+		}
+	}
+	return answers, nil
+}
+
+func (c *modelCluster) FetchTexts(request *pb.FetchTextsRequest) (answers []*pb.PartitionTexts, _ error) {
+	c.startRound("FetchTexts")
+	for _, read := range request.Partitions {
+		answer := &pb.PartitionTexts{Texts: slices.Repeat([]*pb.HitText{{}}, len(read.References))}
+		if answers = append(answers, answer); read.User != "" {
+			answer.Principals = c.readReplica(&pb.PartitionRead{PartitionId: read.PartitionId}, c.omitsLastBarrier).getPrincipals()
+		}
+	}
+	return answers, nil
+}

@@ -1,0 +1,147 @@
+package model
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
+)
+
+// maxWriteCount bounds the writes before and during one search.
+const maxWriteCount = 3
+
+// choices enumerates the executions of deterministic code, by running it again for each sequence of results of choose.
+type choices struct {
+	taken     []choice
+	nextIndex int
+	isTracing bool
+	trace     []string
+}
+
+type choice struct{ value, count int }
+
+// choose returns a number below count.
+func (c *choices) choose(count int) int {
+	if c.nextIndex == len(c.taken) {
+		c.taken = append(c.taken, choice{0, count})
+	}
+	c.nextIndex++
+	return c.taken[c.nextIndex-1].value
+}
+
+// advance selects the next execution in depth-first order, and returns false after the last.
+func (c *choices) advance() bool {
+	for c.nextIndex = 0; len(c.taken) > 0; c.taken = c.taken[:len(c.taken)-1] {
+		last := &c.taken[len(c.taken)-1]
+		if last.value++; last.value < last.count {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *choices) logStep(step string) {
+	if c.isTracing {
+		c.trace = append(c.trace, step)
+	}
+}
+
+// runCoordinator runs one search of the router's coordinator, and returns the property that its page violates, if any.
+func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchRequest, decisions *choices) property {
+	first := instant{positions: [4]uint64{homeID: 1, parentID: 1}, membershipTimestamp: 1, aclTimestamp: 1, contentTimestamp: 1, generationID: 1}
+	first.userGroups = decisions.choose(2)
+	c := &modelCluster{replicaDefects: defects, choices: decisions, history: []instant{first}, remainingWriteCount: maxWriteCount}
+	c.startRound([...]string{"The document is not readable", "The document is readable"}[first.userGroups])
+	var positions coordinator.Positions
+	for _, id := range []uint32{homeID, c.getNewest().getDocumentPartition()} {
+		positions.RecordPosition(keyspace.PartitionID(id), keyspace.Timestamp(c.chooseState(id, 0, 0).positions[id]))
+	}
+	start := len(c.history) - 1
+	// The router's map is the first one, until a partition answers for another range.
+	for known := first; ; known = *c.getNewest() {
+		var partitions []*clustermap.Partition
+		for id := uint32(homeID); id <= known.getDocumentPartition(); id++ {
+			partitions = append(partitions, &clustermap.Partition{ID: keyspace.PartitionID(id), Range: known.getRange(id)})
+		}
+		page, err := coordinator.NewSearch(c, &positions, partitions, query).FindPage(known.generationID)
+		if err == nil {
+			return c.checkPage(page, query, c.history[start:])
+		} else if defects != (replicaDefects{}) && known.isSplit {
+			return ""
+		} else if !apierror.HasCode(err, apierror.WrongRange) || known.isSplit {
+			t.Fatal(err)
+		}
+	}
+}
+
+func (c *modelCluster) checkPage(page *pb.SearchResponse, query *pb.SearchRequest, during []instant) property {
+	version := int64(page.Total)
+	for _, hit := range page.Hits {
+		version += hit.Version
+	}
+	wasTrue := slices.ContainsFunc(during, func(i instant) bool { return i.getVisibleVersion(i.userGroups) == version })
+	switch {
+	case len(page.Hits) > 1, !wasTrue && version != 0:
+		return noLeak
+	case !wasTrue && !page.Stale:
+		return freshIsComplete
+	case version != 0 && page.GenerationId != c.scoredGenerationID:
+		return oneGeneration
+	}
+	return checkProperty(query.GenerationId != 0 || page.GenerationId >= during[0].generationID, noEarlierRoute)
+}
+
+// exploreCoordinator runs every execution, or stops at the first that violates a property.
+func exploreCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchRequest) property {
+	var decisions choices
+	for executionCount := 1; ; executionCount++ {
+		if violation := runCoordinator(t, defects, query, &decisions); violation != "" {
+			decisions.nextIndex, decisions.isTracing = 0, true
+			runCoordinator(t, defects, query, &decisions)
+			t.Logf("execution %d violates %q:\n%s", executionCount, violation, strings.Join(decisions.trace, "\n"))
+			return violation
+		}
+		if !decisions.advance() {
+			t.Logf("%d executions", executionCount)
+			return ""
+		}
+	}
+}
+
+func TestCoordinatorKeepsEveryProperty(t *testing.T) {
+	for name, query := range map[string]*pb.SearchRequest{
+		"first page": {User: "u", Limit: 2},
+		"total":      {User: "u", Limit: 2, CountTotal: true},
+		"cursor":     {User: "u", Limit: 2, GenerationId: 1, Statistics: &pb.Statistics{}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if violation := exploreCoordinator(t, replicaDefects{}, query); violation != "" {
+				t.Errorf("violated: %s", violation)
+			}
+		})
+	}
+}
+
+func TestReplicaDefectViolatesAProperty(t *testing.T) {
+	for defects, expected := range map[replicaDefects][]property{
+		{ignoresTokens: true}:          {noLeak, freshIsComplete},
+		{omitsFirstBarrier: true}:      {noLeak, freshIsComplete, noEarlierRoute},
+		{omitsLastBarrier: true}:       {noLeak, freshIsComplete},
+		{forgetsWriteTimestamps: true}: {noLeak},
+		{forgetsACLTimestamps: true}:   {freshIsComplete},
+	} {
+		t.Run(fmt.Sprintf("%+v", defects), func(t *testing.T) {
+			t.Parallel()
+			if violation := exploreCoordinator(t, defects, &pb.SearchRequest{User: "u", Limit: 2}); !slices.Contains(expected, violation) {
+				t.Errorf("violation = %q, expected one of %q", violation, expected)
+			}
+		})
+	}
+}
