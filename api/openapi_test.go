@@ -22,7 +22,7 @@ type schema struct {
 // bodyTypes maps the schemas of whole bodies to their types. The others are reached through fields.
 var bodyTypes = map[string]any{
 	"Put": Document{}, "WriteResult": WriteResult{}, "Repair": RepairRequest{}, "BulkResponse": BulkResponse{}, "Changes": ChangesResponse{},
-	"SearchRequest": SearchRequest{}, "Range": Range{}, "Condition": Condition{}, "SearchResponse": SearchResponse{},
+	"SearchRequest": SearchRequest{}, "Range": Range{}, "Condition": Condition{}, "SearchResponse": SearchResponse{}, "Facet": Facet{},
 	"CreateGeneration": CreateGenerationRequest{}, "Generations": GenerationList{}, "Verification": Verification{},
 	"Cutover": CutoverRequest{}, "Rollback": RollbackRequest{}, "Route": Route{},
 	"RecentQueries": RecentQueries{}, "CompareRequest": CompareRequest{}, "Comparison": Comparison{},

@@ -1,5 +1,10 @@
 package api
 
+import (
+	"bytes"
+	"encoding/json"
+)
+
 // The values of SearchRequest.Operator.
 const (
 	OperatorAnd = "and"
@@ -46,6 +51,16 @@ type SearchRequest struct {
 	Sort *Sort `json:"sort,omitempty"`
 	// Total requests SearchResponse.Total.
 	Total bool `json:"total,omitempty"`
+	// MinMatchingWords is the number of words that a match of OperatorOr must contain.
+	MinMatchingWords int `json:"min_matching_words,omitempty"`
+	// TitleHighlights requests Hit.TitleHighlights.
+	TitleHighlights bool `json:"title_highlights,omitempty"`
+	// Attributes names the attributes that each hit carries.
+	Attributes []string `json:"attributes,omitempty"`
+	// Facets names the attributes whose values are counted over all readable matches. It implies Total.
+	Facets []string `json:"facets,omitempty"`
+	// FacetLimit is the number of values of each facet, and defaults to 20.
+	FacetLimit int `json:"facet_limit,omitempty"`
 }
 
 // The values of Sort.Order.
@@ -70,6 +85,32 @@ type Hit struct {
 	Snippet string  `json:"snippet,omitempty"`
 	// Highlights are byte ranges in Snippet, with exclusive ends.
 	Highlights [][2]int `json:"highlights,omitzero"`
+	// TitleHighlights are byte ranges in Title.
+	TitleHighlights [][2]int `json:"title_highlights,omitzero"`
+	// Attributes holds those of SearchRequest.Attributes that the document has.
+	Attributes Attributes `json:"attributes,omitzero"`
+}
+
+// Facet counts the matches that have each value of an attribute.
+type Facet struct {
+	// DistinctCount includes the values beyond SearchRequest.FacetLimit.
+	DistinctCount int `json:"distinct_count"`
+	// Values is ordered by descending count, and then by value.
+	Values []FacetValue `json:"values"`
+}
+
+// FacetValue is a string, a number or a boolean, and the number of matches that have it.
+type FacetValue struct {
+	Value any   `json:"value"`
+	Count int64 `json:"count"`
+}
+
+// UnmarshalJSON decodes a number as Attributes does, so that no integer is rounded.
+func (v *FacetValue) UnmarshalJSON(data []byte) error {
+	type fields FacetValue
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.UseNumber()
+	return decoder.Decode((*fields)(v))
 }
 
 // SearchResponse is a page of hits, all from one generation.
@@ -82,4 +123,6 @@ type SearchResponse struct {
 	// Total, if it was requested, counts the readable matches that pass the filter, on all pages.
 	Total *int64 `json:"total,omitempty"`
 	Hits  []Hit  `json:"hits"`
+	// Facets has an entry for each of SearchRequest.Facets.
+	Facets map[string]Facet `json:"facets,omitzero"`
 }

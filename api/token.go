@@ -24,6 +24,8 @@ type CreateTokenRequest struct {
 	Orgs []string `json:"orgs,omitzero"`
 	// User, unless it is empty, binds a search token of one organization to that user.
 	User string `json:"user,omitempty"`
+	// Attributes, unless it is nil, lists the only attributes that the user may read.
+	Attributes []string `json:"attributes,omitzero"`
 	// TTLSeconds is 0 for no expiry. A token never outlives the expiry of the one that creates it.
 	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
 }
@@ -31,20 +33,23 @@ type CreateTokenRequest struct {
 // CreateUserTokenRequest describes a user token.
 type CreateUserTokenRequest struct {
 	User string `json:"user"`
+	// Attributes, unless it is nil, lists the only attributes that the user may read.
+	Attributes []string `json:"attributes,omitzero"`
 	// TTLSeconds defaults to an hour, and is at most a day.
 	TTLSeconds int64 `json:"ttl_seconds,omitempty"`
 }
 
 // AccessToken describes a bearer token.
 type AccessToken struct {
-	ID        string    `json:"id"`
-	Name      string    `json:"name,omitempty"`
-	Role      string    `json:"role"`
-	Orgs      []string  `json:"orgs,omitempty"`
-	User      string    `json:"user,omitempty"`
-	State     string    `json:"state"`
-	CreatedAt time.Time `json:"created_at"`
-	ExpiresAt time.Time `json:"expires_at,omitzero"`
+	ID         string    `json:"id"`
+	Name       string    `json:"name,omitempty"`
+	Role       string    `json:"role"`
+	Orgs       []string  `json:"orgs,omitempty"`
+	User       string    `json:"user,omitempty"`
+	Attributes []string  `json:"attributes,omitempty"`
+	State      string    `json:"state"`
+	CreatedAt  time.Time `json:"created_at"`
+	ExpiresAt  time.Time `json:"expires_at,omitzero"`
 	// CreatedBy is the ID of the token that registered this one, "root", or empty for a token of version 0.1.0.
 	CreatedBy string `json:"created_by,omitempty"`
 	// Token is the secret. Only the call that creates it returns it.

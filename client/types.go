@@ -32,6 +32,8 @@ type (
 	Generation              = api.Generation
 	GenerationSummary       = api.GenerationSummary
 	GroupList               = api.GroupList
+	Facet                   = api.Facet
+	FacetValue              = api.FacetValue
 	Hit                     = api.Hit
 	Node                    = api.Node
 	Member                  = api.Member

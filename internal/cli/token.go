@@ -28,6 +28,7 @@ func newTokenCreateCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&request.Role, "role", "", "`ROLE`: admin, write or search")
 	flags.StringArrayVar(&request.Orgs, "org", nil, "limit the token to `ORG`; repeatable (default all organizations)")
+	flags.StringArrayVar(&request.Attributes, "attribute", nil, "with --user, the `NAME` of an attribute that the user may read (repeatable)")
 	user := flags.String("user", "", "bind a search token of one organization to the user with this `ID`")
 	flags.StringVar(&request.Name, "name", "", "`NAME` to show in the list")
 	ttl := flags.Duration("ttl", 0, "time until the token expires, such as 720h (default never)")

@@ -60,7 +60,7 @@ func (s *server) listRecentQueries(ctx context.Context) []api.ComparedQuery {
 // sampleQuery offers an answered query to the sample and to the mirror, unless it names its generation
 // or is not ordered by score.
 func (s *server) sampleQuery(query *pb.SearchRequest, answeringID uint64) {
-	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil {
+	if query.GenerationId != 0 || query.GenerationName != "" || query.Sort != nil || query.MinMatchingWords != 0 {
 		return
 	}
 	sampled, now := api.ComparedQuery{Org: query.Org, User: query.User, Query: query.Query, Filter: query.Filter}, time.Now()

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -46,6 +47,9 @@ func (s *server) readVisibleDocument(ctx context.Context, x *exchange, user stri
 	}
 	if err := x.ticket.ReserveBytes(textExpansion * int64(found.Content.GetTextBytes())); err != nil {
 		return putJSON{}, err
+	}
+	if len(x.claims.Attributes) > 0 {
+		found.Content.Attributes = attribute.SelectNames(found.Content.Attributes, x.claims.Attributes)
 	}
 	return formatPut(found)
 }

@@ -24,18 +24,21 @@ const (
 
 type searchRequestJSON struct {
 	api.SearchRequest
-	Query      *string        `json:"query"`
-	Operator   *string        `json:"operator"`
-	Limit      *int64         `json:"limit"`
-	Snippets   *bool          `json:"snippets"`
-	Filter     jsontext.Value `json:"filter"`
-	Generation *string        `json:"generation"`
-	Sort       *sortJSON      `json:"sort"`
+	Query            *string        `json:"query"`
+	Operator         *string        `json:"operator"`
+	Limit            *int64         `json:"limit"`
+	Snippets         *bool          `json:"snippets"`
+	Filter           jsontext.Value `json:"filter"`
+	Generation       *string        `json:"generation"`
+	Sort             *sortJSON      `json:"sort"`
+	FacetLimit       *int64         `json:"facet_limit"`
+	MinMatchingWords *int64         `json:"min_matching_words"`
 }
 
 type hitJSON struct {
 	api.Hit
-	Snippet *string `json:"snippet,omitzero"`
+	Snippet    *string        `json:"snippet,omitzero"`
+	Attributes jsontext.Value `json:"attributes,omitzero"`
 }
 
 type searchResponseJSON struct {
@@ -63,7 +66,13 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 		return response{}, err
 	}
 	s.metrics.recordSearch(reply.Stale)
-	result := &searchResponseJSON{Hits: formatHits(reply.Hits, query.Snippets)}
+	result := &searchResponseJSON{}
+	if result.Hits, err = formatHits(query, reply.Hits); err != nil {
+		return response{}, err
+	}
+	if result.Facets, err = formatFacets(query, reply.Facets); err != nil {
+		return response{}, err
+	}
 	result.Generation, result.Stale = reply.GenerationName, reply.Stale
 	if query.CountTotal {
 		result.Total = new(int64(reply.Total))
@@ -90,7 +99,11 @@ func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
 		// Another generation's scheme can expose text, such as HTML comments, that the active one strips.
 		return nil, apierror.New(apierror.Forbidden, "generation is set, but token %s is bound to a user", x.claims.Id)
 	}
-	return s.buildSearch(x.org, &body)
+	query, err := s.buildSearch(x.org, &body)
+	if err != nil {
+		return nil, err
+	}
+	return query, x.authorizeAttributes(query)
 }
 
 func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error) {
@@ -110,7 +123,9 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 	}
 	query := &pb.SearchRequest{Org: org, Query: *body.Query, User: body.User, MatchAny: operator == "or",
 		Limit: uint32(limit), Snippets: body.Snippets == nil || *body.Snippets, GenerationName: getValue(body.Generation)}
-	query.CountTotal = body.Total
+	if err := body.setListOptions(query); err != nil {
+		return nil, err
+	}
 	if query.Sort, err = body.Sort.buildSort(); err != nil {
 		return nil, err
 	}
@@ -135,19 +150,30 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 	return query, nil
 }
 
-func formatHits(hits []*pb.Hit, withSnippets bool) []hitJSON {
+func formatHits(query *pb.SearchRequest, hits []*pb.Hit) (_ []hitJSON, err error) {
 	formatted := make([]hitJSON, len(hits))
-	for i, hit := range hits {
-		formatted[i].Hit = api.Hit{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: hit.Text.GetTitle()}
-		if withSnippets {
-			highlights := make([][2]int, len(hit.Text.GetHighlights())/2)
-			for j := range highlights {
-				highlights[j] = [2]int{int(hit.Text.GetHighlights()[2*j]), int(hit.Text.GetHighlights()[2*j+1])}
-			}
-			formatted[i].Snippet, formatted[i].Highlights = new(hit.Text.GetSnippet()), highlights
+	for i := 0; i < len(hits) && err == nil; i++ {
+		hit, text := hits[i], hits[i].Text
+		formatted[i].Hit = api.Hit{ID: hit.Id, Version: hit.Version, Score: hit.Score, Title: text.GetTitle()}
+		if query.Snippets {
+			formatted[i].Snippet, formatted[i].Highlights = new(text.GetSnippet()), formatHighlights(text.GetHighlights())
+		}
+		if query.TitleHighlights {
+			formatted[i].TitleHighlights = formatHighlights(text.GetTitleHighlights())
+		}
+		if len(query.Attributes) > 0 {
+			formatted[i].Attributes, err = attribute.AppendJSON(nil, hit.Attributes)
 		}
 	}
-	return formatted
+	return formatted, err
+}
+
+func formatHighlights(offsets []uint32) [][2]int {
+	highlights := make([][2]int, len(offsets)/2)
+	for i := range highlights {
+		highlights[i] = [2]int{int(offsets[2*i]), int(offsets[2*i+1])}
+	}
+	return highlights
 }
 
 // runSearch is searchOrg with the current map, repeated if a partition has split.

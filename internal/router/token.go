@@ -44,7 +44,7 @@ func convertUnixTime(seconds int64) time.Time { return time.Unix(seconds, 0).UTC
 func formatToken(record *pb.TokenRecord) *api.AccessToken {
 	claims := record.Claims
 	formatted := &api.AccessToken{ID: claims.Id, Name: record.Name, Role: roleNames[claims.Role], Orgs: claims.Orgs, User: claims.User,
-		State: "active", CreatedBy: record.CreatorId, CreatedAt: convertUnixTime(record.CreationTime)}
+		Attributes: claims.Attributes, State: "active", CreatedBy: record.CreatorId, CreatedAt: convertUnixTime(record.CreationTime)}
 	if claims.ExpiryTime != 0 {
 		formatted.ExpiresAt = convertUnixTime(claims.ExpiryTime)
 	}
@@ -88,8 +88,9 @@ func (body *createTokenJSON) buildClaims() (*pb.TokenClaims, error) {
 			return nil, err
 		}
 	}
-	if body.User == nil {
-		return claims, nil
+	claims.Attributes = body.Attributes
+	if err := validateAttributeScope(body.Attributes, claims.User); err != nil || body.User == nil {
+		return claims, err
 	}
 	if claims.Role != pb.Role_ROLE_SEARCH || len(claims.Orgs) != 1 {
 		return nil, newInvalidError("user requires the role search and exactly one element in orgs")
@@ -98,13 +99,13 @@ func (body *createTokenJSON) buildClaims() (*pb.TokenClaims, error) {
 }
 
 // rejectNullFields keeps a client's unset variable from passing for an absent limit.
-func rejectNullFields(body []byte) error {
+func rejectNullFields(body []byte, nullableNames ...string) error {
 	var fields map[string]jsontext.Value
 	if err := decodeJSON(body, &fields); err != nil {
 		return err
 	}
 	for name, value := range fields {
-		if value.Kind() == 'n' {
+		if value.Kind() == 'n' && !slices.Contains(nullableNames, name) {
 			return newInvalidError("%s is null, expected a value or no such field", name)
 		}
 	}
@@ -143,14 +144,17 @@ func (s *server) handleCreateUserToken(_ context.Context, x *exchange) (response
 		return response{}, apierror.New(apierror.Forbidden, "token %s cannot issue user tokens: expected the role search and no user", x.claims.Id)
 	}
 	var body createUserTokenJSON
-	if err := decodeJSON(x.body, &body); err != nil {
+	if err := cmp.Or(decodeJSON(x.body, &body), rejectNullFields(x.body, "ttl_seconds")); err != nil {
 		return response{}, err
 	}
 	expiryTime, err := x.computeExpiryTime(cmp.Or(body.TTLSeconds, new(int64(defaultUserTokenTTL.Seconds()))), maxUserTokenTTL)
-	if err := cmp.Or(validateUnprefixedID("user", body.User), err); err != nil {
+	if err := cmp.Or(validateUnprefixedID("user", body.User), validateAttributeScope(body.Attributes, body.User), err); err != nil {
 		return response{}, err
 	}
-	claims := &pb.TokenClaims{Id: x.claims.Id, MapVersion: x.claims.MapVersion, Role: pb.Role_ROLE_SEARCH, Orgs: []string{x.org}, User: body.User, ExpiryTime: expiryTime}
+	claims := &pb.TokenClaims{
+		Id: x.claims.Id, MapVersion: x.claims.MapVersion, ExpiryTime: expiryTime,
+		Role: pb.Role_ROLE_SEARCH, Orgs: []string{x.org}, User: body.User, Attributes: body.Attributes,
+	}
 	return s.buildTokenResponse(&pb.TokenRecord{Claims: claims, CreationTime: x.startTime.Unix()})
 }
 

@@ -2,7 +2,7 @@ package document
 
 import "github.com/genswitch/genswitch/internal/base/apierror"
 
-// MaxPageBytes limits the titles of one page of hits. With its IDs and snippets, such a page fits in one message between processes.
+// MaxPageBytes limits the titles, attributes and facets of one page. With its IDs and snippets, it fits in one message between processes.
 const MaxPageBytes = 60 << 20
 
 // CheckPageBytes returns TooLarge if byteCount exceeds MaxPageBytes.

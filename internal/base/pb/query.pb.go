@@ -247,8 +247,17 @@ type SearchRequest struct {
 	// Neither read nor fill the result cache.
 	BypassCache bool `protobuf:"varint,15,opt,name=bypass_cache,json=bypassCache,proto3" json:"bypass_cache,omitempty"`
 	// If unset, hits are ordered by score.
-	Sort          *Sort `protobuf:"bytes,16,opt,name=sort,proto3" json:"sort,omitempty"`
-	CountTotal    bool  `protobuf:"varint,17,opt,name=count_total,json=countTotal,proto3" json:"count_total,omitempty"`
+	Sort       *Sort `protobuf:"bytes,16,opt,name=sort,proto3" json:"sort,omitempty"`
+	CountTotal bool  `protobuf:"varint,17,opt,name=count_total,json=countTotal,proto3" json:"count_total,omitempty"`
+	// With match_any, the number of words that a match must contain. 0 means 1.
+	MinMatchingWords uint32 `protobuf:"varint,18,opt,name=min_matching_words,json=minMatchingWords,proto3" json:"min_matching_words,omitempty"`
+	TitleHighlights  bool   `protobuf:"varint,19,opt,name=title_highlights,json=titleHighlights,proto3" json:"title_highlights,omitempty"`
+	// The attributes that each hit carries.
+	Attributes []string `protobuf:"bytes,20,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// With count_total, the attributes whose values are counted.
+	Facets []string `protobuf:"bytes,21,rep,name=facets,proto3" json:"facets,omitempty"`
+	// The number of values of each facet that the router shows. Nodes return all.
+	FacetLimit    uint32 `protobuf:"varint,22,opt,name=facet_limit,json=facetLimit,proto3" json:"facet_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -395,6 +404,41 @@ func (x *SearchRequest) GetCountTotal() bool {
 	return false
 }
 
+func (x *SearchRequest) GetMinMatchingWords() uint32 {
+	if x != nil {
+		return x.MinMatchingWords
+	}
+	return 0
+}
+
+func (x *SearchRequest) GetTitleHighlights() bool {
+	if x != nil {
+		return x.TitleHighlights
+	}
+	return false
+}
+
+func (x *SearchRequest) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetFacets() []string {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
+func (x *SearchRequest) GetFacetLimit() uint32 {
+	if x != nil {
+		return x.FacetLimit
+	}
+	return 0
+}
+
 // An immutable stored text, and the byte range of its body in which a match starts.
 type TextReference struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -470,9 +514,10 @@ type HitText struct {
 	Title   string                 `protobuf:"bytes,1,opt,name=title,proto3" json:"title,omitempty"`
 	Snippet string                 `protobuf:"bytes,2,opt,name=snippet,proto3" json:"snippet,omitempty"`
 	// Alternating start and end byte offsets in snippet.
-	Highlights    []uint32 `protobuf:"varint,3,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Highlights      []uint32 `protobuf:"varint,3,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
+	TitleHighlights []uint32 `protobuf:"varint,4,rep,packed,name=title_highlights,json=titleHighlights,proto3" json:"title_highlights,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HitText) Reset() {
@@ -526,6 +571,13 @@ func (x *HitText) GetHighlights() []uint32 {
 	return nil
 }
 
+func (x *HitText) GetTitleHighlights() []uint32 {
+	if x != nil {
+		return x.TitleHighlights
+	}
+	return nil
+}
+
 type Hit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -536,8 +588,10 @@ type Hit struct {
 	// The position of the last write to the document.
 	WriteTimestamp uint64 `protobuf:"fixed64,5,opt,name=write_timestamp,json=writeTimestamp,proto3" json:"write_timestamp,omitempty"`
 	// Score returns reference, from which FetchTexts makes text. Search returns only text.
-	Reference     *TextReference `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
-	Text          *HitText       `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
+	Reference *TextReference `protobuf:"bytes,6,opt,name=reference,proto3" json:"reference,omitempty"`
+	Text      *HitText       `protobuf:"bytes,7,opt,name=text,proto3" json:"text,omitempty"`
+	// In the encoding of package attribute.
+	Attributes    []byte `protobuf:"bytes,8,opt,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -621,6 +675,67 @@ func (x *Hit) GetText() *HitText {
 	return nil
 }
 
+func (x *Hit) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+// The number of matches that have each value of an attribute, by descending count and then by value.
+type Facet struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Scalars in the encoding of package attribute.
+	Values        [][]byte `protobuf:"bytes,1,rep,name=values,proto3" json:"values,omitempty"`
+	Counts        []uint64 `protobuf:"varint,2,rep,packed,name=counts,proto3" json:"counts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Facet) Reset() {
+	*x = Facet{}
+	mi := &file_query_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Facet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Facet) ProtoMessage() {}
+
+func (x *Facet) ProtoReflect() protoreflect.Message {
+	mi := &file_query_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Facet.ProtoReflect.Descriptor instead.
+func (*Facet) Descriptor() ([]byte, []int) {
+	return file_query_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Facet) GetValues() [][]byte {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
+func (x *Facet) GetCounts() []uint64 {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 // The state of a node, by which routers choose replicas.
 type NodeReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -634,7 +749,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -646,7 +761,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[7]
+	mi := &file_query_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -659,7 +774,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{7}
+	return file_query_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeReport) GetLoad() float32 {
@@ -696,14 +811,16 @@ type SearchResponse struct {
 	// Matches that score below this may be missing, also from has_more.
 	MinScore float64 `protobuf:"fixed64,11,opt,name=min_score,json=minScore,proto3" json:"min_score,omitempty"`
 	// Only in the reply to Search.
-	Node          *NodeReport `protobuf:"bytes,12,opt,name=node,proto3" json:"node,omitempty"`
+	Node *NodeReport `protobuf:"bytes,12,opt,name=node,proto3" json:"node,omitempty"`
+	// One for each of the request's facets.
+	Facets        []*Facet `protobuf:"bytes,13,rep,name=facets,proto3" json:"facets,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
 	*x = SearchResponse{}
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +832,7 @@ func (x *SearchResponse) String() string {
 func (*SearchResponse) ProtoMessage() {}
 
 func (x *SearchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[8]
+	mi := &file_query_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +845,7 @@ func (x *SearchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SearchResponse.ProtoReflect.Descriptor instead.
 func (*SearchResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{8}
+	return file_query_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SearchResponse) GetRange() *KeyRange {
@@ -815,6 +932,13 @@ func (x *SearchResponse) GetNode() *NodeReport {
 	return nil
 }
 
+func (x *SearchResponse) GetFacets() []*Facet {
+	if x != nil {
+		return x.Facets
+	}
+	return nil
+}
+
 type PartitionRead struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -826,7 +950,7 @@ type PartitionRead struct {
 
 func (x *PartitionRead) Reset() {
 	*x = PartitionRead{}
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -838,7 +962,7 @@ func (x *PartitionRead) String() string {
 func (*PartitionRead) ProtoMessage() {}
 
 func (x *PartitionRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[9]
+	mi := &file_query_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -851,7 +975,7 @@ func (x *PartitionRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRead.ProtoReflect.Descriptor instead.
 func (*PartitionRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{9}
+	return file_query_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PartitionRead) GetPartitionId() uint32 {
@@ -882,7 +1006,7 @@ type StatisticsRequest struct {
 
 func (x *StatisticsRequest) Reset() {
 	*x = StatisticsRequest{}
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +1018,7 @@ func (x *StatisticsRequest) String() string {
 func (*StatisticsRequest) ProtoMessage() {}
 
 func (x *StatisticsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[10]
+	mi := &file_query_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +1031,7 @@ func (x *StatisticsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsRequest.ProtoReflect.Descriptor instead.
 func (*StatisticsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{10}
+	return file_query_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StatisticsRequest) GetPartitions() []*PartitionRead {
@@ -958,7 +1082,7 @@ type PartitionStatistics struct {
 
 func (x *PartitionStatistics) Reset() {
 	*x = PartitionStatistics{}
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1094,7 @@ func (x *PartitionStatistics) String() string {
 func (*PartitionStatistics) ProtoMessage() {}
 
 func (x *PartitionStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[11]
+	mi := &file_query_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1107,7 @@ func (x *PartitionStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionStatistics.ProtoReflect.Descriptor instead.
 func (*PartitionStatistics) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{11}
+	return file_query_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PartitionStatistics) GetRange() *KeyRange {
@@ -1052,7 +1176,7 @@ type StatisticsResponse struct {
 
 func (x *StatisticsResponse) Reset() {
 	*x = StatisticsResponse{}
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1188,7 @@ func (x *StatisticsResponse) String() string {
 func (*StatisticsResponse) ProtoMessage() {}
 
 func (x *StatisticsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[12]
+	mi := &file_query_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1201,7 @@ func (x *StatisticsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatisticsResponse.ProtoReflect.Descriptor instead.
 func (*StatisticsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{12}
+	return file_query_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatisticsResponse) GetAnswers() []*PartitionStatistics {
@@ -1109,7 +1233,7 @@ type ScoreRequest struct {
 
 func (x *ScoreRequest) Reset() {
 	*x = ScoreRequest{}
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1121,7 +1245,7 @@ func (x *ScoreRequest) String() string {
 func (*ScoreRequest) ProtoMessage() {}
 
 func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[13]
+	mi := &file_query_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1134,7 +1258,7 @@ func (x *ScoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreRequest.ProtoReflect.Descriptor instead.
 func (*ScoreRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{13}
+	return file_query_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScoreRequest) GetPartitions() []*PartitionRead {
@@ -1182,7 +1306,7 @@ type ScoreResponse struct {
 
 func (x *ScoreResponse) Reset() {
 	*x = ScoreResponse{}
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1318,7 @@ func (x *ScoreResponse) String() string {
 func (*ScoreResponse) ProtoMessage() {}
 
 func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[14]
+	mi := &file_query_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1331,7 @@ func (x *ScoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScoreResponse.ProtoReflect.Descriptor instead.
 func (*ScoreResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{14}
+	return file_query_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ScoreResponse) GetAnswers() []*SearchResponse {
@@ -1236,7 +1360,7 @@ type TextRead struct {
 
 func (x *TextRead) Reset() {
 	*x = TextRead{}
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1372,7 @@ func (x *TextRead) String() string {
 func (*TextRead) ProtoMessage() {}
 
 func (x *TextRead) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[15]
+	mi := &file_query_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1385,7 @@ func (x *TextRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TextRead.ProtoReflect.Descriptor instead.
 func (*TextRead) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{15}
+	return file_query_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TextRead) GetPartitionId() uint32 {
@@ -1297,7 +1421,7 @@ type FetchTextsRequest struct {
 
 func (x *FetchTextsRequest) Reset() {
 	*x = FetchTextsRequest{}
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1433,7 @@ func (x *FetchTextsRequest) String() string {
 func (*FetchTextsRequest) ProtoMessage() {}
 
 func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[16]
+	mi := &file_query_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1446,7 @@ func (x *FetchTextsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsRequest.ProtoReflect.Descriptor instead.
 func (*FetchTextsRequest) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{16}
+	return file_query_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FetchTextsRequest) GetPartitions() []*TextRead {
@@ -1357,7 +1481,7 @@ type PartitionTexts struct {
 
 func (x *PartitionTexts) Reset() {
 	*x = PartitionTexts{}
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1493,7 @@ func (x *PartitionTexts) String() string {
 func (*PartitionTexts) ProtoMessage() {}
 
 func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[17]
+	mi := &file_query_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1506,7 @@ func (x *PartitionTexts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionTexts.ProtoReflect.Descriptor instead.
 func (*PartitionTexts) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{17}
+	return file_query_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionTexts) GetTexts() []*HitText {
@@ -1409,7 +1533,7 @@ type FetchTextsResponse struct {
 
 func (x *FetchTextsResponse) Reset() {
 	*x = FetchTextsResponse{}
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1545,7 @@ func (x *FetchTextsResponse) String() string {
 func (*FetchTextsResponse) ProtoMessage() {}
 
 func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_query_proto_msgTypes[18]
+	mi := &file_query_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1558,7 @@ func (x *FetchTextsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchTextsResponse.ProtoReflect.Descriptor instead.
 func (*FetchTextsResponse) Descriptor() ([]byte, []int) {
-	return file_query_proto_rawDescGZIP(), []int{18}
+	return file_query_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *FetchTextsResponse) GetAnswers() []*PartitionTexts {
@@ -1474,7 +1598,7 @@ const file_query_proto_rawDesc = "" +
 	"\tattribute\x18\x01 \x01(\tR\tattribute\x12\x1e\n" +
 	"\n" +
 	"descending\x18\x02 \x01(\bR\n" +
-	"descending\"\x95\x04\n" +
+	"descending\"\xc7\x05\n" +
 	"\rSearchRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12#\n" +
@@ -1495,19 +1619,28 @@ const file_query_proto_rawDesc = "" +
 	"\fbypass_cache\x18\x0f \x01(\bR\vbypassCache\x12&\n" +
 	"\x04sort\x18\x10 \x01(\v2\x12.genswitch.v1.SortR\x04sort\x12\x1f\n" +
 	"\vcount_total\x18\x11 \x01(\bR\n" +
-	"countTotal\"\x90\x01\n" +
+	"countTotal\x12,\n" +
+	"\x12min_matching_words\x18\x12 \x01(\rR\x10minMatchingWords\x12)\n" +
+	"\x10title_highlights\x18\x13 \x01(\bR\x0ftitleHighlights\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x14 \x03(\tR\n" +
+	"attributes\x12\x16\n" +
+	"\x06facets\x18\x15 \x03(\tR\x06facets\x12\x1f\n" +
+	"\vfacet_limit\x18\x16 \x01(\rR\n" +
+	"facetLimit\"\x90\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vmatch_start\x18\x03 \x01(\rR\n" +
 	"matchStart\x12\x1b\n" +
-	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"Y\n" +
+	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\x84\x01\n" +
 	"\aHitText\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x12\x18\n" +
 	"\asnippet\x18\x02 \x01(\tR\asnippet\x12\x1e\n" +
 	"\n" +
 	"highlights\x18\x03 \x03(\rR\n" +
-	"highlights\"\xef\x01\n" +
+	"highlights\x12)\n" +
+	"\x10title_highlights\x18\x04 \x03(\rR\x0ftitleHighlights\"\x8f\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -1515,11 +1648,17 @@ const file_query_proto_rawDesc = "" +
 	"\bsort_key\x18\x04 \x01(\fR\asortKey\x12'\n" +
 	"\x0fwrite_timestamp\x18\x05 \x01(\x06R\x0ewriteTimestamp\x129\n" +
 	"\treference\x18\x06 \x01(\v2\x1b.genswitch.v1.TextReferenceR\treference\x12)\n" +
-	"\x04text\x18\a \x01(\v2\x15.genswitch.v1.HitTextR\x04text\"=\n" +
+	"\x04text\x18\a \x01(\v2\x15.genswitch.v1.HitTextR\x04text\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\b \x01(\fR\n" +
+	"attributes\"7\n" +
+	"\x05Facet\x12\x16\n" +
+	"\x06values\x18\x01 \x03(\fR\x06values\x12\x16\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts\"=\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
-	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xc2\x03\n" +
+	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xef\x03\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1535,7 +1674,8 @@ const file_query_proto_rawDesc = "" +
 	"\racl_timestamp\x18\n" +
 	" \x01(\x06R\faclTimestamp\x12\x1b\n" +
 	"\tmin_score\x18\v \x01(\x01R\bminScore\x12,\n" +
-	"\x04node\x18\f \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"W\n" +
+	"\x04node\x18\f \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\x12+\n" +
+	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\"W\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\"\xd4\x01\n" +
@@ -1617,7 +1757,7 @@ func file_query_proto_rawDescGZIP() []byte {
 	return file_query_proto_rawDescData
 }
 
-var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_query_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_query_proto_goTypes = []any{
 	(*Statistics)(nil),          // 0: genswitch.v1.Statistics
 	(*SearchAfter)(nil),         // 1: genswitch.v1.SearchAfter
@@ -1626,20 +1766,21 @@ var file_query_proto_goTypes = []any{
 	(*TextReference)(nil),       // 4: genswitch.v1.TextReference
 	(*HitText)(nil),             // 5: genswitch.v1.HitText
 	(*Hit)(nil),                 // 6: genswitch.v1.Hit
-	(*NodeReport)(nil),          // 7: genswitch.v1.NodeReport
-	(*SearchResponse)(nil),      // 8: genswitch.v1.SearchResponse
-	(*PartitionRead)(nil),       // 9: genswitch.v1.PartitionRead
-	(*StatisticsRequest)(nil),   // 10: genswitch.v1.StatisticsRequest
-	(*PartitionStatistics)(nil), // 11: genswitch.v1.PartitionStatistics
-	(*StatisticsResponse)(nil),  // 12: genswitch.v1.StatisticsResponse
-	(*ScoreRequest)(nil),        // 13: genswitch.v1.ScoreRequest
-	(*ScoreResponse)(nil),       // 14: genswitch.v1.ScoreResponse
-	(*TextRead)(nil),            // 15: genswitch.v1.TextRead
-	(*FetchTextsRequest)(nil),   // 16: genswitch.v1.FetchTextsRequest
-	(*PartitionTexts)(nil),      // 17: genswitch.v1.PartitionTexts
-	(*FetchTextsResponse)(nil),  // 18: genswitch.v1.FetchTextsResponse
-	(*KeyRange)(nil),            // 19: genswitch.v1.KeyRange
-	(*Principals)(nil),          // 20: genswitch.v1.Principals
+	(*Facet)(nil),               // 7: genswitch.v1.Facet
+	(*NodeReport)(nil),          // 8: genswitch.v1.NodeReport
+	(*SearchResponse)(nil),      // 9: genswitch.v1.SearchResponse
+	(*PartitionRead)(nil),       // 10: genswitch.v1.PartitionRead
+	(*StatisticsRequest)(nil),   // 11: genswitch.v1.StatisticsRequest
+	(*PartitionStatistics)(nil), // 12: genswitch.v1.PartitionStatistics
+	(*StatisticsResponse)(nil),  // 13: genswitch.v1.StatisticsResponse
+	(*ScoreRequest)(nil),        // 14: genswitch.v1.ScoreRequest
+	(*ScoreResponse)(nil),       // 15: genswitch.v1.ScoreResponse
+	(*TextRead)(nil),            // 16: genswitch.v1.TextRead
+	(*FetchTextsRequest)(nil),   // 17: genswitch.v1.FetchTextsRequest
+	(*PartitionTexts)(nil),      // 18: genswitch.v1.PartitionTexts
+	(*FetchTextsResponse)(nil),  // 19: genswitch.v1.FetchTextsResponse
+	(*KeyRange)(nil),            // 20: genswitch.v1.KeyRange
+	(*Principals)(nil),          // 21: genswitch.v1.Principals
 }
 var file_query_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.SearchRequest.statistics:type_name -> genswitch.v1.Statistics
@@ -1647,42 +1788,43 @@ var file_query_proto_depIdxs = []int32{
 	2,  // 2: genswitch.v1.SearchRequest.sort:type_name -> genswitch.v1.Sort
 	4,  // 3: genswitch.v1.Hit.reference:type_name -> genswitch.v1.TextReference
 	5,  // 4: genswitch.v1.Hit.text:type_name -> genswitch.v1.HitText
-	19, // 5: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
+	20, // 5: genswitch.v1.SearchResponse.range:type_name -> genswitch.v1.KeyRange
 	6,  // 6: genswitch.v1.SearchResponse.hits:type_name -> genswitch.v1.Hit
 	0,  // 7: genswitch.v1.SearchResponse.statistics:type_name -> genswitch.v1.Statistics
-	7,  // 8: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
-	9,  // 9: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 10: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
-	19, // 11: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
-	0,  // 12: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
-	20, // 13: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
-	11, // 14: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
-	7,  // 15: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
-	9,  // 16: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
-	3,  // 17: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
-	20, // 18: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
-	8,  // 19: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
-	7,  // 20: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
-	4,  // 21: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
-	15, // 22: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
-	3,  // 23: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
-	5,  // 24: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
-	20, // 25: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
-	17, // 26: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
-	7,  // 27: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
-	3,  // 28: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
-	10, // 29: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
-	13, // 30: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
-	16, // 31: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
-	8,  // 32: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
-	12, // 33: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
-	14, // 34: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
-	18, // 35: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	8,  // 8: genswitch.v1.SearchResponse.node:type_name -> genswitch.v1.NodeReport
+	7,  // 9: genswitch.v1.SearchResponse.facets:type_name -> genswitch.v1.Facet
+	10, // 10: genswitch.v1.StatisticsRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 11: genswitch.v1.StatisticsRequest.search:type_name -> genswitch.v1.SearchRequest
+	20, // 12: genswitch.v1.PartitionStatistics.range:type_name -> genswitch.v1.KeyRange
+	0,  // 13: genswitch.v1.PartitionStatistics.statistics:type_name -> genswitch.v1.Statistics
+	21, // 14: genswitch.v1.PartitionStatistics.principals:type_name -> genswitch.v1.Principals
+	12, // 15: genswitch.v1.StatisticsResponse.answers:type_name -> genswitch.v1.PartitionStatistics
+	8,  // 16: genswitch.v1.StatisticsResponse.node:type_name -> genswitch.v1.NodeReport
+	10, // 17: genswitch.v1.ScoreRequest.partitions:type_name -> genswitch.v1.PartitionRead
+	3,  // 18: genswitch.v1.ScoreRequest.search:type_name -> genswitch.v1.SearchRequest
+	21, // 19: genswitch.v1.ScoreRequest.principals:type_name -> genswitch.v1.Principals
+	9,  // 20: genswitch.v1.ScoreResponse.answers:type_name -> genswitch.v1.SearchResponse
+	8,  // 21: genswitch.v1.ScoreResponse.node:type_name -> genswitch.v1.NodeReport
+	4,  // 22: genswitch.v1.TextRead.references:type_name -> genswitch.v1.TextReference
+	16, // 23: genswitch.v1.FetchTextsRequest.partitions:type_name -> genswitch.v1.TextRead
+	3,  // 24: genswitch.v1.FetchTextsRequest.search:type_name -> genswitch.v1.SearchRequest
+	5,  // 25: genswitch.v1.PartitionTexts.texts:type_name -> genswitch.v1.HitText
+	21, // 26: genswitch.v1.PartitionTexts.principals:type_name -> genswitch.v1.Principals
+	18, // 27: genswitch.v1.FetchTextsResponse.answers:type_name -> genswitch.v1.PartitionTexts
+	8,  // 28: genswitch.v1.FetchTextsResponse.node:type_name -> genswitch.v1.NodeReport
+	3,  // 29: genswitch.v1.Query.Search:input_type -> genswitch.v1.SearchRequest
+	11, // 30: genswitch.v1.Query.CollectStatistics:input_type -> genswitch.v1.StatisticsRequest
+	14, // 31: genswitch.v1.Query.Score:input_type -> genswitch.v1.ScoreRequest
+	17, // 32: genswitch.v1.Query.FetchTexts:input_type -> genswitch.v1.FetchTextsRequest
+	9,  // 33: genswitch.v1.Query.Search:output_type -> genswitch.v1.SearchResponse
+	13, // 34: genswitch.v1.Query.CollectStatistics:output_type -> genswitch.v1.StatisticsResponse
+	15, // 35: genswitch.v1.Query.Score:output_type -> genswitch.v1.ScoreResponse
+	19, // 36: genswitch.v1.Query.FetchTexts:output_type -> genswitch.v1.FetchTextsResponse
+	33, // [33:37] is the sub-list for method output_type
+	29, // [29:33] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_query_proto_init() }
@@ -1692,14 +1834,14 @@ func file_query_proto_init() {
 	}
 	file_data_proto_init()
 	file_record_proto_init()
-	file_query_proto_msgTypes[13].OneofWrappers = []any{}
+	file_query_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_query_proto_rawDesc), len(file_query_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -86,7 +86,9 @@ type TokenClaims struct {
 	// The only user for whom the token searches, or empty.
 	User string `protobuf:"bytes,5,opt,name=user,proto3" json:"user,omitempty"`
 	// Seconds since the Unix epoch, or 0 for no expiry.
-	ExpiryTime    int64 `protobuf:"varint,6,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	ExpiryTime int64 `protobuf:"varint,6,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
+	// With user, the only attributes that the token may read, or empty.
+	Attributes    []string `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +163,13 @@ func (x *TokenClaims) GetExpiryTime() int64 {
 		return x.ExpiryTime
 	}
 	return 0
+}
+
+func (x *TokenClaims) GetAttributes() []string {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
 }
 
 // A token in the cluster map. It holds no secret.
@@ -477,7 +486,7 @@ var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\fgenswitch.v1\"\xaf\x01\n" +
+	"\vtoken.proto\x12\fgenswitch.v1\"\xcf\x01\n" +
 	"\vTokenClaims\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -486,7 +495,10 @@ const file_token_proto_rawDesc = "" +
 	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x12\x12\n" +
 	"\x04user\x18\x05 \x01(\tR\x04user\x12\x1f\n" +
 	"\vexpiry_time\x18\x06 \x01(\x03R\n" +
-	"expiryTime\"\xea\x01\n" +
+	"expiryTime\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\a \x03(\tR\n" +
+	"attributes\"\xea\x01\n" +
 	"\vTokenRecord\x121\n" +
 	"\x06claims\x18\x01 \x01(\v2\x19.genswitch.v1.TokenClaimsR\x06claims\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +

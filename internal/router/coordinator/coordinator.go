@@ -76,6 +76,9 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 	}
 	for round := 1; ; round++ {
 		page, err := s.scoreParts(principals)
+		if err == nil {
+			page.Facets, err = s.mergeFacets()
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -40,6 +41,24 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 		page.Hits, page.HasMore = page.Hits[:s.query.Limit], true
 	}
 	return page
+}
+
+// mergeFacets sums the facets of the last scoring round.
+func (s *Search) mergeFacets() (merged []*pb.Facet, _ error) {
+	for i, name := range s.query.Facets {
+		facet := attribute.NewFacet(name)
+		for _, p := range s.parts {
+			if p.answer != nil {
+				facet.AddCounts(p.answer.Facets[i])
+			}
+		}
+		encoded, err := facet.Encode()
+		if err != nil {
+			return nil, err
+		}
+		merged = append(merged, encoded)
+	}
+	return merged, nil
 }
 
 // listPageHits returns the part's share of page. An answer is in page order too, so that is a prefix.
@@ -83,7 +102,7 @@ func (s *Search) fetchTexts(page *pb.SearchResponse, user string) (*pb.Principal
 		}
 		for j, text := range answers[i].Texts {
 			p.answer.Hits[j].Text = text
-			pageBytes += len(text.Title)
+			pageBytes += len(text.Title) + len(p.answer.Hits[j].Attributes)
 		}
 	}
 	if err := document.CheckPageBytes(int64(pageBytes)); err != nil || user == "" {

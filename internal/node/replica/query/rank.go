@@ -95,16 +95,19 @@ func (w *worker) rankDocuments(v *view, subject *catalog.Subject, minScore float
 		return err
 	}
 	if request.CountTotal {
-		total, err := lookup.CountMatches(w.ctx, options)
-		if err != nil {
+		if err := w.countMatches(v, lookup, options, answer); err != nil {
 			return err
 		}
-		answer.Total = uint64(total)
 	}
 	if len(hits) > int(request.Limit) {
 		hits, answer.HasMore = hits[:request.Limit], true
 	}
 	answer.Hits, err = v.convertHits(hits)
+	for i := 0; i < len(hits) && len(request.Attributes) > 0 && err == nil; i++ {
+		document := v.Catalog.GetDocument(catalog.Ordinal(hits[i].Ordinal))
+		answer.Hits[i].Attributes = attribute.SelectNames(document.GetAttributes(), request.Attributes)
+		err = w.chargePage(len(answer.Hits[i].Attributes))
+	}
 	return err
 }
 

@@ -2,6 +2,7 @@ package query
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"sync"
 
@@ -56,6 +57,12 @@ func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
 		title, compressedBody, err := document.DecodeTitle(encoded)
 		if err := cmp.Or(err, w.chargePage(len(title))); err != nil {
 			return err
+		}
+		if w.request.TitleHighlights {
+			text.TitleHighlights = encodeHighlights(w.query.HighlightTitle(title))
+			if err := w.chargePage(binary.MaxVarintLen32 * len(text.TitleHighlights)); err != nil {
+				return err
+			}
 		}
 		if text.Title = string(title); !w.request.Snippets {
 			return nil

@@ -1,0 +1,93 @@
+package attribute
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	// MaxFacetValues and maxFacetBytes limit the distinct values of one attribute among the matches of a search.
+	MaxFacetValues = 10_000
+	maxFacetBytes  = 1 << 20
+)
+
+// Facet counts the documents that have each value of one attribute. An array counts as its distinct elements, and null as no value.
+type Facet struct {
+	name          string
+	indexes       map[string]int
+	counts        []valueCount
+	valueBytes    int
+	documentCount uint64
+}
+
+// valueCount is an encoded scalar and the number of documents that have it.
+type valueCount struct {
+	value []byte
+	count uint64
+	// lastDocument is the Facet's documentCount when count last rose.
+	lastDocument uint64
+}
+
+// NewFacet returns the empty Facet of an attribute.
+func NewFacet(name string) *Facet { return &Facet{name: name, indexes: map[string]int{}} }
+
+func (f *Facet) isOverLimit() bool {
+	return len(f.counts) > MaxFacetValues || f.valueBytes > maxFacetBytes
+}
+
+func (f *Facet) findCount(value []byte) *valueCount {
+	index, found := f.indexes[string(value)]
+	if !found {
+		index, f.indexes[string(value)] = len(f.counts), len(f.counts)
+		f.counts, f.valueBytes = append(f.counts, valueCount{value: bytes.Clone(value)}), f.valueBytes+len(value)
+	}
+	return &f.counts[index]
+}
+
+// AddDocument counts the encoded attributes of one document.
+func (f *Facet) AddDocument(encoded []byte) {
+	f.documentCount++
+	value := findValue(encoded, f.name)
+	var rest []byte
+	if value != nil && value[0] == tagArray {
+		value, rest = cutField(value[1:])
+	}
+	for ; value != nil && !f.isOverLimit(); value, rest = cutField(rest) {
+		if value[0] == tagNull {
+			continue
+		}
+		if counted := f.findCount(value); counted.lastDocument != f.documentCount {
+			counted.count, counted.lastDocument = counted.count+1, f.documentCount
+		}
+	}
+}
+
+// AddCounts adds the counts of a disjoint set of documents.
+func (f *Facet) AddCounts(other *pb.Facet) {
+	for i := 0; i < len(other.Values) && !f.isOverLimit(); i++ {
+		f.findCount(other.Values[i]).count += other.Counts[i]
+	}
+}
+
+// Encode returns all counts. Errors are *apierror.Error.
+func (f *Facet) Encode() (*pb.Facet, error) {
+	if len(f.counts) > MaxFacetValues {
+		return nil, apierror.New(apierror.InvalidRequest, "facets: the matches have over %d distinct values of %q", MaxFacetValues, f.name)
+	} else if f.valueBytes > maxFacetBytes {
+		return nil, apierror.New(apierror.TooLarge, "facets: the distinct values of %q in the matches exceed %d bytes", f.name, maxFacetBytes)
+	}
+	encoded := &pb.Facet{}
+	for _, counted := range slices.SortedFunc(slices.Values(f.counts), func(left, right valueCount) int {
+		return cmp.Or(cmp.Compare(right.count, left.count), bytes.Compare(left.value, right.value))
+	}) {
+		encoded.Values, encoded.Counts = append(encoded.Values, counted.value), append(encoded.Counts, counted.count)
+	}
+	return encoded, nil
+}
+
+// FormatScalar returns the JSON of a facet's value.
+func FormatScalar(value []byte) ([]byte, error) { return appendScalarJSON(nil, value) }

@@ -1,0 +1,25 @@
+package attribute
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+)
+
+func TestFacetRefusesTooManyValuesInBoundedMemory(t *testing.T) {
+	for padding, expectedCode := range map[int]apierror.Code{1: apierror.InvalidRequest, 1000: apierror.TooLarge} {
+		facet := NewFacet("a")
+		for i := range 2 * MaxFacetValues {
+			encoded, err := Encode(fmt.Appendf(nil, `{"a":"%*d"}`, padding, i))
+			if err != nil {
+				t.Fatal(err)
+			}
+			facet.AddDocument(encoded)
+		}
+		_, err := facet.Encode()
+		if !apierror.HasCode(err, expectedCode) || len(facet.counts) > MaxFacetValues+1 || facet.valueBytes > maxFacetBytes+MaxEncodedBytes {
+			t.Errorf("padding=%d: %d values of %d bytes, error = %v, expected %s", padding, len(facet.counts), facet.valueBytes, err, expectedCode)
+		}
+	}
+}

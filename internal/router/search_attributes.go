@@ -1,0 +1,100 @@
+package router
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/attribute"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	maxAttributeNames = 50
+	maxFacetCount     = 10
+	defaultFacetLimit = 20
+)
+
+func validateAttributeNames(field string, names []string, maxCount int) error {
+	if len(names) > maxCount {
+		return newInvalidError("%s has %d elements, the limit is %d", field, len(names), maxCount)
+	}
+	for i, name := range names {
+		if err := validateIdentifier(fmt.Sprintf("%s[%d]", field, i), name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// validateAttributeScope refuses an empty list, which would pass for an absent one.
+func validateAttributeScope(names []string, user string) error {
+	if names != nil && (len(names) == 0 || user == "") {
+		return newInvalidError("attributes requires user, and 1 to %d elements", maxAttributeNames)
+	}
+	return validateAttributeNames("attributes", names, maxAttributeNames)
+}
+
+// authorizeAttributes limits a token that is bound to a user to the attributes that it lists. A filter or a sort reveals values too,
+// but a token that lists none may use any, as it may read whole documents.
+func (x *exchange) authorizeAttributes(query *pb.SearchRequest) error {
+	if x.claims.User == "" {
+		return nil
+	}
+	names := slices.Concat(query.Attributes, query.Facets)
+	if len(x.claims.Attributes) > 0 {
+		filter, err := attribute.ParseFilter(query.Filter)
+		if err != nil {
+			return err
+		}
+		if names = append(names, filter.ListNames()...); query.Sort != nil {
+			names = append(names, query.Sort.Attribute)
+		}
+	}
+	for _, name := range names {
+		if !slices.Contains(x.claims.Attributes, name) {
+			return apierror.New(apierror.Forbidden, "token %s is bound to a user, and its attributes do not include %q", x.claims.Id, name)
+		}
+	}
+	return nil
+}
+
+// setListOptions sets the fields of query that select what a list of results shows.
+func (body *searchRequestJSON) setListOptions(query *pb.SearchRequest) error {
+	facetLimit := *cmp.Or(body.FacetLimit, new(int64(defaultFacetLimit)))
+	if facetLimit < 1 || facetLimit > attribute.MaxFacetValues {
+		return newInvalidError("facet_limit is %d, expected 1 to %d", facetLimit, attribute.MaxFacetValues)
+	}
+	if count := body.MinMatchingWords; count != nil && (*count < 1 || *count > maxQueryBytes || !query.MatchAny) {
+		return newInvalidError("min_matching_words is %d, expected 1 to %d and the operator or", *count, maxQueryBytes)
+	}
+	query.Attributes, query.Facets, query.FacetLimit = body.Attributes, body.Facets, uint32(facetLimit)
+	query.CountTotal, query.TitleHighlights = body.Total || len(body.Facets) > 0, body.TitleHighlights
+	query.MinMatchingWords = uint32(getValue(body.MinMatchingWords))
+	return cmp.Or(
+		validateAttributeNames("attributes", body.Attributes, maxAttributeNames), validateAttributeNames("facets", body.Facets, maxFacetCount))
+}
+
+// formatFacets takes a facet for each of query.Facets.
+func formatFacets(query *pb.SearchRequest, facets []*pb.Facet) (map[string]api.Facet, error) {
+	if len(facets) == 0 {
+		return nil, nil
+	}
+	byName := map[string]api.Facet{}
+	for i, facet := range facets {
+		formatted := api.Facet{DistinctCount: len(facet.Values)}
+		for j, encoded := range facet.Values[:min(len(facet.Values), int(query.FacetLimit))] {
+			value, err := attribute.FormatScalar(encoded)
+			if err != nil {
+				return nil, err
+			}
+			formatted.Values = append(formatted.Values, api.FacetValue{Value: jsontext.Value(value), Count: int64(facet.Counts[j])})
+		}
+		byName[query.Facets[i]] = formatted
+	}
+	return byName, nil
+}

@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+)
+
+const listDocumentCount = 60
+
+func buildListAttributes(i int) client.Attributes {
+	attributes := client.Attributes{
+		"status": []string{"open", "open", "closed"}[i%3], "tags": []any{"vpn", fmt.Sprint("team", i%4), "vpn", nil},
+		"account": json.Number(fmt.Sprint(1<<60 + i%2)), "secret": "s",
+	}
+	if i%5 == 0 {
+		delete(attributes, "status")
+	}
+	return attributes
+}
+
+func TestResultLists(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{SplitOrgs: map[string]int{"split": 3}})
+	for _, org := range []*organization{f.newOrganization("whole"), f.newOrganization("split")} {
+		org.writeRange(0, listDocumentCount, func(i int) client.Operation {
+			put := org.newPut(formatID(i))
+			put.Title, put.Attributes = "Re: "+[]string{"Printer jam", "Printer toner", "Mail"}[i%7%3], buildListAttributes(i)
+			put.Body = commonTerm
+			return put
+		})
+		org.writeRange(0, 10, func(i int) client.Operation { return org.newRevocation(formatID(i)) })
+		t.Log("organization", org.name)
+		checkFacetsAndAttributes(t, org)
+		checkAttributeScope(t, org)
+
+		request := client.SearchRequest{Query: "printer jam mail", Operator: client.OperatorOr, MinMatchingWords: 2, Limit: 100}
+		var ids, expectedIDs []string
+		for _, hit := range org.searchUntilFresh(f.api, request).Hits {
+			ids = append(ids, hit.ID)
+		}
+		for _, hit := range org.buildReference(oldGeneration).SearchWithMinWords(request.Query, true, 2) {
+			if !org.revoked[hit.ID] {
+				expectedIDs = append(expectedIDs, hit.ID)
+			}
+		}
+		if len(ids) == 0 || !slices.Equal(ids, expectedIDs) {
+			t.Errorf("min_matching_words=2: hits = %v, expected %v", ids, expectedIDs)
+		}
+	}
+}
+
+func checkFacetsAndAttributes(t *testing.T, org *organization) {
+	response := org.searchUntilFresh(org.api, client.SearchRequest{
+		Query: "printer", Limit: 7, TitleHighlights: true, FacetLimit: 3,
+		Attributes: []string{"status", "account", "absent"}, Facets: []string{"status", "tags", "account", "absent"},
+	})
+	counts := map[string]map[any]int64{"status": {}, "tags": {}, "account": {}, "absent": {}}
+	attributesByID := map[string]client.Attributes{}
+	for i := 10; i < listDocumentCount; i++ {
+		if attributes := buildListAttributes(i); i%7%3 < 2 {
+			counts["status"][attributes["status"]]++
+			counts["account"][attributes["account"]]++
+			counts["tags"]["vpn"]++
+			counts["tags"][fmt.Sprint("team", i%4)]++
+			delete(attributes, "tags")
+			delete(attributes, "secret")
+			attributesByID[formatID(i)] = attributes
+		}
+	}
+	delete(counts["status"], nil)
+	for name, byValue := range counts {
+		var expected []client.FacetValue
+		for value, count := range byValue {
+			expected = append(expected, client.FacetValue{Value: value, Count: count})
+		}
+		slices.SortFunc(expected, func(left, right client.FacetValue) int {
+			return cmp.Or(cmp.Compare(right.Count, left.Count), cmp.Compare(fmt.Sprint(left.Value), fmt.Sprint(right.Value)))
+		})
+		facet, found := response.Facets[name]
+		if !found || facet.DistinctCount != len(expected) || !slices.Equal(facet.Values, expected[:min(3, len(expected))]) {
+			t.Errorf("facet %s = %+v, expected the first 3 of %+v", name, facet, expected)
+		}
+	}
+	if len(response.Hits) != 7 || *response.Total != int64(len(attributesByID)) {
+		t.Errorf("hitCount=%d, total=%d, expected 7 of %d", len(response.Hits), *response.Total, len(attributesByID))
+	}
+	for _, hit := range response.Hits {
+		if !maps.Equal(hit.Attributes, attributesByID[hit.ID]) || !slices.Equal(hit.TitleHighlights, [][2]int{{4, 11}}) {
+			t.Errorf("hit = %+v, expected the attributes %v and a highlight on Printer", hit, attributesByID[hit.ID])
+		}
+	}
+}
+
+func checkAttributeScope(t *testing.T, org *organization) {
+	connect := func(token *client.AccessToken, err error) *client.Client {
+		requireNoError(t, err)
+		return connectFixture(t, org.GetRouterURLs(), token.Token).api
+	}
+	issuer := connect(org.api.CreateToken(org.ctx, client.CreateTokenRequest{Role: client.RoleSearch}))
+	scoped := connect(issuer.CreateUserToken(org.ctx, org.name, client.CreateUserTokenRequest{User: readerUser, Attributes: []string{"status"}}))
+	unscoped := connect(issuer.CreateUserToken(org.ctx, org.name, client.CreateUserTokenRequest{User: readerUser}))
+	listRequests := func(name string) []client.SearchRequest {
+		return []client.SearchRequest{
+			{Query: "*", Attributes: []string{name}}, {Query: "*", Facets: []string{name}},
+			{Query: "*", Filter: map[string]any{name: "s"}}, {Query: "*", Sort: &client.Sort{Attribute: name}},
+		}
+	}
+	for i, request := range listRequests("secret") {
+		_, err := scoped.Search(org.ctx, org.name, request)
+		requireCode(t, err, client.CodeForbidden)
+		org.searchUntilFresh(scoped, listRequests("status")[i])
+		if _, err := unscoped.Search(org.ctx, org.name, request); i < 2 {
+			requireCode(t, err, client.CodeForbidden)
+		} else {
+			requireNoError(t, err)
+		}
+	}
+	document, err := scoped.GetDocument(org.ctx, org.name, formatID(12))
+	if requireNoError(t, err); !reflect.DeepEqual(document.Attributes, client.Attributes{"status": "open"}) {
+		t.Errorf("attributes = %v, expected only the status", document.Attributes)
+	}
+}
