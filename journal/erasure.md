@@ -15,7 +15,7 @@ A range deletion would be as fast and simpler, but keys are ordered by a 64-bit 
 | CPU for an ACL write, with no erased organization | 1.8 ms | 2.0 ms |
 | After 5,000 erasures | 6.1 ms | 1.8 ms |
 | Those erasures, CPU seconds | 8.0 | 3.8 |
-| Erasing 380,000 documents: longest revocation of another organization | 1.3 s (an earlier run) | 51 ms |
+| Erasing 380,000 documents: longest revocation of another organization | 4.5 s at a load average over 100; 1.3 s in an earlier run | 51 ms |
 
 ## Residue
 

@@ -79,6 +79,9 @@ func Open(config Config) (*Service, error) {
 	documents, err := store.Open(store.Config{
 		FS: config.Pressure.WrapBackground(config.FS, pressure.Store), Directory: config.FS.PathJoin(config.Directory, "store"),
 		Logger: config.Logger, OnFatalError: config.OnFatalError, PurgeLog: config.PurgeLog,
+		SpendDiskBudget: func(ctx context.Context, byteCount int64) error {
+			return config.Pressure.Spend(ctx, pressure.Merge, byteCount)
+		},
 	})
 	if err != nil {
 		return nil, err

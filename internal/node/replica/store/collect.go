@@ -32,6 +32,8 @@ const (
 	// One collection copies at most 1/copyDivisor of the live bytes, or minCopyFileCount full files.
 	copyDivisor      = 16
 	minCopyFileCount = 4
+	// Deleting a file counts as I/O of 1/deletionDivisor of its size.
+	deletionDivisor = 8
 	// scanChunkKeyCount bounds the time for which a scan retains obsolete Pebble files.
 	scanChunkKeyCount    = 50_000
 	relocationBatchBytes = 1 << 20
@@ -87,8 +89,11 @@ func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired tex
 	}
 	for number := range selected {
 		s.texts.RetireFile(number)
+		if err := errors.Join(s.texts.DeleteRetiredFiles(), s.config.SpendDiskBudget(ctx, s.config.TextFileBytes/deletionDivisor)); err != nil {
+			return false, err
+		}
 	}
-	return hasMore, s.texts.DeleteRetiredFiles()
+	return hasMore, nil
 }
 
 // scanLocations visits every text that has one location throughout the call. visit must not retain key.
@@ -198,12 +203,24 @@ func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]
 		if int64(pending.records.GetSize()) < min(relocationBatchBytes, s.config.TextFileBytes) {
 			return nil
 		}
-		return s.commitRelocation(&pending)
+		return s.relocateBatch(ctx, &pending)
 	})
 	if err != nil || len(pending.keys) == 0 {
 		return err
 	}
-	return s.commitRelocation(&pending)
+	return s.relocateBatch(ctx, &pending)
+}
+
+// relocateBatch does not run ahead of the disk. A flush must sync all texts first, and writes stall while it waits.
+func (s *Store) relocateBatch(ctx context.Context, pending *relocation) error {
+	if err := errors.Join(s.config.SpendDiskBudget(ctx, int64(pending.records.GetSize())), s.commitRelocation(pending)); err != nil {
+		return err
+	}
+	_, err := s.texts.StartWriteback()
+	if err != nil {
+		s.failure.report(err)
+	}
+	return err
 }
 
 // commitRelocation empties pending. It skips the texts that were deleted or replaced since the scan.

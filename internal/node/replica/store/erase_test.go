@@ -3,13 +3,16 @@ package store_test
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -148,5 +151,48 @@ func TestPutInFeedOmitsACLOfLaterRepair(t *testing.T) {
 	document, err := copied.GetDocument("org", "d")
 	if storetest.Check(t, err); !document.IsLive() || !slices.Equal(document.Acl.GetAllow(), []string{"user:new"}) {
 		t.Fatalf("the copy has %v, expected the text and the repaired ACL", document.StoredDocument)
+	}
+}
+
+func TestErasureReadsNoRegisterAndLeavesTheStateUnchanged(t *testing.T) {
+	s := openFailingStore(t, vfs.NewMem(), syscall.EIO, ".sst", errorfs.OpFileReadAt)
+	s.ApplyOperation(storetest.NewPut("org", "d", 1, "text", nil))
+	storetest.Check(t, s.Sync())
+	batch, stateBytes := s.NewBatch(storetest.Partition), s.State.SizeVT()
+	s.isFailing.Store(true)
+	_, err := batch.ApplyOperation(newErasure("org"), keyspace.Timestamp(s.State.Clock+1))
+	s.isFailing.Store(false)
+	storetest.Check(t, errors.Join(err, batch.Commit(s.State), batch.Close()))
+	state, _, err := s.GetPartition(storetest.Partition)
+	if storetest.Check(t, err); state.SizeVT() != stateBytes {
+		t.Errorf("the state, which every record rewrites, grew from %d to %d bytes", stateBytes, state.SizeVT())
+	}
+}
+
+func TestSplitBeforePurgeKeepsErasureInBothParts(t *testing.T) {
+	const childID = 2
+	writer := storetest.OpenWriter(t, vfs.NewMem())
+	for i := range 20 {
+		writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint("secret", i), 1, "text", nil))
+	}
+	writer.ApplyOperation(newErasure("org"))
+	childKeys := keyspace.Range{First: keyspace.Key{OrgHash: keyspace.HashName("org"), DocumentHash: 1 << 63}, Last: keyspace.FullRange.Last}
+	batch, split := writer.NewBatch(storetest.Partition), &pb.Split{ChildId: childID, ChildRange: childKeys.Encode(), Clock: writer.State.Clock + 1}
+	_, err := batch.CommitSplit(writer.State, &pb.Configuration{}, split, true)
+	storetest.Check(t, errors.Join(err, batch.Close()))
+	for _, keys := range []keyspace.Range{keyspace.DecodeRange(writer.State.Range), childKeys} {
+		storetest.Check(t, writer.ScanDocuments(keys, func(document store.Document) error { return fmt.Errorf("%s is not erased", document.ID) }))
+	}
+	if changes := readPartitionChanges(t, writer.Store, childID); len(changes) != 0 || !writer.IsErased("org", childKeys.First) {
+		t.Errorf("the child accepts writes, or has the changes %v", changes)
+	}
+	storetest.Check(t, errors.Join(writer.PurgeErasures(t.Context()), writer.SweepTexts(time.Now().Add(time.Second))))
+	for _, id := range []keyspace.PartitionID{storetest.Partition, childID} {
+		var stream bytes.Buffer
+		snapshot := writer.NewSnapshot(id)
+		_, err := snapshot.WriteTo(&stream)
+		if storetest.Check(t, errors.Join(err, snapshot.Close())); bytes.Contains(stream.Bytes(), []byte("secret")) {
+			t.Errorf("partition %d has erased registers after the purge", id)
+		}
 	}
 }

@@ -54,6 +54,8 @@ type Config struct {
 	OnFatalError func(error)
 	// PurgeLog removes the applied entries from the files of the change log. It may be nil.
 	PurgeLog func(context.Context) error
+	// SpendDiskBudget waits until garbage collection may cause byteCount of I/O besides its writes. It may be nil.
+	SpendDiskBudget func(ctx context.Context, byteCount int64) error
 	// TextFileBytes is the size at which a text file is complete. The default is 64 MiB.
 	TextFileBytes int64
 }
@@ -92,6 +94,9 @@ func Open(config Config) (*Store, error) {
 	config.TextFileBytes = cmp.Or(config.TextFileBytes, defaultTextFileBytes)
 	if config.PurgeLog == nil {
 		config.PurgeLog = func(context.Context) error { return nil }
+	}
+	if config.SpendDiskBudget == nil {
+		config.SpendDiskBudget = func(context.Context, int64) error { return nil }
 	}
 	texts, err := textfile.Open(config.FS, config.FS.PathJoin(config.Directory, "texts"), config.TextFileBytes)
 	if err != nil {

@@ -1,0 +1,55 @@
+package store
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// The store of 0.1.0 has an erasure in the partition's state, a reset membership without a row, and a repaired delete.
+func TestUpgradeKeepsErasuresAndRepairCounts(t *testing.T) {
+	config := Config{FS: vfs.NewMem(), Directory: "store", Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) }}
+	s, err := Open(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := s.NewBatch(1)
+	deleted := Document{keyspace.GetDocumentKey("org", "d"), "org", "d", &pb.StoredDocument{Version: 3, ContentTimestamp: 13}}
+	err = errors.Join(
+		batch.batch.Set([]byte{tableFormat}, []byte{2}, nil),
+		batch.writeReset(registerID{resetMember, "org", "g", "user:u"}, 1, 11),
+		batch.writeReset(registerID{resetContent, "org", "d", ""}, 2, 12),
+		batch.writeRegister(deleted.encodeKey(), deleted.StoredDocument, 13),
+		batch.Commit(&pb.StoredPartition{Clock: 13, Range: keyspace.FullRange.Encode(), Erasures: []*pb.Erasure{{Org: "erased", Timestamp: 10}}}),
+		batch.Close(), s.Sync(), s.Close())
+	if err == nil {
+		s, err = Open(config)
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	snapshot := s.NewSnapshot(1)
+	feed, err := snapshot.ReadChanges(&pb.ReadChangesRequest{Limit: 10, MaxBytes: 1 << 20, LastTimestamp: 13})
+	membership, membershipErr := s.getMembership("org", "g", "user:u")
+	if err = errors.Join(err, membershipErr, snapshot.Close(), s.Close()); err != nil {
+		t.Fatal(err)
+	}
+	expected := []*pb.Operation{
+		{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: "erased", Version: 1},
+		{Kind: resetMember, Org: "org", Id: "g", Principal: "user:u", Version: 1, Repair: &pb.Repair{Count: 1}},
+		{Kind: resetContent, Org: "org", Id: "d", Version: 2, Repair: &pb.Repair{Count: 2}},
+		{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: "org", Id: "d", Version: 3, Repair: &pb.Repair{Count: 2}},
+	}
+	if !slices.EqualFunc(feed.Changes, expected, func(change *pb.Change, other *pb.Operation) bool { return change.Operation.EqualVT(other) }) {
+		t.Errorf("the feed is %v, expected %v", feed.Changes, expected)
+	}
+	if !s.IsErased("erased", keyspace.GetDocumentKey("erased", "d")) || !membership.Removed || membership.Timestamp != 11 {
+		t.Errorf("the erasure is lost, or the membership %v is not a removal at timestamp 11", membership.StoredMembership)
+	}
+}
