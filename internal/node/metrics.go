@@ -38,7 +38,8 @@ var (
 	diskGauge          = describeGauge("node_disk_build_bytes", "Disk space that builds may still use. At 0 they pause.")
 	pagingGauge        = describeGauge("node_paging", "1 while searches read their indexes from the disk, and for 30 s after that.")
 	syncDelayGauge     = describeGauge("node_log_sync_seconds", "Longest sync of the log in the last 100 ms, finished or not.")
-	diskBudgetGauge    = describeGauge("node_background_budget_bytes_per_second", "Disk bandwidth that background work may use.")
+	budgetGauge        = describeGauge("node_background_budget_bytes_per_second", "Bandwidth that background work may use.", "resource")
+	waitGauge          = describeGauge("node_log_wait_seconds", "Mean wait of small requests for the log or the read barrier in the last 100 ms.")
 	spentGauge         = describeGauge("node_background_spent_bytes", "Part of that budget spent since the node started.", "class")
 	windowGauge        = describeGauge("node_write_window_bytes", "Cost of the large records that may be in flight.")
 	workerLimitGauge   = describeGauge("node_worker_limit", "Worker processes that a build may run.")
@@ -150,7 +151,9 @@ func (c *stateCollector) collectNode(ctx context.Context, sink gaugeSink, curren
 	sink.emitGauge(unappliedGauge, float64(unappliedCount))
 	load := c.member.pressure.GetState()
 	sink.emitGauge(syncDelayGauge, load.SyncDelay.Seconds())
-	sink.emitGauge(diskBudgetGauge, load.DiskBytesPerSecond)
+	sink.emitGauge(budgetGauge, load.DiskBytesPerSecond, "disk")
+	sink.emitGauge(budgetGauge, load.NetworkBytesPerSecond, "network")
+	sink.emitGauge(waitGauge, load.MeanWait.Seconds())
 	for class, byteCount := range load.SpentBytes {
 		sink.emitGauge(spentGauge, float64(byteCount), pressure.Class(class).String())
 	}

@@ -1,5 +1,5 @@
-// Package pressure is a node's load controller. It samples what serving waits for, and decides how much of the disk and
-// the cores all other work may use. It has no settings. journal/load-controller.md has the measurements.
+// Package pressure is a node's load controller. It samples what serving waits for, and decides how much of the disk, the
+// network and the cores all other work may use. It has no settings. journal/load-controller.md has the measurements.
 package pressure
 
 import (
@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
 
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 )
@@ -38,6 +39,10 @@ type State struct {
 	DiskBytesPerSecond float64
 	// SpentBytes is each class's total.
 	SpentBytes [classCount]int64
+	// NetworkBytesPerSecond is the budget of the copies that a build sends.
+	NetworkBytesPerSecond float64
+	// MeanWait is that of the small requests that ended in the last interval.
+	MeanWait time.Duration
 	// WindowBytes bounds the cost of the large records in flight.
 	WindowBytes float64
 	// WorkerLimit is the number of single-threaded worker processes that may run.
@@ -56,9 +61,10 @@ type Controller struct {
 	// readSystem is a variable for tests.
 	readSystem func() systemCounters
 
-	disk  diskBudget
-	waits waitCounters
-	state atomic.Pointer[State]
+	disk    diskBudget
+	network networkBudget
+	waits   waitCounters
+	state   atomic.Pointer[State]
 
 	// The goroutine of Run owns the remaining fields.
 	system      systemCounters
@@ -78,7 +84,8 @@ func newController(filesystem vfs.FS, directory string, coreCount int, readSyste
 	c := &Controller{
 		filesystem: filesystem, directory: directory, coreCount: coreCount, readSystem: readSystem,
 		system: readSystem(), workerLimit: float64(coreCount),
-		disk: diskBudget{bytesPerSecond: initialBytesPerSecond, syncStarts: map[*time.Time]struct{}{}},
+		disk:    diskBudget{bytesPerSecond: initialBytesPerSecond, syncStarts: map[*time.Time]struct{}{}},
+		network: networkBudget{limiter: rate.NewLimiter(initialBytesPerSecond, maxStepCount*sendChunkBytes)},
 	}
 	c.state.Store(&State{WindowBytes: c.getInitialWindow()})
 	c.updateState()
@@ -105,7 +112,9 @@ func (c *Controller) updateState() {
 	previous, system := c.GetState(), c.readSystem()
 	var next State
 	isLogStalled := c.disk.adjustRate(&next)
-	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled)
+	waits := c.waits.endInterval()
+	next.WindowBytes = c.adjustWindow(previous.WindowBytes, isLogStalled || waits.isDelayed, waits)
+	next.MeanWait, next.NetworkBytesPerSecond = waits.mean, c.network.adjustRate(waits.mean)
 	next.WorkerLimit = c.adjustWorkerLimit(system.throttleCount > c.system.throttleCount)
 	if next.IsPaging = c.detectPaging(system.majorFaultCount - c.system.majorFaultCount); next.IsPaging != previous.IsPaging {
 		setThreadCount(next.IsPaging)

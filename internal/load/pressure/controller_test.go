@@ -166,3 +166,40 @@ func TestSyncSpendsEachByteOnce(t *testing.T) {
 		t.Errorf("spent %v with error %v, expected %d for merges", c.GetState().SpentBytes, err, 6<<20+2)
 	}
 }
+
+func (d *simulatedDisk) Write(data []byte) (int, error) {
+	return len(data), d.writeBytes(int64(len(data)))
+}
+
+func TestCopiesUseMostOfALinkWithoutDelayingRequests(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bytesPerSecond, senderCount, seconds = 50 << 20, 64, 30
+		// A link is a queue like a disk's. Unpaced, the senders would keep 160 ms in it.
+		c, link := startController(t, readIdleSystem), &simulatedDisk{}
+		link.bytesPerSecond.Store(bytesPerSecond)
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var senders sync.WaitGroup
+		var sentBytes atomic.Int64
+		for range senderCount {
+			senders.Go(func() {
+				for data := make([]byte, sendChunkBytes); ; sentBytes.Add(sendChunkBytes) {
+					if _, err := c.PaceSends(ctx, link).Write(data); err != nil {
+						return
+					}
+				}
+			})
+		}
+		requestCount := 0
+		for ; ctx.Err() == nil; requestCount++ {
+			wait := c.StartWait()
+			_ = link.writeBytes(100)
+			wait.End()
+		}
+		senders.Wait()
+		share, meanWait := float64(sentBytes.Load())/seconds/bytesPerSecond, seconds*time.Second/time.Duration(requestCount)
+		if share < 0.7 || meanWait > 2*toleratedWaitDelay {
+			t.Errorf("copies used %.2f of the link and a request waited %s, expected at least 0.7 and at most %s", share, meanWait, 2*toleratedWaitDelay)
+		}
+	})
+}

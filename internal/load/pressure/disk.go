@@ -12,7 +12,7 @@ const (
 	toleratedSyncDelay = 30 * time.Millisecond
 	baselinePeriod     = 5 * time.Second
 
-	initialBytesPerSecond = 256 << 20
+	initialBytesPerSecond = 128 << 20
 	// The rate never falls below minBytesPerSecond plus twice the log's own rate, which the store must keep up with.
 	minBytesPerSecond = 8 << 20
 	// A late sync multiplies the rate by decreaseFactor. The nth interval after that multiplies it by 1 + n*growthStep,

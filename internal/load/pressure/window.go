@@ -23,8 +23,8 @@ const (
 )
 
 type waitCounters struct {
-	pendingCount, finishedCount, slowCount atomic.Int64
-	isWindowFull                           atomic.Bool
+	pendingCount, finishedCount, slowCount, totalDuration atomic.Int64
+	isWindowFull                                          atomic.Bool
 	// previousPendingCount is pendingCount at the start of the interval.
 	previousPendingCount int64
 }
@@ -45,9 +45,26 @@ func (c *Controller) StartWait() Wait {
 func (w Wait) End() {
 	w.counters.pendingCount.Add(-1)
 	w.counters.finishedCount.Add(1)
-	if time.Since(w.start) > slowWait {
+	duration := time.Since(w.start)
+	// One request to a partition without a leader must not decide the mean.
+	w.counters.totalDuration.Add(int64(min(duration, sampleInterval)))
+	if duration > slowWait {
 		w.counters.slowCount.Add(1)
 	}
+}
+
+// waitInterval summarizes the waits of one interval. mean is 0 if none ended.
+type waitInterval struct {
+	mean time.Duration
+	// isDelayed means that many were slow, or that fewer ended than were pending at its start.
+	isDelayed, isWindowFull bool
+}
+
+func (c *waitCounters) endInterval() waitInterval {
+	finishedCount, slowCount := c.finishedCount.Swap(0), c.slowCount.Swap(0)
+	isDelayed := c.previousPendingCount > finishedCount || slowCount > 0 && slowCount*slowShareDivisor >= finishedCount
+	c.previousPendingCount = c.pendingCount.Load()
+	return waitInterval{time.Duration(c.totalDuration.Swap(0) / max(finishedCount, 1)), isDelayed, c.isWindowFull.Swap(false)}
 }
 
 // ReportFullWindow notes that a record is waiting for the window, which may then grow.
@@ -59,16 +76,13 @@ func (c *Controller) getInitialWindow() float64 {
 
 // adjustWindow shrinks the window while small requests are delayed or nothing completes, grows it while it holds a record
 // back, and otherwise returns it to its initial size.
-func (c *Controller) adjustWindow(window float64, isLogStalled bool) float64 {
-	finishedCount, slowCount, isFull := c.waits.finishedCount.Swap(0), c.waits.slowCount.Swap(0), c.waits.isWindowFull.Swap(false)
-	isStalled := isLogStalled || c.waits.previousPendingCount > finishedCount
-	c.waits.previousPendingCount = c.waits.pendingCount.Load()
+func (c *Controller) adjustWindow(window float64, isDelayed bool, waits waitInterval) float64 {
 	switch {
-	case isStalled || slowCount > 0 && slowCount*slowShareDivisor >= finishedCount:
+	case isDelayed:
 		window *= windowDecreaseFactor
-	case isFull && finishedCount == 0:
+	case waits.isWindowFull && waits.mean == 0:
 		window *= maxGrowthFactor
-	case isFull || window < c.getInitialWindow():
+	case waits.isWindowFull || window < c.getInitialWindow():
 		window *= windowGrowthFactor
 	default:
 		window = max(window/windowGrowthFactor, c.getInitialWindow())

@@ -1,0 +1,77 @@
+package pressure
+
+import (
+	"context"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+const (
+	// Copies may lengthen the mean wait of small requests by toleratedWaitDelay, or by half if that is more.
+	toleratedWaitDelay = 6 * time.Millisecond
+	// In one interval the rate rises by at most sendGain, and falls by at most twice that.
+	sendGain = 0.05
+	// sendChunkBytes bounds what a request's message can queue behind.
+	sendChunkBytes = 128 << 10
+)
+
+// networkBudget paces the segments that a build sends. TCP alone sends each file at the speed of the link, and every
+// message of a request then waits in the same queues.
+type networkBudget struct {
+	limiter   *rate.Limiter
+	sentBytes atomic.Int64
+	// baselineWait is the mean wait without copies. Only adjustRate uses it.
+	baselineWait time.Duration
+}
+
+// PaceSends returns a writer that passes a build's bytes to the connection output within the network's budget.
+func (c *Controller) PaceSends(ctx context.Context, output io.Writer) io.Writer {
+	return pacedWriter{ctx, &c.network, output}
+}
+
+type pacedWriter struct {
+	context context.Context
+	network *networkBudget
+	output  io.Writer
+}
+
+func (w pacedWriter) Write(data []byte) (writtenCount int, err error) {
+	for chunk := range slices.Chunk(data, sendChunkBytes) {
+		if err := w.network.limiter.WaitN(w.context, len(chunk)); err != nil {
+			return writtenCount, err
+		}
+		count, err := w.output.Write(chunk)
+		w.network.sentBytes.Add(int64(count))
+		if writtenCount += count; err != nil {
+			return writtenCount, err
+		}
+	}
+	return writtenCount, nil
+}
+
+// adjustRate ends an interval, and returns the new rate. meanWait is 0 if no request ended in it.
+func (n *networkBudget) adjustRate(meanWait time.Duration) float64 {
+	limit, sentRate := float64(n.limiter.Limit()), float64(n.sentBytes.Swap(0))/sampleInterval.Seconds()
+	// A delay that remains near the minimum rate has another cause, and so becomes the baseline.
+	isIdle := sentRate < 2*minBytesPerSecond
+	if meanWait > 0 && (isIdle || meanWait < n.baselineWait) {
+		n.baselineWait += time.Duration(sendGain * float64(meanWait-n.baselineWait))
+	}
+	headroom := 1 - float64(meanWait-n.baselineWait)/float64(max(toleratedWaitDelay, n.baselineWait/2))
+	switch isLimited := sentRate > decreaseFactor*limit; {
+	case isLimited && meanWait == 0:
+		limit *= maxGrowthFactor
+	case isLimited && headroom > 0:
+		limit *= 1 + sendGain*min(headroom, 1)
+	case !isIdle && headroom < 0:
+		limit *= 1 + sendGain*max(headroom, -2)
+	case sentRate == 0:
+		limit += sendGain * (initialBytesPerSecond - limit)
+	}
+	n.limiter.SetLimit(rate.Limit(limit))
+	return limit
+}
