@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -83,12 +84,16 @@ type fixture struct {
 
 const partitionCount = 2 * maxBatchTargetCount
 
+// runWithFixture runs test on a fake clock, which advances only while every goroutine waits.
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) { test(t, startFixture(t)) })
+}
+
 // startFixture starts the nodes 1 to 3, each with a replica of every partition. Node 1 leads.
 func startFixture(t *testing.T) *fixture {
-	t.Parallel()
 	f := &fixture{t: t, nodes: map[uint64]*fakeNode{}}
 	f.leader.Store(1)
-	credentials := transporttest.CreateCredentials(t)
+	network := transporttest.NewNetwork(t)
 	placement := &pb.Placement{NodeIds: []uint64{1, 2, 3}}
 	encoded := &pb.ClusterMap{Control: placement, Partitions: []*pb.PartitionInfo{{Id: 1, Range: keyspace.FullRange.Encode(), Placement: placement}}}
 	encoded.Partitions[0].Range.Last = keyspace.Key{OrgHash: 0, DocumentHash: math.MaxUint64}.Encode()
@@ -102,7 +107,7 @@ func startFixture(t *testing.T) *fixture {
 	for _, id := range placement.NodeIds {
 		node := &fakeNode{id: id, leader: &f.leader}
 		f.nodes[id] = node
-		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server grpc.ServiceRegistrar) {
+		encoded.Nodes = append(encoded.Nodes, &pb.NodeInfo{Id: id, Address: network.StartServer(func(server grpc.ServiceRegistrar) {
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
 			pb.RegisterControlServer(server, node)
@@ -112,8 +117,7 @@ func startFixture(t *testing.T) *fixture {
 	if err != nil {
 		t.Fatal(err)
 	}
-	pool := transport.NewPool(credentials)
-	t.Cleanup(pool.Close)
+	pool := network.NewPool()
 	f.Dispatcher = New(pool, func() *clustermap.Map { return clusterMap })
 	t.Cleanup(f.Close)
 	return f
@@ -154,60 +158,63 @@ func (f *fixture) expectCode(call func() (uint64, error), expected apierror.Code
 }
 
 func TestReadAvoidsSilentNodesUntilTheyAnswerProbes(t *testing.T) {
-	f := startFixture(t)
-	f.nodes[1].silent.Store(true)
-	f.nodes[2].silent.Store(true)
-	for range 200 {
-		f.expectReply(f.callRead, 3)
-	}
-	// A suspected node is still a last resort for a hedge, if node 3 is slow.
-	if count := f.nodes[1].callCount.Load() + f.nodes[2].callCount.Load(); count > 20 {
-		t.Fatalf("the silent nodes got %d of 200 reads", count)
-	}
-	f.nodes[1].silent.Store(false)
-	for id := uint64(3); id != 1; {
-		var err error
-		if id, err = f.callRead(); err != nil {
-			t.Fatal(err)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.nodes[1].silent.Store(true)
+		f.nodes[2].silent.Store(true)
+		for range 200 {
+			f.expectReply(f.callRead, 3)
 		}
-	}
+		// A suspected node is still a last resort for a hedge, if node 3 is slow.
+		if count := f.nodes[1].callCount.Load() + f.nodes[2].callCount.Load(); count > 20 {
+			t.Fatalf("the silent nodes got %d of 200 reads", count)
+		}
+		f.nodes[1].silent.Store(false)
+		for id := uint64(3); id != 1; time.Sleep(time.Millisecond) {
+			var err error
+			if id, err = f.callRead(); err != nil {
+				t.Fatal(err)
+			}
+		}
+	})
 }
 
 func TestRecoveringNodeRanksBehindOtherSuspectedNodes(t *testing.T) {
-	f := startFixture(t)
-	replicas, err := f.getReplicas(1)
-	if err != nil {
-		t.Fatal(err)
-	}
-	f.nodes[1].isRecovering.Store(true)
-	f.suspectNode(replicas[0])
-	for f.nodes[1].describeCount.Load() < 2 {
-		time.Sleep(time.Millisecond)
-	}
-	f.getPeer(2).suspected.Store(true)
-	f.getPeer(2).runningCount.Store(100)
-	if node, _ := f.chooseNode(replicas[:2], nil, nil); node.ID != 2 {
-		t.Fatalf("chose node %d, expected the busy node 2", node.ID)
-	}
-	f.nodes[1].isRecovering.Store(false)
-	for f.getPeer(1).estimateLoad() > 0 {
-		time.Sleep(time.Millisecond)
-	}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		replicas, err := f.getReplicas(1)
+		if err != nil {
+			t.Fatal(err)
+		}
+		f.nodes[1].isRecovering.Store(true)
+		f.suspectNode(replicas[0])
+		for f.nodes[1].describeCount.Load() < 2 {
+			time.Sleep(time.Millisecond)
+		}
+		f.getPeer(2).suspected.Store(true)
+		f.getPeer(2).runningCount.Store(100)
+		if node, _ := f.chooseNode(replicas[:2], nil, nil); node.ID != 2 {
+			t.Fatalf("chose node %d, expected the busy node 2", node.ID)
+		}
+		f.nodes[1].isRecovering.Store(false)
+		for f.getPeer(1).estimateLoad() > 0 {
+			time.Sleep(time.Millisecond)
+		}
+	})
 }
 
 func TestReadRetriesOnlyRefusalsThatAnotherReplicaMayNotGive(t *testing.T) {
-	f := startFixture(t)
-	f.nodes[1].refusal.Store(apierror.New(apierror.ReplicaNotReady, ""))
-	f.nodes[2].refusal.Store(apierror.New(apierror.Overloaded, ""))
-	for range 10 {
-		f.expectReply(f.callRead, 3)
-	}
-	for _, code := range []apierror.Code{apierror.Overloaded, apierror.GenerationGone} {
-		for _, node := range f.nodes {
-			node.refusal.Store(apierror.New(code, ""))
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.nodes[1].refusal.Store(apierror.New(apierror.ReplicaNotReady, ""))
+		f.nodes[2].refusal.Store(apierror.New(apierror.Overloaded, ""))
+		for range 10 {
+			f.expectReply(f.callRead, 3)
 		}
-		f.expectCode(f.callRead, code)
-	}
+		for _, code := range []apierror.Code{apierror.Overloaded, apierror.GenerationGone} {
+			for _, node := range f.nodes {
+				node.refusal.Store(apierror.New(code, ""))
+			}
+			f.expectCode(f.callRead, code)
+		}
+	})
 }
 
 func TestReplyThatIsNotPreferredIsStillReturned(t *testing.T) {
@@ -215,82 +222,87 @@ func TestReplyThatIsNotPreferredIsStillReturned(t *testing.T) {
 }
 
 func TestWriteFollowsHintsAndLeavesSilentLeader(t *testing.T) {
-	f := startFixture(t)
-	f.expectReply(f.callWrite, 1)
-	f.leader.Store(2)
-	f.expectReply(f.callWrite, 2)
-	f.nodes[2].silent.Store(true)
-	f.leader.Store(3)
-	f.expectReply(f.callWrite, 3)
-	before := f.nodes[2].callCount.Load()
-	f.expectReply(f.callWrite, 3)
-	if after := f.nodes[2].callCount.Load(); after != before {
-		t.Fatalf("the silent node got %d more writes", after-before)
-	}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectReply(f.callWrite, 1)
+		f.leader.Store(2)
+		f.expectReply(f.callWrite, 2)
+		f.nodes[2].silent.Store(true)
+		f.leader.Store(3)
+		f.expectReply(f.callWrite, 3)
+		before := f.nodes[2].callCount.Load()
+		f.expectReply(f.callWrite, 3)
+		if after := f.nodes[2].callCount.Load(); after != before {
+			t.Fatalf("the silent node got %d more writes", after-before)
+		}
+	})
 }
 
 func TestWriteIsNeverOverloadedAfterUnknownOutcome(t *testing.T) {
-	f := startFixture(t)
-	f.expectReply(f.callWrite, 1)
-	for _, node := range f.nodes {
-		node.refusal.Store(apierror.New(apierror.Overloaded, ""))
-	}
-	f.expectCode(f.callWrite, apierror.Overloaded)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectReply(f.callWrite, 1)
+		for _, node := range f.nodes {
+			node.refusal.Store(apierror.New(apierror.Overloaded, ""))
+		}
+		f.expectCode(f.callWrite, apierror.Overloaded)
 
-	f.nodes[1].refusal.Store(apierror.New(apierror.Unavailable, ""))
-	f.expectCode(f.callWrite, apierror.Unavailable)
+		f.nodes[1].refusal.Store(apierror.New(apierror.Unavailable, ""))
+		f.expectCode(f.callWrite, apierror.Unavailable)
 
-	f.recordLeader(1, 1)
-	f.nodes[1].silent.Store(true)
-	f.leader.Store(2)
-	f.expectCode(f.callWrite, apierror.Unavailable)
+		f.recordLeader(1, 1)
+		f.nodes[1].silent.Store(true)
+		f.leader.Store(2)
+		f.expectCode(f.callWrite, apierror.Unavailable)
+	})
 }
 
 func TestControlCallOutlastsTimeoutOnlyWithLeader(t *testing.T) {
-	f := startFixture(t)
-	orphaned := make(chan error)
-	go func() {
-		// Partition 1 stands in for a group that never elects a leader.
-		_, err := CallLeader(t.Context(), f.Dispatcher, 1, transport.InteractiveTraffic, func(context.Context, pb.DataClient) (any, error) {
-			return nil, apierror.New(apierror.NotLeader, "")
-		})
-		orphaned <- err
-	}()
-	if result, err := f.callControl(); err != nil || !result.Passed {
-		t.Errorf("result is %v, error is %v", result, err)
-	}
-	if err := <-orphaned; !apierror.HasCode(err, apierror.Unavailable) {
-		t.Errorf("error is %v, expected unavailable", err)
-	}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		orphaned := make(chan error)
+		go func() {
+			// Partition 1 stands in for a group that never elects a leader.
+			_, err := CallLeader(t.Context(), f.Dispatcher, 1, transport.InteractiveTraffic, func(context.Context, pb.DataClient) (any, error) {
+				return nil, apierror.New(apierror.NotLeader, "")
+			})
+			orphaned <- err
+		}()
+		if result, err := f.callControl(); err != nil || !result.Passed {
+			t.Errorf("result is %v, error is %v", result, err)
+		}
+		if err := <-orphaned; !apierror.HasCode(err, apierror.Unavailable) {
+			t.Errorf("error is %v, expected unavailable", err)
+		}
+	})
 }
 
 func TestControlCallEndsIfLeaderIsSilent(t *testing.T) {
-	f := startFixture(t)
-	f.nodes[1].silent.Store(true)
-	if _, err := f.callControl(); !apierror.HasCode(err, apierror.Unavailable) {
-		t.Fatalf("error is %v, expected unavailable", err)
-	}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.nodes[1].silent.Store(true)
+		if _, err := f.callControl(); !apierror.HasCode(err, apierror.Unavailable) {
+			t.Fatalf("error is %v, expected unavailable", err)
+		}
+	})
 }
 
 func TestSlowCallsShareTheirLeaderLookups(t *testing.T) {
-	f := startFixture(t)
-	f.expectReply(f.callWrite, 1)
-	start := time.Now()
-	var calls sync.WaitGroup
-	for range 200 {
-		calls.Go(func() {
-			_, err := CallLeader(t.Context(), f.Dispatcher, 1, transport.BulkTraffic, func(context.Context, pb.DataClient) (bool, error) {
-				time.Sleep(3 * lookupInterval)
-				return true, nil
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectReply(f.callWrite, 1)
+		start := time.Now()
+		var calls sync.WaitGroup
+		for range 200 {
+			calls.Go(func() {
+				_, err := CallLeader(t.Context(), f.Dispatcher, 1, transport.BulkTraffic, func(context.Context, pb.DataClient) (bool, error) {
+					time.Sleep(3 * lookupInterval)
+					return true, nil
+				})
+				if err != nil {
+					t.Error(err)
+				}
 			})
-			if err != nil {
-				t.Error(err)
-			}
-		})
-	}
-	calls.Wait()
-	lookupCount := f.nodes[1].describeCount.Load() + f.nodes[2].describeCount.Load() + f.nodes[3].describeCount.Load()
-	if limit := int64(time.Since(start)/minLookupInterval) + 1; lookupCount > limit {
-		t.Errorf("200 slow calls made %d lookups, expected at most %d", lookupCount, limit)
-	}
+		}
+		calls.Wait()
+		lookupCount := f.nodes[1].describeCount.Load() + f.nodes[2].describeCount.Load() + f.nodes[3].describeCount.Load()
+		if limit := int64(time.Since(start)/minLookupInterval) + 1; lookupCount > limit {
+			t.Errorf("200 slow calls made %d lookups, expected at most %d", lookupCount, limit)
+		}
+	})
 }

@@ -42,28 +42,30 @@ func TestLongSearchRunsOnOneLiveNode(t *testing.T) {
 }
 
 func TestLongSearchLeavesPausedNode(t *testing.T) {
-	f := startFixture(t)
-	var isPaused atomic.Bool
-	f.callLongSearch(func(ctx context.Context, nodeID uint64) error {
-		if !isPaused.Swap(true) {
-			f.nodes[nodeID].silent.Store(true)
-			<-ctx.Done()
-		}
-		return ctx.Err()
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		var isPaused atomic.Bool
+		f.callLongSearch(func(ctx context.Context, nodeID uint64) error {
+			if !isPaused.Swap(true) {
+				f.nodes[nodeID].silent.Store(true)
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		})
 	})
 }
 
 func TestHedgesShareCalls(t *testing.T) {
-	f := startFixture(t)
-	_, err := CallReplicas(t.Context(), f.Dispatcher, listAllTargets()[:4], nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
-		if !attempt.IsHedge {
-			<-ctx.Done()
-		} else if len(attempt.Indexes) == 1 {
-			t.Errorf("a hedge reads only the target %d", attempt.Indexes[0])
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		_, err := CallReplicas(t.Context(), f.Dispatcher, listAllTargets()[:4], nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
+			if !attempt.IsHedge {
+				<-ctx.Done()
+			} else if len(attempt.Indexes) == 1 {
+				t.Errorf("a hedge reads only the target %d", attempt.Indexes[0])
+			}
+			return Batch[int]{Replies: attempt.Indexes}, nil
+		})
+		if err != nil {
+			t.Fatal(err)
 		}
-		return Batch[int]{Replies: attempt.Indexes}, nil
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
 }

@@ -52,56 +52,60 @@ func (f *fixture) readAll(isPreferred func(targetReply) bool, isReady func(targe
 
 // No node can serve all partitions, so a call that is retried whole would never succeed.
 func TestFailedBatchIsRetriedForEachPartition(t *testing.T) {
-	f := startFixture(t)
-	f.readAll(nil, func(reply targetReply) bool { return reply.nodeID == uint64(reply.index%3+1) })
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.readAll(nil, func(reply targetReply) bool { return reply.nodeID == uint64(reply.index%3+1) })
+	})
 }
 
 func TestSilentBatchIsHedged(t *testing.T) {
-	f := startFixture(t)
-	f.nodes[1].silent.Store(true)
-	f.nodes[2].silent.Store(true)
-	f.readAll(nil, nil)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.nodes[1].silent.Store(true)
+		f.nodes[2].silent.Store(true)
+		f.readAll(nil, nil)
+	})
 }
 
 func TestOnlyRejectedRepliesOfABatchAreRepeated(t *testing.T) {
-	f := startFixture(t)
-	rejectionCounts := make([]int, partitionCount)
-	f.readAll(func(reply targetReply) bool {
-		rejectionCounts[reply.index]++
-		return reply.index != 0
-	}, nil)
-	if maxCount := slices.Max(rejectionCounts[1:]); maxCount != 1 {
-		t.Errorf("a preferred reply was examined %d times, expected once", maxCount)
-	}
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		rejectionCounts := make([]int, partitionCount)
+		f.readAll(func(reply targetReply) bool {
+			rejectionCounts[reply.index]++
+			return reply.index != 0
+		}, nil)
+		if maxCount := slices.Max(rejectionCounts[1:]); maxCount != 1 {
+			t.Errorf("a preferred reply was examined %d times, expected once", maxCount)
+		}
+	})
 }
 
 func TestAssignmentsAreFewAndFollowPreferenceAndLoad(t *testing.T) {
-	f := startFixture(t)
-	countTargets := func(targets []Target) (countsByNode map[clustermap.NodeID]int, callCount int) {
-		assignments, err := f.assignTargets(targets)
-		if err != nil {
-			t.Fatal(err)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		countTargets := func(targets []Target) (countsByNode map[clustermap.NodeID]int, callCount int) {
+			assignments, err := f.assignTargets(targets)
+			if err != nil {
+				t.Fatal(err)
+			}
+			countsByNode = map[clustermap.NodeID]int{}
+			for _, assigned := range assignments {
+				countsByNode[assigned.node.ID] += len(assigned.indexes)
+			}
+			return countsByNode, len(assignments)
 		}
-		countsByNode = map[clustermap.NodeID]int{}
-		for _, assigned := range assignments {
-			countsByNode[assigned.node.ID] += len(assigned.indexes)
+		targets := listAllTargets()
+		if _, callCount := countTargets(targets); callCount != partitionCount/maxBatchTargetCount {
+			t.Errorf("callCount is %d, expected %d", callCount, partitionCount/maxBatchTargetCount)
 		}
-		return countsByNode, len(assignments)
-	}
-	targets := listAllTargets()
-	if _, callCount := countTargets(targets); callCount != partitionCount/maxBatchTargetCount {
-		t.Errorf("callCount is %d, expected %d", callCount, partitionCount/maxBatchTargetCount)
-	}
-	f.getPeer(1).runningCount.Store(10)
-	f.getPeer(2).runningCount.Store(10)
-	if counts, _ := countTargets(targets); counts[3] != partitionCount {
-		t.Errorf("counts are %v, expected all on the idle node 3", counts)
-	}
-	targets[0].NodeID, targets[1].NodeID = 1, 2
-	f.getPeer(2).suspected.Store(true)
-	if counts, _ := countTargets(targets); counts[1] != 1 || counts[2] != 0 {
-		t.Errorf("counts are %v, expected one on the preferred node 1, and none on the suspected node 2", counts)
-	}
+		f.getPeer(1).runningCount.Store(10)
+		f.getPeer(2).runningCount.Store(10)
+		if counts, _ := countTargets(targets); counts[3] != partitionCount {
+			t.Errorf("counts are %v, expected all on the idle node 3", counts)
+		}
+		targets[0].NodeID, targets[1].NodeID = 1, 2
+		f.getPeer(2).suspected.Store(true)
+		if counts, _ := countTargets(targets); counts[1] != 1 || counts[2] != 0 {
+			t.Errorf("counts are %v, expected one on the preferred node 1, and none on the suspected node 2", counts)
+		}
+	})
 }
 
 func TestReportedLoadFades(t *testing.T) {

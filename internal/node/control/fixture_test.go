@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
-	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -152,10 +152,14 @@ type fixture struct {
 	world fakeWorld
 }
 
+// runWithFixture runs test on a fake clock, which advances only while every goroutine waits.
+func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
+	synctest.Test(t, func(t *testing.T) { test(t, startFixture(t)) })
+}
+
 func startFixture(t *testing.T) *fixture { return startFixtureWithPartitions(t, 2) }
 
 func startFixtureWithPartitions(t *testing.T, partitionCount int) *fixture {
-	t.Parallel()
 	f := &fixture{t: t, log: &fakeLog{}, world: fakeWorld{
 		partitions:  map[uint32]*fakePartition{},
 		silentNodes: map[uint64]bool{}, unbuiltNodes: map[uint64]bool{}, diskBuildBytes: 1000,
@@ -163,18 +167,17 @@ func startFixtureWithPartitions(t *testing.T, partitionCount int) *fixture {
 	for id := range uint32(partitionCount) {
 		f.world.partitions[id+1] = &fakePartition{}
 	}
-	credentials := transporttest.CreateCredentials(t)
+	network := transporttest.NewNetwork(t)
 	var nodes []*pb.NodeInfo
 	for id := uint64(1); id <= 3; id++ {
 		node := &fakeNode{id: id, f: f}
-		nodes = append(nodes, &pb.NodeInfo{Id: id, Address: transporttest.StartServer(t, credentials, func(server grpc.ServiceRegistrar) {
+		nodes = append(nodes, &pb.NodeInfo{Id: id, Address: network.StartServer(func(server grpc.ServiceRegistrar) {
 			pb.RegisterDataServer(server, node)
 			pb.RegisterNodeServer(server, node)
 			pb.RegisterBatchServer(server, NewBatchServer(node))
 		})})
 	}
-	config := Config{GetLog: func() Log { return f.log }, Pool: transport.NewPool(credentials), Logger: slog.New(slog.DiscardHandler)}
-	t.Cleanup(config.Pool.Close)
+	config := Config{GetLog: func() Log { return f.log }, Pool: network.NewPool(), Logger: slog.New(slog.DiscardHandler)}
 	config.Watcher = clustermap.NewWatcher(config.Pool, nil, config.Logger)
 	config.Dispatcher = dispatch.New(config.Pool, config.Watcher.GetMap)
 	t.Cleanup(config.Dispatcher.Close)

@@ -12,42 +12,44 @@ import (
 )
 
 func TestCutoverAndRollbackRetriesChangeNothing(t *testing.T) {
-	f := startFixture(t)
-	f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
-	f.expectCode(apierror.NotFound)(f.cutOver("g2", nil))
-	f.createReadyGeneration("g2")
-	f.expectCode(apierror.EpochConflict)(f.cutOver("g2", new(uint64(7))))
-	for range 2 {
-		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", new(uint64(1))))
-	}
-	f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
-	if configuration := f.getConfiguration(2); configuration.Route.Epoch != 2 || findGenerationByID(configuration, 2).RequiredTimestamp == 0 {
-		t.Fatalf("after the cutover, partition 2 has %v", configuration)
-	}
-	f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
-	f.expectCode(apierror.EpochConflict)(f.rollBack("g2", new(uint64(1))))
-	for range 2 {
-		f.expectRollback("g1", "g2", 3)(f.rollBack("g2", new(uint64(2))))
-	}
-	f.expectRollback("g1", "g2", 3)(f.rollBack("g2", nil))
-	f.expectCode(apierror.EpochConflict)(f.cutOver("g2", new(uint64(1))))
-	f.expectRoute("g2", "g1", 4)(f.cutOver("g2", nil))
-	f.expectCode(apierror.EpochConflict)(f.rollBack("g2", new(uint64(2))))
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
+		f.expectCode(apierror.NotFound)(f.cutOver("g2", nil))
+		f.createReadyGeneration("g2")
+		f.expectCode(apierror.EpochConflict)(f.cutOver("g2", new(uint64(7))))
+		for range 2 {
+			f.expectRoute("g2", "g1", 2)(f.cutOver("g2", new(uint64(1))))
+		}
+		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
+		if configuration := f.getConfiguration(2); configuration.Route.Epoch != 2 || findGenerationByID(configuration, 2).RequiredTimestamp == 0 {
+			t.Fatalf("after the cutover, partition 2 has %v", configuration)
+		}
+		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
+		f.expectCode(apierror.EpochConflict)(f.rollBack("g2", new(uint64(1))))
+		for range 2 {
+			f.expectRollback("g1", "g2", 3)(f.rollBack("g2", new(uint64(2))))
+		}
+		f.expectRollback("g1", "g2", 3)(f.rollBack("g2", nil))
+		f.expectCode(apierror.EpochConflict)(f.cutOver("g2", new(uint64(1))))
+		f.expectRoute("g2", "g1", 4)(f.cutOver("g2", nil))
+		f.expectCode(apierror.EpochConflict)(f.rollBack("g2", new(uint64(2))))
+	})
 }
 
 func TestPendingRollbackFinishesUnderNextController(t *testing.T) {
-	f := startFixture(t)
-	f.createReadyGeneration("g2")
-	f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
-	f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = true })
-	f.expectRollback("g1", "g2", 3, 2)(f.rollBack("g2", nil))
-	f.expectRollback("g1", "g2", 3, 2)(f.GetRoute(t.Context(), nil))
-	f.expectSteadyState("g2", stateActive)
-	f.log.term.Add(1)
-	f.expectSteadyState("g1", stateReady)
-	f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = false })
-	f.waitForState("g1", stateActive)
-	f.expectRollback("g1", "g2", 3)(f.rollBack("g2", nil))
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
+		f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = true })
+		f.expectRollback("g1", "g2", 3, 2)(f.rollBack("g2", nil))
+		f.expectRollback("g1", "g2", 3, 2)(f.GetRoute(t.Context(), nil))
+		f.expectSteadyState("g2", stateActive)
+		f.log.term.Add(1)
+		f.expectSteadyState("g1", stateReady)
+		f.changeWorld(func(world *fakeWorld) { world.partitions[2].lacksMajority = false })
+		f.waitForState("g1", stateActive)
+		f.expectRollback("g1", "g2", 3)(f.rollBack("g2", nil))
+	})
 }
 
 func (f *fixture) expectFailedChecks(name string, expected ...checkName) {
@@ -67,61 +69,65 @@ func (f *fixture) expectFailedChecks(name string, expected ...checkName) {
 }
 
 func TestOneReplicaFailsTheGate(t *testing.T) {
-	f := startFixture(t)
-	f.createReadyGeneration("g2")
-	for _, test := range []struct {
-		check  checkName
-		damage func(*pb.VerifyResponse)
-	}{
-		{checkBuilt, func(response *pb.VerifyResponse) { response.BuiltFailure = "x" }},
-		{checkLag, func(response *pb.VerifyResponse) { response.LagFailure = "x" }},
-		{checkDocuments, func(response *pb.VerifyResponse) { response.DocumentsFailure = "x" }},
-		{checkPermissions, func(response *pb.VerifyResponse) { response.PermissionsFailure = "x" }},
-		{checkPermissions, func(response *pb.VerifyResponse) { response.PermissionsDigest++ }},
-	} {
-		f.changeWorld(func(world *fakeWorld) {
-			world.onVerify = func(_ context.Context, nodeID uint64, request *pb.VerifyRequest, response *pb.VerifyResponse) {
-				if nodeID == 3 && request.PartitionId == 2 {
-					test.damage(response)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		for _, test := range []struct {
+			check  checkName
+			damage func(*pb.VerifyResponse)
+		}{
+			{checkBuilt, func(response *pb.VerifyResponse) { response.BuiltFailure = "x" }},
+			{checkLag, func(response *pb.VerifyResponse) { response.LagFailure = "x" }},
+			{checkDocuments, func(response *pb.VerifyResponse) { response.DocumentsFailure = "x" }},
+			{checkPermissions, func(response *pb.VerifyResponse) { response.PermissionsFailure = "x" }},
+			{checkPermissions, func(response *pb.VerifyResponse) { response.PermissionsDigest++ }},
+		} {
+			f.changeWorld(func(world *fakeWorld) {
+				world.onVerify = func(_ context.Context, nodeID uint64, request *pb.VerifyRequest, response *pb.VerifyResponse) {
+					if nodeID == 3 && request.PartitionId == 2 {
+						test.damage(response)
+					}
 				}
-			}
-		})
-		f.expectFailedChecks("g2", test.check)
-	}
+			})
+			f.expectFailedChecks("g2", test.check)
+		}
+	})
 }
 
 func TestPausedGenerationFailsTheGate(t *testing.T) {
-	f := startFixture(t)
-	f.expectCode("")(f.createGeneration("g2", true))
-	f.expectFailedChecks("g2", checkLag, checkDocuments, checkPermissions)
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.expectCode("")(f.createGeneration("g2", true))
+		f.expectFailedChecks("g2", checkLag, checkDocuments, checkPermissions)
+	})
 }
 
 func TestGateNeedsMajorityButNotSilentReplicas(t *testing.T) {
-	f := startFixture(t)
-	f.createReadyGeneration("g2")
-	f.changeWorld(func(world *fakeWorld) { world.silentNodes[2], world.silentNodes[3] = true, true })
-	f.expectFailedChecks("g2", allChecks...)
-	f.changeWorld(func(world *fakeWorld) { world.silentNodes[2] = false })
-	f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		f.changeWorld(func(world *fakeWorld) { world.silentNodes[2], world.silentNodes[3] = true, true })
+		f.expectFailedChecks("g2", allChecks...)
+		f.changeWorld(func(world *fakeWorld) { world.silentNodes[2] = false })
+		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
+	})
 }
 
 func TestLagIsCheckedAgainAfterSlowChecks(t *testing.T) {
-	f := startFixture(t)
-	f.createReadyGeneration("g2")
-	var isLagging atomic.Bool
-	f.changeWorld(func(world *fakeWorld) {
-		world.onVerify = func(_ context.Context, _ uint64, request *pb.VerifyRequest, response *pb.VerifyResponse) {
-			if request.VerificationId != 0 {
-				time.Sleep(maxRoundAge)
-			} else if isLagging.Load() {
-				response.LagFailure = "x"
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		var isLagging atomic.Bool
+		f.changeWorld(func(world *fakeWorld) {
+			world.onVerify = func(_ context.Context, _ uint64, request *pb.VerifyRequest, response *pb.VerifyResponse) {
+				if request.VerificationId != 0 {
+					time.Sleep(maxRoundAge + time.Millisecond)
+				} else if isLagging.Load() {
+					response.LagFailure = "x"
+				}
 			}
-		}
+		})
+		isLagging.Store(true)
+		f.expectFailedChecks("g2", checkLag)
+		isLagging.Store(false)
+		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
 	})
-	isLagging.Store(true)
-	f.expectFailedChecks("g2", checkLag)
-	isLagging.Store(false)
-	f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
 }
 
 func TestPassedLagCheckExpires(t *testing.T) {
@@ -141,29 +147,30 @@ func TestChangeDuringGateVoidsIt(t *testing.T) {
 		"new term": {func(f *fixture) { f.log.term.Add(1) }, apierror.Unavailable},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := startFixture(t)
-			f.createReadyGeneration("g2")
-			f.createReadyGeneration("g3")
-			f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
-			started, done := make(chan struct{}, 6), make(chan error)
-			f.changeWorld(func(world *fakeWorld) {
-				world.onVerify = func(ctx context.Context, _ uint64, request *pb.VerifyRequest, _ *pb.VerifyResponse) {
-					if request.VerificationId != 0 {
-						started <- struct{}{}
-						<-ctx.Done()
+			runWithFixture(t, func(t *testing.T, f *fixture) {
+				f.createReadyGeneration("g2")
+				f.createReadyGeneration("g3")
+				f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
+				started, done := make(chan struct{}, 6), make(chan error)
+				f.changeWorld(func(world *fakeWorld) {
+					world.onVerify = func(ctx context.Context, _ uint64, request *pb.VerifyRequest, _ *pb.VerifyResponse) {
+						if request.VerificationId != 0 {
+							started <- struct{}{}
+							<-ctx.Done()
+						}
 					}
+				})
+				go func() {
+					_, err := f.cutOver("g3", nil)
+					done <- err
+				}()
+				<-started
+				test.interrupt(f)
+				f.expectCode(test.expected)(nil, <-done)
+				if route := f.log.state.getMap().Configuration.Route; route.ActiveGenerationId == 3 {
+					t.Fatalf("route is %v", route)
 				}
 			})
-			go func() {
-				_, err := f.cutOver("g3", nil)
-				done <- err
-			}()
-			<-started
-			test.interrupt(f)
-			f.expectCode(test.expected)(nil, <-done)
-			if route := f.log.state.getMap().Configuration.Route; route.ActiveGenerationId == 3 {
-				t.Fatalf("route is %v", route)
-			}
 		})
 	}
 }

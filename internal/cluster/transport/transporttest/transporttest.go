@@ -2,6 +2,7 @@
 package transporttest
 
 import (
+	"net"
 	"testing"
 
 	"google.golang.org/grpc"
@@ -28,10 +29,14 @@ func StartServer(t testing.TB, credentials *transport.Credentials, register func
 	if err != nil {
 		t.Fatal(err)
 	}
+	serveListener(t, credentials, listener, register)
+	return listener.Addr().String()
+}
+
+func serveListener(t testing.TB, credentials *transport.Credentials, listener net.Listener, register func(grpc.ServiceRegistrar)) {
 	server := transport.NewServer(credentials)
 	register(server)
 	// Serve fails only if the test has stopped the server already.
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(server.Stop)
-	return listener.Addr().String()
 }

@@ -1,0 +1,48 @@
+package transporttest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/test/bufconn"
+
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+const connectionBufferBytes = 1 << 20
+
+// Network connects pools and servers in memory, so that they can run on the clock of testing/synctest.
+// All servers must start before the first call.
+type Network struct {
+	t           testing.TB
+	credentials *transport.Credentials
+	listeners   map[string]*bufconn.Listener
+}
+
+// NewNetwork returns a network whose pools and servers are closed when the test ends.
+func NewNetwork(t testing.TB) *Network {
+	return &Network{t, CreateCredentials(t), map[string]*bufconn.Listener{}}
+}
+
+// StartServer serves the services that register adds, and returns the address.
+func (n *Network) StartServer(register func(grpc.ServiceRegistrar)) string {
+	address := fmt.Sprintf("server%d.invalid:1", len(n.listeners))
+	n.listeners[address] = bufconn.Listen(connectionBufferBytes)
+	serveListener(n.t, n.credentials, n.listeners[address], register)
+	return address
+}
+
+// NewPool returns a pool that reaches the network's servers.
+func (n *Network) NewPool() *transport.Pool {
+	pool := transport.NewPoolWithDialer(n.credentials, func(ctx context.Context, address string) (net.Conn, error) {
+		if n.listeners[address] == nil {
+			return nil, fmt.Errorf("no server has the address %s", address)
+		}
+		return n.listeners[address].DialContext(ctx)
+	})
+	n.t.Cleanup(pool.Close)
+	return pool
+}
