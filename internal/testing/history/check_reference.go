@@ -101,7 +101,7 @@ func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searche
 		})
 		s := c.newSearchSubject(search, counts)
 		if search.CountsTotal {
-			c.checkTotal(s, search.Total, user, matches, indexes)
+			c.checkCounts(s, search, user, matches, indexes)
 		}
 		expected := slices.DeleteFunc(matches, func(match reference.Hit) bool { return !c.isExpected(search, user, indexes[match.ID]) })
 		compareHits := reference.CompareHits
@@ -125,23 +125,6 @@ func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searche
 		})
 	}
 	return counts
-}
-
-// checkTotal checks that total lies between the matches that the user could read throughout the query and those that the user may have.
-func (c *checker) checkTotal(s subject, total int64, user *access, matches []reference.Hit, indexes map[string]DocumentIndex) {
-	var minTotal, maxTotal int64
-	for _, match := range matches {
-		document := c.getDocument(indexes[match.ID])
-		if user.mustRead(document) {
-			minTotal++
-		}
-		if mayPass, _ := document.acl.classifyStates(user.from, user.to, user.bounds.mayPass); mayPass {
-			maxTotal++
-		}
-	}
-	s.checkRule(RuleOneGeneration, minTotal <= total && total <= maxTotal, func() string {
-		return fmt.Sprintf("total is %d, expected %d to %d", total, minTotal, maxTotal)
-	})
 }
 
 // isExpected reports whether a document that matches the query and its filter belongs in its ranking.

@@ -91,6 +91,8 @@ func (c *checker) findContentProblem(search *Search, hit Hit, content contentVal
 	switch {
 	case hit.TitleHash != content.TitleHash:
 		return "has another title", nil
+	case hit.Attributes != nil && *hit.Attributes != content.Attributes:
+		return fmt.Sprintf("has attributes %+v, but the hit shows %+v", content.Attributes, *hit.Attributes), nil
 	case !search.Filter.matchAttributes(content.Attributes):
 		return fmt.Sprintf("has attributes %+v, which filter %+v rejects", content.Attributes, search.Filter), nil
 	case search.Probe != nil && (hit.Document != search.Probe.Document || !search.Probe.matchRevision(content.revision)):

@@ -181,6 +181,8 @@ type Search struct {
 	Filter      Filter   `json:"filter,omitzero"`
 	Sort        *Sort    `json:"sort,omitempty"`
 	CountsTotal bool     `json:"counts_total,omitempty"`
+	// ShowsAttributes requests the attributes of each hit and, with CountsTotal, the facets of FacetAttributes.
+	ShowsAttributes bool `json:"shows_attributes,omitempty"`
 	// RequestedGeneration is the generation that the request or its cursor names, if any.
 	RequestedGeneration string `json:"requested_generation,omitempty"`
 	Probe               *Probe `json:"probe,omitempty"`
@@ -194,6 +196,8 @@ type Search struct {
 	Stale      bool   `json:"stale,omitempty"`
 	Hits       []Hit  `json:"hits,omitempty"`
 	Total      int64  `json:"total,omitempty"`
+	// FacetCounts is keyed by GetFacetKey.
+	FacetCounts map[string]int64 `json:"facet_counts,omitempty"`
 }
 
 // AnyRevision is the Probe.Revision of a marker that every revision of a document contains.
@@ -222,7 +226,8 @@ type Hit struct {
 	Score     float64       `json:"s"`
 	TitleHash TextHash      `json:"t"`
 	// Snippet is recorded for a sample of hits.
-	Snippet string `json:"snippet,omitempty"`
+	Snippet    string      `json:"snippet,omitempty"`
+	Attributes *Attributes `json:"attributes,omitempty"`
 }
 
 // Read is a GET of one document. Content is nil if the answer was 404.

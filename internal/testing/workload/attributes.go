@@ -53,6 +53,16 @@ func decodeAttributes(encoded client.Attributes) history.Attributes {
 	return decoded
 }
 
+func decodeFacets(facets map[string]client.Facet) map[string]int64 {
+	counts := map[string]int64{}
+	for attribute, facet := range facets {
+		for _, value := range facet.Values {
+			counts[history.GetFacetKey(attribute, value.Value)] += value.Count
+		}
+	}
+	return counts
+}
+
 func encodeFilter(f history.Filter) map[string]any {
 	if f == (history.Filter{}) {
 		return nil

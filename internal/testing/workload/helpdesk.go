@@ -17,6 +17,7 @@ const (
 	prefixShare           = 0.6
 	sortShare             = 0.5
 	totalShare            = 0.4
+	attributesShare       = 0.5
 	helpdeskNextPageShare = 0.3
 )
 
@@ -51,7 +52,9 @@ func (r *trafficRun) runHelpdeskQuery(random *rand.Rand) {
 	if drawChance(random, sortShare) {
 		search.Sort = &history.Sort{Attribute: history.SortAttributes[random.IntN(len(history.SortAttributes))], IsDescending: drawChance(random, 0.5)}
 	}
-	r.runQuery(r.requestCtx, search, drawChance(random, helpdeskNextPageShare), true)
+	readsNextPage := drawChance(random, helpdeskNextPageShare)
+	search.ShowsAttributes = drawChance(random, attributesShare)
+	r.runQuery(r.requestCtx, search, readsNextPage, true)
 }
 
 // truncateLastWord returns the prefix query for a partly typed query.

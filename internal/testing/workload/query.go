@@ -64,6 +64,12 @@ func buildSearchRequest(search *history.Search, cursor string) client.SearchRequ
 	request := client.SearchRequest{
 		Query: search.Query, User: search.User, Limit: search.Limit, Filter: encodeFilter(search.Filter), Cursor: cursor, Total: search.CountsTotal,
 	}
+	if search.ShowsAttributes {
+		request.Attributes = history.SortAttributes
+		if search.CountsTotal {
+			request.Facets = history.FacetAttributes
+		}
+	}
 	if sort := search.Sort; sort != nil {
 		request.Sort = &client.Sort{Attribute: sort.Attribute, Order: client.OrderAscending}
 		if sort.IsDescending {
@@ -87,18 +93,21 @@ func (w *Workload) sendSearch(ctx context.Context, search *history.Search, curso
 		response, err = router.Search(ctx, w.orgs[search.Org].Name, request)
 		return err
 	})
-	search.Generation, search.Stale, search.Hits, search.Total = "", false, nil, 0
+	search.Generation, search.Stale, search.Hits, search.Total, search.FacetCounts = "", false, nil, 0, nil
 	if search.Outcome != history.OutcomeOK {
 		return ""
 	}
 	search.Generation, search.Stale = response.Generation, response.Stale
 	if response.Total != nil {
-		search.Total = *response.Total
+		search.Total, search.FacetCounts = *response.Total, decodeFacets(response.Facets)
 	}
 	search.Hits = make([]history.Hit, len(response.Hits))
 	for i, hit := range response.Hits {
 		search.Hits[i] = history.Hit{
 			Document: w.findDocument(search.Org, hit.ID), Version: hit.Version, Score: hit.Score, TitleHash: history.HashText(hit.Title),
+		}
+		if search.ShowsAttributes {
+			search.Hits[i].Attributes = new(decodeAttributes(hit.Attributes))
 		}
 		if keepsSnippets {
 			search.Hits[i].Snippet = hit.Snippet
