@@ -120,10 +120,6 @@ func (j *injection) cloneNode(formsMajority bool) error {
 	}
 	dead, original, isolated, clone := replicas[0], replicas[1], replicas[2], j.cluster.SpareNodes[0]
 	defer j.lockProcesses(dead, original, clone)()
-	for _, node := range []process{original, clone} {
-		node.AllowFailedExit(true) // A fenced copy stops.
-		defer node.AllowFailedExit(false)
-	}
 	resume := func() error { return j.applyToAll("resuming", process.Resume, original) }
 	actions := []func() error{
 		func() error { return j.applyToAll("pausing", process.Pause, original) },
@@ -139,8 +135,9 @@ func (j *injection) cloneNode(formsMajority bool) error {
 	}
 	return runInOrder(append(actions, j.holdFault,
 		func() error { return j.applyToAll("killing", process.Kill, clone) },
-		func() error { return j.applyToAll("emptying the disk", removeDisk, clone) },
-		func() error { return j.applyToAll("killing and starting", process.Restart, original) })...)
+		func() error { return j.joinNode(original) },
+		// The clone is still a member if the original has rejoined under a new identity.
+		func() error { return j.retireNode(clone) })...)
 }
 
 // copyPausedDisk gives clone the disk of original and no mark. It repeats the copy if a file changed meanwhile:

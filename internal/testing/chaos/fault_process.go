@@ -145,11 +145,14 @@ func (j *injection) writeFiller() error {
 func disableNodeWhileIdle(j *injection) error {
 	j.trafficMutex.Lock()
 	defer j.trafficMutex.Unlock()
+	resumeRepairs := j.repairs.SuspendWrites()
+	defer resumeRepairs()
 	j.stopTraffic()
 	ctxtime.TrySleep(j.ctx, idleDuration)
 	return j.disableNodes(func() error {
 		ctxtime.TrySleep(j.ctx, drawDuration(j.random, 0, idleDuration))
 		j.stopTraffic = j.workload.StartTraffic(j.schedule.getTraffic())
+		resumeRepairs()
 		return j.holdFault()
 	}, j.drawNode())
 }

@@ -67,6 +67,17 @@ func TestRegressionSeedWithManyMovesEndsInTime(t *testing.T) {
 	requirePassingRun(t, drawOriginalSchedule(6111, kinds))
 }
 
+// Seed 10005 searched a segment with flipped bits. Seed 10024 left a clone behind as a dead member.
+func TestRegressionSeedsWithRepairsBreakNoPromise(t *testing.T) {
+	if !*runsRegressionSeeds {
+		t.Skip("needs the flag -regressions")
+	}
+	t.Parallel()
+	for _, seed := range []uint64{10005, 10024} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:41])) })
+	}
+}
+
 // Seed 7006 erased an organization between two attempts of a write.
 func TestRegressionSeedWithErasureBreaksNoPromise(t *testing.T) {
 	if !*runsRegressionSeeds {

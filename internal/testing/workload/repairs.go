@@ -71,12 +71,23 @@ func (r *Repairs) ListDocuments(ctx context.Context) {
 	}
 }
 
+// SuspendWrites returns once no write is in flight. resume is idempotent.
+func (r *Repairs) SuspendWrites() (resume func()) {
+	for _, writer := range r.writers {
+		writer.mutex.Lock()
+	}
+	return sync.OnceFunc(func() {
+		for _, writer := range r.writers {
+			writer.mutex.Unlock()
+		}
+	})
+}
+
 // RunAfterReset calls during while the last write of each organization is a reset of the ACL of a readable document.
 // A reset removes state, so this is when a replica that loads its data is most likely to differ from the others.
 func (r *Repairs) RunAfterReset(ctx context.Context, during func() error) error {
+	defer r.SuspendWrites()()
 	for _, writer := range r.writers {
-		writer.mutex.Lock()
-		defer writer.mutex.Unlock()
 		id := fmt.Sprint("reset-", writer.lastVersion)
 		content, acl := registerKey{resetOp: client.OpResetContent, id: id}, registerKey{resetOp: client.OpResetACL, id: id}
 		grant := writer.createWrite(acl, true)
