@@ -109,6 +109,15 @@ type Token struct {
 	Start    int    `json:"start"`
 	End      int    `json:"end"`
 	Position int    `json:"position"`
+	// Variants count in no length and no window.
+	Variants []Variant `json:"variants,omitempty"`
+}
+
+// Variant is a further term at the position of a Token, such as a part of an identifier.
+type Variant struct {
+	Term  string `json:"term"`
+	Start int    `json:"start"`
+	End   int    `json:"end"`
 }
 
 // Chunk is a range of tokens, with an exclusive end.

@@ -55,6 +55,7 @@ type (
 	Sort                    = api.Sort
 	TermExplanation         = api.TermExplanation
 	Token                   = api.Token
+	Variant                 = api.Variant
 	Verification            = api.Verification
 	WriteResult             = api.WriteResult
 )
