@@ -19,6 +19,9 @@ import (
 // tokenExpansion estimates the memory of the tokens of one byte of text, at worst.
 const tokenExpansion = 40
 
+// variantBytes is the memory of one variant of a token, which tokenExpansion leaves out.
+const variantBytes = 48
+
 type progressJSON struct {
 	api.Progress
 	ETASeconds *float64 `json:"eta_seconds"`
@@ -161,6 +164,10 @@ func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error)
 	if err := x.ticket.ReserveBytes(tokenExpansion * int64(len(text))); err != nil {
 		return response{}, err
 	}
-	tokens := scheme.Analyze(text)
-	return response{body: &analyzeResponseJSON{tokens, scheme.SplitChunks(text, tokens)}, isStreamed: true}, nil
+	analyzer, field := analysis.NewAnalyzer(scheme), &analysis.Field{Chunks: []analysis.Chunk{}}
+	analyzer.AnalyzeField(text, field)
+	if err := x.ticket.ReserveBytes(variantBytes * int64(len(field.Variants))); err != nil {
+		return response{}, err
+	}
+	return response{body: &analyzeResponseJSON{analyzer.GetTokens(field), field.Chunks}, isStreamed: true}, nil
 }

@@ -122,13 +122,16 @@ func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
 
 // GetTokens converts field, a result of AnalyzeField, to the form that Scheme.Analyze returns.
 func (a *Analyzer) GetTokens(field *Field) []Token {
-	tokens := make([]Token, len(field.Terms))
+	termText, offsets := string(a.vocabulary.termBytes), a.vocabulary.termOffsets
+	getTerm := func(id TermID) string { return termText[offsets[id]:offsets[id+1]] }
+	tokens, variants := make([]Token, len(field.Terms)), make([]Variant, len(field.Variants))
 	for i, id := range field.Terms {
-		tokens[i] = Token{Term: string(a.GetTerm(id)), Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
+		tokens[i] = Token{Term: getTerm(id), Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
 	}
-	for _, variant := range field.Variants {
+	for i, variant := range field.Variants {
 		token := &tokens[variant.TokenIndex]
-		token.Variants = append(token.Variants, Variant{string(a.GetTerm(variant.Term)), int(variant.Start), int(variant.End)})
+		variants[i] = Variant{getTerm(variant.Term), int(variant.Start), int(variant.End)}
+		token.Variants = variants[i-len(token.Variants) : i+1 : i+1]
 	}
 	return tokens
 }
