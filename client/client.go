@@ -93,9 +93,9 @@ type request struct {
 	body        []byte
 }
 
-// changesRoute reports whether a late copy of the request could undo a later one. Writes have versions, which prevent that.
-func (r request) changesRoute() bool {
-	return r.method == http.MethodPost && (r.path == "/v1/rollback" || strings.HasSuffix(r.path, "/cutover"))
+// changesGenerations reports whether a late copy of the request could undo a later one. Writes have versions, which prevent that.
+func (r request) changesGenerations() bool {
+	return r.method == http.MethodPost && (r.path == "/v1/rollback" || strings.HasPrefix(r.path, "/v1/generations"))
 }
 
 // rawBody is an output that receives the response without decoding.
@@ -178,7 +178,7 @@ func (c *Client) sendRequest(ctx context.Context, target *router, outgoing reque
 	if outgoing.contentType != "" {
 		httpRequest.Header.Set("Content-Type", outgoing.contentType)
 	}
-	if outgoing.changesRoute() {
+	if outgoing.changesGenerations() && len(outgoing.body) > 0 {
 		// The body stays here until the router reads it. A paused router therefore cannot apply an abandoned attempt when it resumes.
 		httpRequest.Header.Set("Expect", "100-continue")
 	}

@@ -32,12 +32,12 @@ func (c *Client) GetGeneration(ctx context.Context, name string) (*Generation, e
 
 // PauseGeneration stops the indexing of a generation.
 func (c *Client) PauseGeneration(ctx context.Context, name string) (*Generation, error) {
-	return callJSON[Generation](ctx, c, http.MethodPost, formatGenerationPath(name)+"/pause", nil)
+	return callJSON[Generation](ctx, c, http.MethodPost, formatGenerationPath(name)+"/pause", struct{}{})
 }
 
 // ResumeGeneration restarts the indexing of a generation.
 func (c *Client) ResumeGeneration(ctx context.Context, name string) (*Generation, error) {
-	return callJSON[Generation](ctx, c, http.MethodPost, formatGenerationPath(name)+"/resume", nil)
+	return callJSON[Generation](ctx, c, http.MethodPost, formatGenerationPath(name)+"/resume", struct{}{})
 }
 
 // VerifyGeneration runs the gate without switching. A failed check is not an error.

@@ -52,6 +52,9 @@ commit and machine that an entry names.
 | [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |
 | [Failover](failover.md) | What do queries see when a node is killed, paused, slowed or restarted? |
 | [Overload](overload.md) | What is refused, so that revocations are not? |
+| [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
+| [Mistakes of clients and operators](client-mistakes.md) | Which inputs left access in place, and how does a client leave a paused router? |
+| [API types and the PostgreSQL example](integration.md) | Where is a field declared, and which version is safe for a database? |
 | [Access](access.md) | How is a token revoked on stateless routers? |
 | [Deployment](deployment.md) | What of the container file and the systemd units has run? |
 | [Import and export](import-export.md) | How does an export end under load, and an import resume? |
