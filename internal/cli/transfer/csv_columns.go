@@ -163,7 +163,9 @@ func (l *rowLayout) convertRow(cells []string, result *record) error {
 	put.Org, orgErr = l.options.resolveOrg(l.getTrimmedCell(cells, columnOrg))
 	put.Version, versionErr = l.parseVersion(cells, columnVersion, l.options.Version)
 	put.ACL, aclErr = l.parseACL(cells, put.Version)
-	put.Attributes, attributesErr = l.parseAttributes(cells)
+	if put.Attributes, attributesErr = l.parseAttributes(cells); len(put.Attributes) == 0 {
+		put.Attributes = nil
+	}
 	err := cmp.Or(orgErr, versionErr, aclErr, attributesErr)
 	if err == nil {
 		result.hasNoACL, result.hasNoReaders = put.ACL == nil, put.ACL != nil && len(put.ACL.Allow) == 0
