@@ -42,6 +42,8 @@ type Entry struct {
 type File struct {
 	path string
 	data []byte
+	// isWatched means that countChanges counts the writes to the file.
+	isWatched bool
 }
 
 // GetPath returns the path that was given to OpenFile.
@@ -91,7 +93,7 @@ func OpenFile(path string) (*File, []Entry, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	file := &File{path: path, data: data}
+	file := &File{path: path, data: data, isWatched: watchWrites(path) == nil}
 	var entries []Entry
 	err = recoverFaults(func() (err error) {
 		entries, err = parseFile(data, file)
@@ -159,9 +161,11 @@ func (f *File) prefetchRange(offset, size int) {
 	if f == nil {
 		return
 	}
-	for start := offset &^ (os.Getpagesize() - 1); start < offset+size; start += maxPrefetchBytes {
-		_ = unix.Madvise(f.data[start:min(start+maxPrefetchBytes, offset+size)], unix.MADV_WILLNEED)
-	}
+	countDiskReads(func() {
+		for start := offset &^ (os.Getpagesize() - 1); start < offset+size; start += maxPrefetchBytes {
+			_ = unix.Madvise(f.data[start:min(start+maxPrefetchBytes, offset+size)], unix.MADV_WILLNEED)
+		}
+	})
 }
 
 func unmapFile(data []byte) {

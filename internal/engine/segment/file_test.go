@@ -117,8 +117,10 @@ func TestEveryDamagedByteIsDetectedBeforeUse(t *testing.T) {
 }
 
 func TestDamageAfterVerificationDoesNotCrash(t *testing.T) {
-	s, errorCount := buildSmallSegment(t), 0
-	for offset := range s.data {
+	data, errorCount := buildSmallSegment(t).data, 0
+	for offset := range data {
+		s, err := parseSegment(data, nil, 0)
+		requireNoError(t, err)
 		s.data[offset] ^= 0xff
 		if err := decodeSegment(s); err != nil {
 			requireCorruption(t, err, s, "segment checksum")

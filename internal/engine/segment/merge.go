@@ -41,7 +41,7 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 		segments[i] = input.Segment
 	}
 	m := mergerPool.Get().(*merger)
-	err = recoverFaults(func() (err error) {
+	err = ReadAll(segments, func() (err error) {
 		sources := make([]*mergeSource, len(inputs))
 		for i, input := range inputs {
 			sources[i] = m.copyDocuments(input)
@@ -51,7 +51,7 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 		merged, err = m.writer.finish()
 		return err
 	})
-	if err = explainFault(err, segments...); err != nil {
+	if err != nil {
 		return nil, nil, err
 	}
 	m.cursor.Release()

@@ -10,6 +10,7 @@ package segment
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -54,8 +55,10 @@ type Segment struct {
 	dictionary  dictionary
 	postings    []byte // extends to the end of data
 
-	verification         sync.Once
-	verificationError    error // written once, under verification
+	// verificationMutex admits one verification at a time. verifiedChangeCount is countChanges before the last, or 0.
+	verificationMutex    sync.Mutex
+	verifiedChangeCount  atomic.Uint64
+	corruption           atomic.Pointer[CorruptionError] // the first that has been found
 	keyHashCheck         sync.Once
 	hasMatchingKeyHashes bool // written once, under keyHashCheck
 	// indexPrefetchTime is the Unix time of the last prefetchIndexes, in nanoseconds.
@@ -139,38 +142,81 @@ func (s *Segment) PrefetchIdentities() {
 	s.file.prefetchRange(s.fileOffset+headerSize, len(s.documents.identities))
 }
 
-// Verify recomputes the checksum of the whole segment, and returns a *CorruptionError if it differs.
+// Verify recomputes the checksum of the whole segment, and returns a *CorruptionError if it differs or ever has.
 func (s *Segment) Verify() error {
-	s.prefetchAll()
-	end := len(s.data) - wordSize
-	err := recoverFaults(func() error { return checkChecksum("segment", s.data[:end], s.data[end:]) })
-	if err == nil {
-		return nil
+	s.verificationMutex.Lock()
+	defer s.verificationMutex.Unlock()
+	return s.verifyLocked()
+}
+
+func (s *Segment) verifyLocked() error {
+	var changeCount uint64
+	if s.prefetchAll(); s.file != nil {
+		changeCount = countChanges()
 	}
-	corruption := &CorruptionError{Segment: s, Detail: err.Error()}
+	end := len(s.data) - wordSize
+	if err := recoverFaults(func() error { return checkChecksum("segment", s.data[:end], s.data[end:]) }); err != nil {
+		s.markCorrupt(err)
+	}
+	s.verifiedChangeCount.Store(changeCount)
+	return s.getCorruption()
+}
+
+func (s *Segment) markCorrupt(cause error) {
+	corruption := &CorruptionError{Segment: s, Detail: cause.Error()}
 	if s.file != nil {
 		corruption.Path = s.file.path
 	}
-	return corruption
+	s.corruption.CompareAndSwap(nil, corruption)
 }
 
-// Read calls read, which may use the segment's terms, cursors and layouts. The first call verifies
-// a file-backed segment. Decoders do not validate their input, so bytes that are damaged later can
-// cause a runtime error or a memory fault in read: Read returns it as a *CorruptionError if the
-// checksum confirms the damage, and as a plain error otherwise.
+func (s *Segment) getCorruption() error {
+	if corruption := s.corruption.Load(); corruption != nil {
+		return corruption
+	}
+	return nil
+}
+
+// verifyIfChanged verifies a mapped segment unless it has been verified since countChanges reached changeCount.
+func (s *Segment) verifyIfChanged(changeCount uint64) error {
+	if s.file != nil && s.verifiedChangeCount.Load() < changeCount {
+		s.verificationMutex.Lock()
+		defer s.verificationMutex.Unlock()
+		if s.verifiedChangeCount.Load() < changeCount {
+			return s.verifyLocked()
+		}
+	}
+	return s.getCorruption()
+}
+
+// Read calls read, which may use the segment's terms, cursors and layouts. If read may have seen damaged bytes,
+// it returns a *CorruptionError, and the caller must discard what read has computed. Decoders do not validate
+// their input, so a runtime error or a memory fault in read is returned as an error too.
 func (s *Segment) Read(read func() error) error { return ReadAll([]*Segment{s}, read) }
 
 // ReadAll is Read for several segments at once.
 func ReadAll(segments []*Segment, read func() error) error {
+	isMapped := false
 	for _, s := range segments {
-		if s.file != nil {
-			s.verification.Do(func() { s.verificationError = s.Verify() })
-			if s.verificationError != nil {
-				return s.verificationError
-			}
+		if err := s.verifyIfChanged(1); err != nil {
+			return err
+		}
+		isMapped = isMapped || s.file != nil
+	}
+	if err := explainFault(recoverFaults(read), segments...); err != nil || !isMapped {
+		return err
+	}
+	changeCount := countChanges()
+	for _, s := range segments {
+		minChangeCount := changeCount
+		if s.file != nil && !s.file.isWatched {
+			minChangeCount = math.MaxUint64
+		}
+		if err := s.verifyIfChanged(minChangeCount); err != nil {
+			return err
 		}
 	}
-	return explainFault(recoverFaults(read), segments...)
+	return nil
 }
 
 // ReadTable is Read for the document accessors only. OpenFile has checked what they read, so it

@@ -1,0 +1,56 @@
+package segment
+
+import (
+	"errors"
+	"os"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+// openVerifiedSegment returns a mapped segment that has been read, and its file, opened for writing.
+func openVerifiedSegment(t *testing.T) (*Segment, *os.File) {
+	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSegment(NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 900, 80))}))
+	_, entries, err := OpenFile(path)
+	requireNoError(t, err)
+	requireNoError(t, decodeSegment(entries[0].Segment))
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, file.Close()) })
+	return entries[0].Segment, file
+}
+
+// getLastPositionOffset returns the file offset of the low bits of some term's last position.
+func getLastPositionOffset(s *Segment) int {
+	postings := s.getTermBytes([]byte("te"))
+	return s.getFileOffset(postings) + len(postings) - 2
+}
+
+func TestWriteDuringReadIsDetected(t *testing.T) {
+	s, file := openVerifiedSegment(t)
+	offset := getLastPositionOffset(s)
+	requireCorruption(t, s.Read(func() error {
+		_, err := file.WriteAt([]byte{s.file.data[offset] ^ 1}, int64(offset))
+		return err
+	}), s, "checksum")
+}
+
+func TestDamageOfEvictedPageIsDetected(t *testing.T) {
+	for _, isPrefetched := range []bool{false, true} {
+		s, file := openVerifiedSegment(t)
+		// A write through a mapping causes no inotify event, like damage on the disk.
+		writable, err := unix.Mmap(int(file.Fd()), 0, s.file.GetSize(), unix.PROT_WRITE, unix.MAP_SHARED)
+		requireNoError(t, err)
+		writable[getLastPositionOffset(s)] ^= 1
+		requireNoError(t, errors.Join(unix.Munmap(writable), file.Sync(),
+			unix.Madvise(s.file.data, unix.MADV_DONTNEED), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)))
+		blockCount := getResourceUsage().Inblock
+		if isPrefetched {
+			s.prefetchAll()
+		}
+		if err = decodeSegment(s); getResourceUsage().Inblock == blockCount {
+			t.Skip("the temporary directory is not on a disk")
+		}
+		requireCorruption(t, err, s, "checksum")
+	}
+}
