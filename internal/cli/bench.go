@@ -37,10 +37,11 @@ func registerRunFlags(command *cobra.Command, config *bench.Config) {
 
 // benchFlags are the flags of the subcommands of "bench".
 type benchFlags struct {
-	config      bench.Config
-	profileName string
-	overrides   bench.Profile // a zero field keeps the profile's value
-	connection  connectionFlags
+	config       bench.Config
+	profileName  string
+	schemeSource string
+	overrides    bench.Profile // a zero field keeps the profile's value
+	connection   connectionFlags
 }
 
 // benchResult is the outcome of a subcommand of "bench".
@@ -91,6 +92,7 @@ func (f *benchFlags) registerScaleFlags(command *cobra.Command) {
 	command.Flags().IntVar(&f.config.MeanDocumentBytes, "mean-bytes", 0, "mean size of a synthetic body (default 6,700)")
 	command.Flags().StringVar((*string)(&f.config.TextStyle), "text", string(corpus.StyleProse), "what synthetic text mostly is: prose, cjk or logs")
 	command.Flags().StringVar((*string)(&f.overrides.Mix), "traffic", "", "mix of queries and edits: standard (default) or helpdesk")
+	command.Flags().StringVar(&f.schemeSource, "scheme", "", "preset or `FILE` of the new generation (default the benchmark scheme)")
 	command.Flags().IntVar(&f.overrides.TrafficCoreCount, "traffic-cores", 0, "send the live load of this many cores (default --cores)")
 }
 
@@ -153,6 +155,13 @@ func (f *benchFlags) completeConfig(command *cobra.Command) error {
 	}
 	if f.overrides.WarmUpDuration < 0 || f.overrides.ServeDuration < 0 {
 		return newUsageError("--warm-up %s, --serve %s: expected positive durations", f.overrides.WarmUpDuration, f.overrides.ServeDuration)
+	}
+	if f.schemeSource != "" {
+		scheme, err := readScheme(f.schemeSource, command.InOrStdin())
+		if err != nil {
+			return err
+		}
+		f.config.SchemeJSON = string(scheme)
 	}
 	profile, err := bench.FindProfile(f.profileName)
 	if err != nil {

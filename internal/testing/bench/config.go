@@ -112,6 +112,8 @@ type Config struct {
 	Seed    uint64
 	// CorpusPath, if set, is an NDJSON file that replaces the profile's synthetic corpus.
 	CorpusPath string
+	// SchemeJSON, if set, replaces the benchmark scheme as that of each new generation.
+	SchemeJSON string
 	// MeanDocumentBytes, if set, replaces the synthetic corpus's mean body size.
 	MeanDocumentBytes int
 	// TextStyle, if set, selects what the synthetic text mostly consists of.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -99,7 +100,7 @@ func (e *environment) startReportedTraffic(traffic workload.Traffic) (stop func(
 // runMainJob runs job and shows its progress. job.OnPhase may be nil.
 func (e *environment) runMainJob(ctx context.Context, job workload.Job) (workload.JobTimings, error) {
 	onPhase, onProgress := job.OnPhase, job.OnProgress
-	job.Generation = newGeneration
+	job.Generation, job.SchemeJSON = newGeneration, e.config.SchemeJSON
 	job.OnProgress = func(generation client.Generation) {
 		e.showBuildProgress(generation)
 		if onProgress != nil {
@@ -121,7 +122,7 @@ func (e *environment) runMainJob(ctx context.Context, job workload.Job) (workloa
 
 // buildGeneration creates the generation with a name and waits until it is ready. onProgress may be nil.
 func (e *environment) buildGeneration(ctx context.Context, name string, onProgress func(client.Generation)) error {
-	if err := e.workload.CreateGeneration(ctx, name, analysis.BenchmarkSchemeJSON, false); err != nil {
+	if err := e.workload.CreateGeneration(ctx, name, cmp.Or(e.config.SchemeJSON, analysis.BenchmarkSchemeJSON), false); err != nil {
 		return err
 	}
 	_, err := e.workload.WaitUntilReady(ctx, name, onProgress)
