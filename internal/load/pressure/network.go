@@ -53,7 +53,7 @@ func (w pacedWriter) Write(data []byte) (writtenCount int, err error) {
 	return writtenCount, nil
 }
 
-// adjustRate ends an interval, and returns the new rate. meanWait is 0 if no request ended in it.
+// adjustRate ends an interval, and returns the new rate. meanWait is 0 if it had no request.
 func (n *networkBudget) adjustRate(meanWait time.Duration) float64 {
 	limit, sentRate := float64(n.limiter.Limit()), float64(n.sentBytes.Swap(0))/sampleInterval.Seconds()
 	// A delay that remains near the minimum rate has another cause, and so becomes the baseline.

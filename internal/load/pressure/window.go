@@ -53,7 +53,7 @@ func (w Wait) End() {
 	}
 }
 
-// waitInterval summarizes the waits of one interval. mean is 0 if none ended.
+// waitInterval summarizes the waits of one interval. mean is 0 if there was none.
 type waitInterval struct {
 	mean time.Duration
 	// isDelayed means that many were slow, or that fewer ended than were pending at its start.
@@ -62,9 +62,13 @@ type waitInterval struct {
 
 func (c *waitCounters) endInterval() waitInterval {
 	finishedCount, slowCount := c.finishedCount.Swap(0), c.slowCount.Swap(0)
-	isDelayed := c.previousPendingCount > finishedCount || slowCount > 0 && slowCount*slowShareDivisor >= finishedCount
+	stalledCount := max(c.previousPendingCount-finishedCount, 0)
 	c.previousPendingCount = c.pendingCount.Load()
-	return waitInterval{time.Duration(c.totalDuration.Swap(0) / max(finishedCount, 1)), isDelayed, c.isWindowFull.Swap(false)}
+	return waitInterval{
+		mean:         time.Duration((c.totalDuration.Swap(0) + stalledCount*int64(sampleInterval)) / max(finishedCount+stalledCount, 1)),
+		isDelayed:    stalledCount > 0 || slowCount > 0 && slowCount*slowShareDivisor >= finishedCount,
+		isWindowFull: c.isWindowFull.Swap(false),
+	}
 }
 
 // ReportFullWindow notes that a record is waiting for the window, which may then grow.
