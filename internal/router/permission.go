@@ -49,7 +49,8 @@ func (s *server) handleListMembers(ctx context.Context, x *exchange) (response, 
 	}
 	reply, err := readAtKey(ctx, s, keyspace.GetHomeKey(org),
 		func(ctx context.Context, client pb.DataClient, partition uint32) (*pb.ListMembersResponse, error) {
-			return client.ListMembers(ctx, &pb.ListMembersRequest{PartitionId: partition, Org: org, Group: group, After: after, Limit: uint32(limit)})
+			request := &pb.ListMembersRequest{PartitionId: partition, Org: org, Group: group, After: after, Limit: uint32(limit)}
+			return client.ListMembers(ctx, request)
 		})
 	list := &api.MemberList{Members: []api.Member{}, Next: reply.GetNext()}
 	for _, member := range reply.GetMembers() {

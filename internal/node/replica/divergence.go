@@ -78,32 +78,27 @@ func (l *digestLog) addDigest(stored *pb.StoredPartition) {
 	l.clock, l.isCheckpoint = stored.Clock, (stored.Clock^l.clock)>>checkpointClockBits != 0
 }
 
-// listDigests requires that logIndex was applied before the call. Raft's own entries do not change the digest.
-func (l *digestLog) listDigests(logIndex uint64) *pb.DigestList {
+func (l *digestLog) listDigests() *pb.DigestList {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	list := l.recent.CloneVT()
-	if last := len(list.Indexes) - 1; logIndex > list.Indexes[last] {
-		list.Indexes, list.Digests = append(list.Indexes, logIndex), append(list.Digests, list.Digests[last])
-	}
-	return list
+	return l.recent.CloneVT()
 }
 
-func (l *digestLog) isConfirmedBy(node changelog.NodeID, logIndex uint64) bool {
+// isConfirmedBy reports whether node has had the latest digest.
+func (l *digestLog) isConfirmedBy(node changelog.NodeID) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.comparisons[node].isEqual && l.comparisons[node].index >= logIndex
+	return l.comparisons[node] == comparison{l.recent.Indexes[len(l.recent.Indexes)-1], true}
 }
 
 // compareDigests records the comparison with node at the highest index that both have, if any.
-func (l *digestLog) compareDigests(node changelog.NodeID, remote *pb.DigestList, logIndex uint64) {
-	local := l.listDigests(logIndex)
+func (l *digestLog) compareDigests(node changelog.NodeID, remote *pb.DigestList) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for i, index := range slices.Backward(local.Indexes) {
+	for i, index := range slices.Backward(l.recent.Indexes) {
 		if j := slices.Index(remote.GetIndexes(), index); j >= 0 && j < len(remote.Digests) {
 			previous, hasPrevious := l.comparisons[node]
-			if isEqual := local.Digests[i] == remote.Digests[j]; isEqual || !hasPrevious || previous.isEqual {
+			if isEqual := l.recent.Digests[i] == remote.Digests[j]; isEqual || !hasPrevious || previous.isEqual {
 				l.comparisons[node] = comparison{index, isEqual}
 			}
 			return
@@ -154,11 +149,11 @@ func (r *replica) updateDivergence(voters []changelog.NodeID) error {
 	return errors.Join(batch.Commit(r.stored), batch.Close(), r.service.store.Sync())
 }
 
-func (s *Service) getGroupStatus(id keyspace.PartitionID) changelog.GroupStatus {
+func (s *Service) getVoters(id keyspace.PartitionID) []changelog.NodeID {
 	if group := s.config.GetGroup(changelog.GroupID(id)); group != nil {
-		return group.GetStatus()
+		return group.GetStatus().Voters
 	}
-	return changelog.GroupStatus{}
+	return nil
 }
 
 // GetDigests implements pb.DigestsServer.
@@ -166,7 +161,7 @@ func (s *Service) GetDigests(_ context.Context, request *pb.GetDigestsRequest) (
 	response := &pb.GetDigestsResponse{Partitions: map[uint32]*pb.DigestList{}}
 	for _, id := range request.PartitionIds {
 		if r := s.getReplica(keyspace.PartitionID(id)); r != nil && r.state.Load() != nil {
-			response.Partitions[id] = r.digests.listDigests(s.getGroupStatus(r.id).AppliedIndex)
+			response.Partitions[id] = r.digests.listDigests()
 		}
 	}
 	return response, nil
@@ -177,7 +172,7 @@ func (s *Service) DetectDivergence(ctx context.Context) {
 	for ctxtime.TrySleep(ctx, digestInterval) {
 		s.compareWithVoters(ctx)
 		for _, r := range s.getReplicas() {
-			if err := r.updateDivergence(s.getGroupStatus(r.id).Voters); err != nil {
+			if err := r.updateDivergence(s.getVoters(r.id)); err != nil {
 				s.config.OnFatalError(err)
 			}
 		}
@@ -188,9 +183,8 @@ func (s *Service) DetectDivergence(ctx context.Context) {
 func (s *Service) compareWithVoters(ctx context.Context) {
 	partitionsByNode := map[changelog.NodeID][]uint32{}
 	for _, r := range s.getReplicas() {
-		status := s.getGroupStatus(r.id)
-		for _, voter := range status.Voters {
-			if voter != s.config.NodeID && !r.digests.isConfirmedBy(voter, status.AppliedIndex) {
+		for _, voter := range s.getVoters(r.id) {
+			if voter != s.config.NodeID && !r.digests.isConfirmedBy(voter) {
 				partitionsByNode[voter] = append(partitionsByNode[voter], uint32(r.id))
 			}
 		}
@@ -209,7 +203,7 @@ func (s *Service) compareWithVoters(ctx context.Context) {
 			response, _ := pb.NewDigestsClient(connection).GetDigests(ctx, &pb.GetDigestsRequest{PartitionIds: ids})
 			for id, remote := range response.GetPartitions() {
 				if r := s.getReplica(keyspace.PartitionID(id)); r != nil && r.state.Load() != nil {
-					r.digests.compareDigests(node, remote, s.getGroupStatus(r.id).AppliedIndex)
+					r.digests.compareDigests(node, remote)
 				}
 			}
 		})

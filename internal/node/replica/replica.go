@@ -19,7 +19,7 @@ import (
 
 // replica is the state machine of one partition.
 type replica struct {
-	service *Service
+	service *registry
 	id      keyspace.PartitionID
 
 	// applyMutex is held while a record is applied or the state is replaced. A reader that holds it

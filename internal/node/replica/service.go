@@ -6,8 +6,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
@@ -50,22 +48,14 @@ type Config struct {
 	ResultCacheBytes uint64
 }
 
-// Service holds the partition replicas of one node and implements pb.DataServer and pb.SegmentsServer.
+// Service serves the requests for the replicas of one node. It is above the change log, and no state machine refers to it.
 type Service struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedDigestsServer
 	pb.UnimplementedSegmentsServer
-	config  Config
-	store   *store.Store
-	indexer *generation.Indexer
+	registry
 	limiter *requestLimiter
 
-	// rangeMutex is held while a replica is added or removed, or a range changes its owner.
-	rangeMutex sync.Mutex
-	// mutex guards replicas and isClosed.
-	mutex    sync.RWMutex
-	replicas map[keyspace.PartitionID]*replica
-	isClosed bool
 	// storeUsers counts the requests and goroutines that Close must wait for.
 	storeUsers sync.WaitGroup
 	stop       chan struct{}
@@ -94,8 +84,8 @@ func Open(config Config) (*Service, error) {
 		return nil, errors.Join(err, documents.Close())
 	}
 	s := &Service{
-		config: config, store: documents, indexer: indexer, limiter: newRequestLimiter(config.Pressure),
-		replicas: map[keyspace.PartitionID]*replica{}, stop: make(chan struct{}),
+		registry: registry{config: config, store: documents, indexer: indexer, replicas: map[keyspace.PartitionID]*replica{}},
+		limiter:  newRequestLimiter(config.Pressure), stop: make(chan struct{}),
 	}
 	s.storeUsers.Go(s.runSweeper)
 	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })
@@ -118,35 +108,6 @@ func (s *Service) runSweeper() {
 	}
 }
 
-// sweepTexts deletes the texts that were superseded before cutoff. Apply supersedes a text in the store
-// before it does so in the catalog, and to an indexer, a missing text that the catalog lists is
-// corruption. So the sweep waits for the records that are being applied.
-func (s *Service) sweepTexts(cutoff time.Time) error {
-	for _, r := range s.getReplicas() {
-		// A replica without a state has no catalog, and its restore can take minutes.
-		if r.state.Load() != nil {
-			r.waitForApply()
-		}
-	}
-	return s.store.SweepTexts(cutoff)
-}
-
-// OpenStateMachine loads the replica of a partition.
-func (s *Service) OpenStateMachine(group changelog.GroupID) (changelog.StateMachine, error) {
-	s.rangeMutex.Lock()
-	defer s.rangeMutex.Unlock()
-	r := s.getReplica(keyspace.PartitionID(group))
-	if r == nil {
-		r = &replica{service: s, id: keyspace.PartitionID(group)}
-		if err := r.loadState(); err != nil {
-			return nil, err
-		}
-		s.addReplica(r)
-	}
-	r.isOpen = true
-	return r, nil
-}
-
 // Close waits for running requests and closes the store. The change log must be closed first.
 func (s *Service) Close() error {
 	s.mutex.Lock()
@@ -154,19 +115,7 @@ func (s *Service) Close() error {
 	s.mutex.Unlock()
 	close(s.stop)
 	s.storeUsers.Wait()
-	for _, r := range s.getReplicas() {
-		r.applyMutex.Lock()
-		r.unloadState()
-		r.applyMutex.Unlock()
-	}
-	s.indexer.Close()
-	return s.store.Close()
-}
-
-func (s *Service) getReplicas() []*replica {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return slices.Collect(maps.Values(s.replicas))
+	return s.closeAll()
 }
 
 // serveRequest runs handle on the replica of a partition, while the store stays open.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -40,51 +39,6 @@ type splitState struct {
 }
 
 var _ changelog.ForkingStateMachine = (*replica)(nil)
-
-// SplitPartition implements pb.DataServer.
-func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartitionRequest) (*pb.SplitList, error) {
-	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.SplitList, error) {
-		// The barrier keeps a replica that is behind from judging the range.
-		if err := group.WaitForReadBarrier(ctx); err != nil {
-			return nil, err
-		}
-		current, err := r.getState()
-		if err != nil {
-			return nil, err
-		}
-		if current.keys != keyspace.DecodeRange(request.ExpectedRange) {
-			return &pb.SplitList{Splits: current.splits}, nil
-		}
-		childRange, isFound := current.keys, true
-		switch {
-		case request.FirstKey != nil:
-			childRange.First = keyspace.DecodeKey(request.FirstKey)
-		case request.ByLoad:
-			childRange.First, isFound = chooseFirstKey(r.load.getSamples(current.keys))
-		default:
-			childRange.First, isFound = chooseFirstKey(sampleSize(current))
-		}
-		if _, isSuffix := current.keys.CutSuffix(childRange); !isFound || !isSuffix {
-			return nil, apierror.New(apierror.InvalidRequest, "no key divides partition %d", r.id)
-		}
-		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Voters: group.GetForkVoters()}
-		if err := group.CheckForkVoters(split.Voters); err != nil {
-			return nil, err
-		}
-		result, err := proposeRecord(ctx, group, &pb.Record{Split: split}, changelog.ClassUrgent)
-		if err != nil {
-			return nil, err
-		}
-		return &pb.SplitList{Splits: result.state.splits}, nil
-	})
-}
-
-// ListSplits implements pb.DataServer.
-func (s *Service) ListSplits(ctx context.Context, request *pb.ListSplitsRequest) (*pb.SplitList, error) {
-	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.SplitList, error) {
-		return &pb.SplitList{Splits: current.splits}, nil
-	})
-}
 
 // applySplit moves the end of the range to a child replica, and makes that durable. A repeated or
 // outdated record changes nothing.
@@ -224,16 +178,6 @@ func (r *replica) TakeForks() (forks []changelog.Fork, err error) {
 	return forks, nil
 }
 
-func (s *Service) hasUnopenedState(id keyspace.PartitionID) (bool, error) {
-	s.rangeMutex.Lock()
-	defer s.rangeMutex.Unlock()
-	if r := s.getReplica(id); r != nil {
-		return !r.isOpen, nil
-	}
-	_, configuration, err := s.store.GetPartition(id)
-	return configuration != nil, err
-}
-
 // ReserveSnapshot implements changelog.ForkingStateMachine.
 func (r *replica) ReserveSnapshot(input io.Reader) error {
 	header, err := store.ReadSnapshotHeader(input)
@@ -279,26 +223,4 @@ func (r *replica) publishRange() {
 	r.service.rangeMutex.Lock()
 	defer r.service.rangeMutex.Unlock()
 	r.ownedRange, r.reservedRange = r.stored.Range, nil
-}
-
-func (s *Service) getReplica(id keyspace.PartitionID) *replica {
-	s.mutex.RLock()
-	defer s.mutex.RUnlock()
-	return s.replicas[id]
-}
-
-// addReplica requires rangeMutex.
-func (s *Service) addReplica(added *replica) {
-	added.ownedRange = added.stored.Range
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.replicas[added.id] = added
-}
-
-func (s *Service) removeReplica(id keyspace.PartitionID) {
-	s.rangeMutex.Lock()
-	defer s.rangeMutex.Unlock()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.replicas, id)
 }

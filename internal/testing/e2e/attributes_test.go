@@ -73,7 +73,8 @@ func requireAttributeUpdates(org *organization) {
 			t.Fatalf("the document is %+v, expected %+v", document, expected)
 		}
 	}
-	_, err := api.SetAttributes(org.ctx, org.name, "b", client.AttributeUpdate{Version: org.documents["b"].Version, Attributes: client.Attributes{}})
+	_, err := api.SetAttributes(org.ctx, org.name, "b",
+		client.AttributeUpdate{Version: org.documents["b"].Version, Attributes: client.Attributes{}})
 	requireCode(t, err, client.CodeVersionConflict)
 }
 

@@ -28,7 +28,8 @@ func TestDivergedReplicaStopsAnsweringAndIsReported(t *testing.T) {
 				return err
 			}
 			for _, replica := range cluster.Partitions[0].Replicas {
-				if isExpected := replica.Address == diverged.Address; cluster.Healthy || isExpected != (replica.State == "diverged") || isExpected == replica.Healthy {
+				isExpected := replica.Address == diverged.Address
+				if cluster.Healthy || isExpected != (replica.State == "diverged") || isExpected == replica.Healthy {
 					return fmt.Errorf("partition status: %+v", cluster.Partitions[0])
 				}
 			}

@@ -32,7 +32,8 @@ func TestRepairSurvivesRepeatedRestoresAndKeepsLaterRemovals(t *testing.T) {
 		put.ACL = nil
 		return put
 	}
-	outdatedGrant, outdatedPut, outdatedEdit := org.newOperation(client.OpSetACL, "revoked later"), newPut("deleted later"), newPut("edited later")
+	outdatedGrant := org.newOperation(client.OpSetACL, "revoked later")
+	outdatedPut, outdatedEdit := newPut("deleted later"), newPut("edited later")
 	outdatedGrant.Allow = []string{"everyone"}
 	edit := newPut("edited later")
 	org.writeOperations(org.newOperation(client.OpSetACL, "revoked later"), org.newDelete("deleted later"), edit)

@@ -37,7 +37,8 @@ func buildUpdates(b *testing.B, documentCount, orgCount int) (updates []store.Up
 			attributes, err := attribute.Encode(fmt.Appendf(nil, `{"status":"state%d","tags":[%s],"updated":%d}`, put.Content.Status, tags[min(1, len(tags)):], put.Content.Updated))
 			storetest.Check(b, err)
 			updates = append(updates, store.Update{Timestamp: keyspace.Timestamp(document + 2), Document: store.Document{
-				Key: keyspace.GetDocumentKey(org.Name, fmt.Sprint(document)), Org: org.Name, ID: fmt.Sprint(document), StoredDocument: &pb.StoredDocument{
+				Key: keyspace.GetDocumentKey(org.Name, fmt.Sprint(document)), Org: org.Name, ID: fmt.Sprint(document),
+				StoredDocument: &pb.StoredDocument{
 					Version: 1, ContentTimestamp: uint64(document + 2), TextTimestamp: uint64(document + 2), TextBytes: 130, Attributes: attributes,
 					Acl: &pb.ACL{Version: 1, Allow: put.ACL.Allow, Deny: put.ACL.Deny},
 				},

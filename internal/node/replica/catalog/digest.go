@@ -49,7 +49,8 @@ func (d *Digests) AddDocument(document store.Document) (acl Digest) {
 	if document.IsLive() {
 		d.ACLs += acl
 		d.Documents += digestDocument(Entry{
-			DocumentHash: document.Key.DocumentHash, TextTimestamp: keyspace.Timestamp(document.TextTimestamp), Version: document.GetVisibleVersion(),
+			DocumentHash: document.Key.DocumentHash, TextTimestamp: keyspace.Timestamp(document.TextTimestamp),
+			Version: document.GetVisibleVersion(),
 		})
 	}
 	return acl

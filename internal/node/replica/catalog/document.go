@@ -67,10 +67,12 @@ func (o *Org) encodeDocumentLocked(output payload, document store.Document) (ide
 	for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
 		output = appendSized(output, o.principals.acquireNames(buffer[:0], names))
 	}
-	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.GetVisibleVersion()), uint64(document.GetLastTimestamp()) - document.TextTimestamp} {
+	writeOffset := uint64(document.GetLastTimestamp()) - document.TextTimestamp
+	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.GetVisibleVersion()), writeOffset} {
 		output = binary.AppendUvarint(output, number)
 	}
-	return identity{newHalves(document.Key.DocumentHash), newHalves(document.TextTimestamp)}, o.dictionary.AppendPacked(output, document.GetVisibleAttributes())
+	return identity{newHalves(document.Key.DocumentHash), newHalves(document.TextTimestamp)},
+		o.dictionary.AppendPacked(output, document.GetVisibleAttributes())
 }
 
 func decodeEntry(id identity, encoded payload) Entry {

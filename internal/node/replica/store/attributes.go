@@ -49,7 +49,9 @@ func (b *Batch) applyToAttributes(operation *pb.Operation, timestamp keyspace.Ti
 	}, err
 }
 
-func (b *Batch) mergeAttributes(document Document, operation *pb.Operation, source origin, timestamp keyspace.Timestamp) (pb.Outcome, error) {
+func (b *Batch) mergeAttributes(
+	document Document, operation *pb.Operation, source origin, timestamp keyspace.Timestamp,
+) (pb.Outcome, error) {
 	attributes, previous := operation.Content.GetAttributes(), document.AttributeUpdate
 	if operation.Version == document.Version && document.IsLive() && !document.hasAttributeUpdate() {
 		return document.getContentRegister().resolveWrite(write{version: operation.Version}, bytes.Equal(attributes, document.Attributes)), nil

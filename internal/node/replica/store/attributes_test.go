@@ -41,7 +41,8 @@ func TestAttributeUpdatesCommuteWithPutsAndDeletes(t *testing.T) {
 		}
 		source, restored := applyShuffled(operations), storetest.OpenWriter(t, vfs.NewMem())
 		storetest.Check(t, restored.RestorePartition(storetest.Partition, 1, writeSnapshot(t, source)))
-		for i, writer := range []*storetest.Writer{restored, applyShuffled(slices.Repeat(operations, 2)), applyShuffled(exportChanges(t, source))} {
+		replayed := applyShuffled(exportChanges(t, source))
+		for i, writer := range []*storetest.Writer{restored, applyShuffled(slices.Repeat(operations, 2)), replayed} {
 			if !slices.Equal(listValues(t, writer), listValues(t, source)) {
 				t.Fatalf("the feed of copy %d differs from that of the source", i)
 			}

@@ -177,7 +177,8 @@ func TestSplitBeforePurgeKeepsErasureInBothParts(t *testing.T) {
 	}
 	writer.ApplyOperation(newErasure("org"))
 	childKeys := keyspace.Range{First: keyspace.Key{OrgHash: keyspace.HashName("org"), DocumentHash: 1 << 63}, Last: keyspace.FullRange.Last}
-	batch, split := writer.NewBatch(storetest.Partition), &pb.Split{ChildId: childID, ChildRange: childKeys.Encode(), Clock: writer.State.Clock + 1}
+	batch := writer.NewBatch(storetest.Partition)
+	split := &pb.Split{ChildId: childID, ChildRange: childKeys.Encode(), Clock: writer.State.Clock + 1}
 	_, err := batch.CommitSplit(writer.State, &pb.Configuration{}, split, true)
 	storetest.Check(t, errors.Join(err, batch.Close()))
 	for _, keys := range []keyspace.Range{keyspace.DecodeRange(writer.State.Range), childKeys} {

@@ -14,7 +14,8 @@ import (
 
 // The store of 0.1.0 has an erasure in the partition's state, a reset membership without a row, and a repaired delete.
 func TestUpgradeKeepsErasuresAndRepairCounts(t *testing.T) {
-	config := Config{FS: vfs.NewMem(), Directory: "store", Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) }}
+	config := Config{FS: vfs.NewMem(), Directory: "store", Logger: slog.New(slog.DiscardHandler)}
+	config.OnFatalError = func(err error) { t.Error(err) }
 	s, err := Open(config)
 	if err != nil {
 		t.Fatal(err)
@@ -46,7 +47,7 @@ func TestUpgradeKeepsErasuresAndRepairCounts(t *testing.T) {
 		{Kind: resetContent, Org: "org", Id: "d", Version: 2, Repair: &pb.Repair{Count: 2}},
 		{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: "org", Id: "d", Version: 3, Repair: &pb.Repair{Count: 2}},
 	}
-	if !slices.EqualFunc(feed.Changes, expected, func(change *pb.Change, other *pb.Operation) bool { return change.Operation.EqualVT(other) }) {
+	if !slices.EqualFunc(feed.Changes, expected, func(c *pb.Change, o *pb.Operation) bool { return c.Operation.EqualVT(o) }) {
 		t.Errorf("the feed is %v, expected %v", feed.Changes, expected)
 	}
 	if !s.IsErased("erased", keyspace.GetDocumentKey("erased", "d")) || !membership.Removed || membership.Timestamp != 11 {

@@ -172,7 +172,8 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 // a table that overlaps no other, so a second table, with keys at both ends of the key space, is flushed on top.
 func (s *Store) compactTables(ctx context.Context) error {
 	first, last := []byte{0}, []byte{0xff}
-	err := errors.Join(s.syncUnlessCanceled(ctx), s.db.Delete(first, pebble.NoSync), s.db.Delete(last, pebble.NoSync), s.syncUnlessCanceled(ctx))
+	err := errors.Join(s.syncUnlessCanceled(ctx), s.db.Delete(first, pebble.NoSync),
+		s.db.Delete(last, pebble.NoSync), s.syncUnlessCanceled(ctx))
 	if err != nil {
 		return err
 	}
@@ -184,7 +185,8 @@ func (s *Store) replaceManifests(ctx context.Context) error {
 	previous, err := s.config.FS.List(s.config.Directory)
 	previous = slices.DeleteFunc(previous, func(name string) bool { return !strings.HasPrefix(name, manifestPrefix) })
 	for names := previous; err == nil && slices.ContainsFunc(previous, func(name string) bool { return slices.Contains(names, name) }); {
-		if err = errors.Join(s.db.Delete([]byte{0}, pebble.NoSync), s.syncUnlessCanceled(ctx), ctxtime.Sleep(ctx, scrubPollInterval)); err == nil {
+		err = errors.Join(s.db.Delete([]byte{0}, pebble.NoSync), s.syncUnlessCanceled(ctx), ctxtime.Sleep(ctx, scrubPollInterval))
+		if err == nil {
 			names, err = s.config.FS.List(s.config.Directory)
 		}
 	}

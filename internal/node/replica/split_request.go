@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"context"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+)
+
+// SplitPartition implements pb.DataServer.
+func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartitionRequest) (*pb.SplitList, error) {
+	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.SplitList, error) {
+		// The barrier keeps a replica that is behind from judging the range.
+		if err := group.WaitForReadBarrier(ctx); err != nil {
+			return nil, err
+		}
+		current, err := r.getState()
+		if err != nil {
+			return nil, err
+		}
+		if current.keys != keyspace.DecodeRange(request.ExpectedRange) {
+			return &pb.SplitList{Splits: current.splits}, nil
+		}
+		childRange, isFound := current.keys, true
+		switch {
+		case request.FirstKey != nil:
+			childRange.First = keyspace.DecodeKey(request.FirstKey)
+		case request.ByLoad:
+			childRange.First, isFound = chooseFirstKey(r.load.getSamples(current.keys))
+		default:
+			childRange.First, isFound = chooseFirstKey(sampleSize(current))
+		}
+		if _, isSuffix := current.keys.CutSuffix(childRange); !isFound || !isSuffix {
+			return nil, apierror.New(apierror.InvalidRequest, "no key divides partition %d", r.id)
+		}
+		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Voters: group.GetForkVoters()}
+		if err := group.CheckForkVoters(split.Voters); err != nil {
+			return nil, err
+		}
+		result, err := proposeRecord(ctx, group, &pb.Record{Split: split}, changelog.ClassUrgent)
+		if err != nil {
+			return nil, err
+		}
+		return &pb.SplitList{Splits: result.state.splits}, nil
+	})
+}
+
+// ListSplits implements pb.DataServer.
+func (s *Service) ListSplits(ctx context.Context, request *pb.ListSplitsRequest) (*pb.SplitList, error) {
+	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.SplitList, error) {
+		return &pb.SplitList{Splits: current.splits}, nil
+	})
+}
