@@ -13,8 +13,10 @@ import (
 const (
 	// Copies may lengthen the mean wait of small requests by toleratedWaitDelay, or by half if that is more.
 	toleratedWaitDelay = 6 * time.Millisecond
-	// In one interval the rate rises by at most sendGain, and falls by at most twice that.
-	sendGain = 0.05
+	// In one interval the rate rises by at most the share sendGain, and falls by at most twice that. It also rises by
+	// sendIncrement, which makes the rates of nodes that see the same delay converge.
+	sendGain      = 0.05
+	sendIncrement = 2 << 20
 	// sendChunkBytes bounds what a request's message can queue behind.
 	sendChunkBytes = 128 << 10
 )
@@ -57,7 +59,7 @@ func (w pacedWriter) Write(data []byte) (writtenCount int, err error) {
 func (n *networkBudget) adjustRate(meanWait time.Duration) float64 {
 	limit, sentRate := float64(n.limiter.Limit()), float64(n.sentBytes.Swap(0))/sampleInterval.Seconds()
 	// A delay that remains near the minimum rate has another cause, and so becomes the baseline.
-	isIdle := sentRate < 2*minBytesPerSecond
+	isIdle := sentRate < sendIncrement/sendGain*decreaseFactor
 	if meanWait > 0 && (isIdle || meanWait < n.baselineWait) {
 		n.baselineWait += time.Duration(sendGain * float64(meanWait-n.baselineWait))
 	}
@@ -65,10 +67,8 @@ func (n *networkBudget) adjustRate(meanWait time.Duration) float64 {
 	switch isLimited := sentRate > decreaseFactor*limit; {
 	case isLimited && meanWait == 0:
 		limit *= maxGrowthFactor
-	case isLimited && headroom > 0:
-		limit *= 1 + sendGain*min(headroom, 1)
-	case !isIdle && headroom < 0:
-		limit *= 1 + sendGain*max(headroom, -2)
+	case isLimited || !isIdle && headroom < 0:
+		limit += limit*sendGain*min(max(headroom, -2), 1) + sendIncrement
 	case sentRate == 0:
 		limit += sendGain * (initialBytesPerSecond - limit)
 	}
