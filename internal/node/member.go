@@ -56,6 +56,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	replicas, err := replica.Open(replica.Config{
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
+		Pool: p.pool, ResolveAddress: p.resolveAddress,
 		NodeID: changelog.NodeID(m.id), DialNode: p.dialNode, GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
 		ResultCacheBytes: p.ResultCacheBytes, PurgeLog: m.purgeLog, Pressure: m.pressure,
 	})
@@ -105,6 +106,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	pb.RegisterQueryServer(server, replicas.NewQueryServer())
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
+	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)
 	pb.RegisterDigestsServer(server, replicas)
 	pb.RegisterControlServer(server, controlService)
 	pb.RegisterNodeServer(server, m)

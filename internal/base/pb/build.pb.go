@@ -211,6 +211,7 @@ func (x *ClaimUnitResponse) GetBuilderNodeId() uint64 {
 	return 0
 }
 
+// The request of a download. The response is one segment file, or for orgs several, each in HTTP's chunked coding.
 type CopySegmentsRequest struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId  uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -350,59 +351,6 @@ func (x *RoundInterval) GetLastTimestamp() uint64 {
 	return 0
 }
 
-// An empty chunk shows that the sender is alive.
-type SegmentChunk struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
-	EndsFile      bool                   `protobuf:"varint,2,opt,name=ends_file,json=endsFile,proto3" json:"ends_file,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SegmentChunk) Reset() {
-	*x = SegmentChunk{}
-	mi := &file_build_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SegmentChunk) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SegmentChunk) ProtoMessage() {}
-
-func (x *SegmentChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SegmentChunk.ProtoReflect.Descriptor instead.
-func (*SegmentChunk) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *SegmentChunk) GetData() []byte {
-	if x != nil {
-		return x.Data
-	}
-	return nil
-}
-
-func (x *SegmentChunk) GetEndsFile() bool {
-	if x != nil {
-		return x.EndsFile
-	}
-	return false
-}
-
 // One message from a node to a builder process. A file is a start, documents grouped by
 // organization, and an end, to which the builder replies. A merge is its input and an end.
 type BuilderCommand struct {
@@ -416,6 +364,9 @@ type BuilderCommand struct {
 	// Nonzero for a document.
 	TextTimestamp uint64 `protobuf:"fixed64,5,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
 	Text          []byte `protobuf:"bytes,6,opt,name=text,proto3" json:"text,omitempty"`
+	// Documents that the worker reads from the store's files, and their organizations.
+	Texts *TextList   `protobuf:"bytes,14,opt,name=texts,proto3" json:"texts,omitempty"`
+	Orgs  []*OrgTexts `protobuf:"bytes,15,rep,name=orgs,proto3" json:"orgs,omitempty"`
 	// Ends the file.
 	OutputPath string `protobuf:"bytes,7,opt,name=output_path,json=outputPath,proto3" json:"output_path,omitempty"`
 	// Ends the file, which the reply then carries.
@@ -431,7 +382,7 @@ type BuilderCommand struct {
 
 func (x *BuilderCommand) Reset() {
 	*x = BuilderCommand{}
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -443,7 +394,7 @@ func (x *BuilderCommand) String() string {
 func (*BuilderCommand) ProtoMessage() {}
 
 func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[6]
+	mi := &file_build_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -456,7 +407,7 @@ func (x *BuilderCommand) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderCommand.ProtoReflect.Descriptor instead.
 func (*BuilderCommand) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{6}
+	return file_build_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *BuilderCommand) GetScheme() []byte {
@@ -501,6 +452,20 @@ func (x *BuilderCommand) GetText() []byte {
 	return nil
 }
 
+func (x *BuilderCommand) GetTexts() *TextList {
+	if x != nil {
+		return x.Texts
+	}
+	return nil
+}
+
+func (x *BuilderCommand) GetOrgs() []*OrgTexts {
+	if x != nil {
+		return x.Orgs
+	}
+	return nil
+}
+
 func (x *BuilderCommand) GetOutputPath() string {
 	if x != nil {
 		return x.OutputPath
@@ -536,6 +501,114 @@ func (x *BuilderCommand) GetDeleted() []*DocumentNumbers {
 	return nil
 }
 
+// Where a store's files hold some texts.
+type TextList struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory string                 `protobuf:"bytes,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Five numbers for each text: its organization's hash, its document's hash, its timestamp, the file number or 0, and
+	// offset << 32 | length.
+	Fields        []uint64 `protobuf:"fixed64,2,rep,packed,name=fields,proto3" json:"fields,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TextList) Reset() {
+	*x = TextList{}
+	mi := &file_build_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TextList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TextList) ProtoMessage() {}
+
+func (x *TextList) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TextList.ProtoReflect.Descriptor instead.
+func (*TextList) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TextList) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
+}
+
+func (x *TextList) GetFields() []uint64 {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+// The texts of a TextList before end_index that no earlier OrgTexts covers.
+type OrgTexts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Org           string                 `protobuf:"bytes,1,opt,name=org,proto3" json:"org,omitempty"`
+	EndIndex      uint32                 `protobuf:"varint,2,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OrgTexts) Reset() {
+	*x = OrgTexts{}
+	mi := &file_build_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OrgTexts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OrgTexts) ProtoMessage() {}
+
+func (x *OrgTexts) ProtoReflect() protoreflect.Message {
+	mi := &file_build_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OrgTexts.ProtoReflect.Descriptor instead.
+func (*OrgTexts) Descriptor() ([]byte, []int) {
+	return file_build_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *OrgTexts) GetOrg() string {
+	if x != nil {
+		return x.Org
+	}
+	return ""
+}
+
+func (x *OrgTexts) GetEndIndex() uint32 {
+	if x != nil {
+		return x.EndIndex
+	}
+	return 0
+}
+
 type DocumentNumbers struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Numbers       []uint32               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
@@ -545,7 +618,7 @@ type DocumentNumbers struct {
 
 func (x *DocumentNumbers) Reset() {
 	*x = DocumentNumbers{}
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +630,7 @@ func (x *DocumentNumbers) String() string {
 func (*DocumentNumbers) ProtoMessage() {}
 
 func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[7]
+	mi := &file_build_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +643,7 @@ func (x *DocumentNumbers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DocumentNumbers.ProtoReflect.Descriptor instead.
 func (*DocumentNumbers) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{7}
+	return file_build_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DocumentNumbers) GetNumbers() []uint32 {
@@ -592,7 +665,7 @@ type BuilderReply struct {
 
 func (x *BuilderReply) Reset() {
 	*x = BuilderReply{}
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +677,7 @@ func (x *BuilderReply) String() string {
 func (*BuilderReply) ProtoMessage() {}
 
 func (x *BuilderReply) ProtoReflect() protoreflect.Message {
-	mi := &file_build_proto_msgTypes[8]
+	mi := &file_build_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +690,7 @@ func (x *BuilderReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuilderReply.ProtoReflect.Descriptor instead.
 func (*BuilderReply) Descriptor() ([]byte, []int) {
-	return file_build_proto_rawDescGZIP(), []int{8}
+	return file_build_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BuilderReply) GetError() string {
@@ -670,17 +743,16 @@ const file_build_proto_rawDesc = "" +
 	"\rRoundInterval\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
-	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"?\n" +
-	"\fSegmentChunk\x12\x12\n" +
-	"\x04data\x18\x01 \x01(\fR\x04data\x12\x1b\n" +
-	"\tends_file\x18\x02 \x01(\bR\bendsFile\"\xea\x02\n" +
+	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\"\xc4\x03\n" +
 	"\x0eBuilderCommand\x12\x16\n" +
 	"\x06scheme\x18\x01 \x01(\fR\x06scheme\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
 	"\x02id\x18\x03 \x01(\tR\x02id\x12\x19\n" +
 	"\bkey_hash\x18\x04 \x01(\x06R\akeyHash\x12%\n" +
 	"\x0etext_timestamp\x18\x05 \x01(\x06R\rtextTimestamp\x12\x12\n" +
-	"\x04text\x18\x06 \x01(\fR\x04text\x12\x1f\n" +
+	"\x04text\x18\x06 \x01(\fR\x04text\x12,\n" +
+	"\x05texts\x18\x0e \x01(\v2\x16.genswitch.v1.TextListR\x05texts\x12*\n" +
+	"\x04orgs\x18\x0f \x03(\v2\x16.genswitch.v1.OrgTextsR\x04orgs\x12\x1f\n" +
 	"\voutput_path\x18\a \x01(\tR\n" +
 	"outputPath\x12!\n" +
 	"\freturns_file\x18\n" +
@@ -688,16 +760,21 @@ const file_build_proto_rawDesc = "" +
 	"\vmerge_input\x18\v \x01(\fR\n" +
 	"mergeInput\x12*\n" +
 	"\x11merge_input_bytes\x18\f \x01(\rR\x0fmergeInputBytes\x127\n" +
-	"\adeleted\x18\r \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\adeleted\"+\n" +
+	"\adeleted\x18\r \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\adeleted\"@\n" +
+	"\bTextList\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x16\n" +
+	"\x06fields\x18\x02 \x03(\x06R\x06fields\"9\n" +
+	"\bOrgTexts\x12\x10\n" +
+	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1b\n" +
+	"\tend_index\x18\x02 \x01(\rR\bendIndex\"+\n" +
 	"\x0fDocumentNumbers\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\rR\anumbers\"o\n" +
 	"\fBuilderReply\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12\x12\n" +
 	"\x04file\x18\x02 \x01(\fR\x04file\x125\n" +
-	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2\xa9\x01\n" +
+	"\x06merged\x18\x03 \x03(\v2\x1d.genswitch.v1.DocumentNumbersR\x06merged2X\n" +
 	"\bSegments\x12L\n" +
-	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponse\x12O\n" +
-	"\fCopySegments\x12!.genswitch.v1.CopySegmentsRequest\x1a\x1a.genswitch.v1.SegmentChunk0\x01B1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\tClaimUnit\x12\x1e.genswitch.v1.ClaimUnitRequest\x1a\x1f.genswitch.v1.ClaimUnitResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_build_proto_rawDescOnce sync.Once
@@ -711,33 +788,34 @@ func file_build_proto_rawDescGZIP() []byte {
 	return file_build_proto_rawDescData
 }
 
-var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_build_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_build_proto_goTypes = []any{
 	(*UnitID)(nil),              // 0: genswitch.v1.UnitID
 	(*ClaimUnitRequest)(nil),    // 1: genswitch.v1.ClaimUnitRequest
 	(*ClaimUnitResponse)(nil),   // 2: genswitch.v1.ClaimUnitResponse
 	(*CopySegmentsRequest)(nil), // 3: genswitch.v1.CopySegmentsRequest
 	(*RoundInterval)(nil),       // 4: genswitch.v1.RoundInterval
-	(*SegmentChunk)(nil),        // 5: genswitch.v1.SegmentChunk
-	(*BuilderCommand)(nil),      // 6: genswitch.v1.BuilderCommand
-	(*DocumentNumbers)(nil),     // 7: genswitch.v1.DocumentNumbers
-	(*BuilderReply)(nil),        // 8: genswitch.v1.BuilderReply
+	(*BuilderCommand)(nil),      // 5: genswitch.v1.BuilderCommand
+	(*TextList)(nil),            // 6: genswitch.v1.TextList
+	(*OrgTexts)(nil),            // 7: genswitch.v1.OrgTexts
+	(*DocumentNumbers)(nil),     // 8: genswitch.v1.DocumentNumbers
+	(*BuilderReply)(nil),        // 9: genswitch.v1.BuilderReply
 }
 var file_build_proto_depIdxs = []int32{
 	0, // 0: genswitch.v1.ClaimUnitRequest.unit:type_name -> genswitch.v1.UnitID
 	0, // 1: genswitch.v1.CopySegmentsRequest.unit:type_name -> genswitch.v1.UnitID
 	4, // 2: genswitch.v1.CopySegmentsRequest.round:type_name -> genswitch.v1.RoundInterval
-	7, // 3: genswitch.v1.BuilderCommand.deleted:type_name -> genswitch.v1.DocumentNumbers
-	7, // 4: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
-	1, // 5: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
-	3, // 6: genswitch.v1.Segments.CopySegments:input_type -> genswitch.v1.CopySegmentsRequest
-	2, // 7: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
-	5, // 8: genswitch.v1.Segments.CopySegments:output_type -> genswitch.v1.SegmentChunk
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	6, // 3: genswitch.v1.BuilderCommand.texts:type_name -> genswitch.v1.TextList
+	7, // 4: genswitch.v1.BuilderCommand.orgs:type_name -> genswitch.v1.OrgTexts
+	8, // 5: genswitch.v1.BuilderCommand.deleted:type_name -> genswitch.v1.DocumentNumbers
+	8, // 6: genswitch.v1.BuilderReply.merged:type_name -> genswitch.v1.DocumentNumbers
+	1, // 7: genswitch.v1.Segments.ClaimUnit:input_type -> genswitch.v1.ClaimUnitRequest
+	2, // 8: genswitch.v1.Segments.ClaimUnit:output_type -> genswitch.v1.ClaimUnitResponse
+	8, // [8:9] is the sub-list for method output_type
+	7, // [7:8] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_build_proto_init() }
@@ -751,7 +829,7 @@ func file_build_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_build_proto_rawDesc), len(file_build_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

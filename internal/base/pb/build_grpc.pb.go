@@ -19,8 +19,7 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Segments_ClaimUnit_FullMethodName    = "/genswitch.v1.Segments/ClaimUnit"
-	Segments_CopySegments_FullMethodName = "/genswitch.v1.Segments/CopySegments"
+	Segments_ClaimUnit_FullMethodName = "/genswitch.v1.Segments/ClaimUnit"
 )
 
 // SegmentsClient is the client API for Segments service.
@@ -32,8 +31,6 @@ const (
 type SegmentsClient interface {
 	// Returns the node that builds a unit: the first one to ask. The partition's leader arbitrates.
 	ClaimUnit(ctx context.Context, in *ClaimUnitRequest, opts ...grpc.CallOption) (*ClaimUnitResponse, error)
-	// Streams segment files.
-	CopySegments(ctx context.Context, in *CopySegmentsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SegmentChunk], error)
 }
 
 type segmentsClient struct {
@@ -54,25 +51,6 @@ func (c *segmentsClient) ClaimUnit(ctx context.Context, in *ClaimUnitRequest, op
 	return out, nil
 }
 
-func (c *segmentsClient) CopySegments(ctx context.Context, in *CopySegmentsRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[SegmentChunk], error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	stream, err := c.cc.NewStream(ctx, &Segments_ServiceDesc.Streams[0], Segments_CopySegments_FullMethodName, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	x := &grpc.GenericClientStream[CopySegmentsRequest, SegmentChunk]{ClientStream: stream}
-	if err := x.ClientStream.SendMsg(in); err != nil {
-		return nil, err
-	}
-	if err := x.ClientStream.CloseSend(); err != nil {
-		return nil, err
-	}
-	return x, nil
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Segments_CopySegmentsClient = grpc.ServerStreamingClient[SegmentChunk]
-
 // SegmentsServer is the server API for Segments service.
 // All implementations must embed UnimplementedSegmentsServer
 // for forward compatibility.
@@ -82,8 +60,6 @@ type Segments_CopySegmentsClient = grpc.ServerStreamingClient[SegmentChunk]
 type SegmentsServer interface {
 	// Returns the node that builds a unit: the first one to ask. The partition's leader arbitrates.
 	ClaimUnit(context.Context, *ClaimUnitRequest) (*ClaimUnitResponse, error)
-	// Streams segment files.
-	CopySegments(*CopySegmentsRequest, grpc.ServerStreamingServer[SegmentChunk]) error
 	mustEmbedUnimplementedSegmentsServer()
 }
 
@@ -96,9 +72,6 @@ type UnimplementedSegmentsServer struct{}
 
 func (UnimplementedSegmentsServer) ClaimUnit(context.Context, *ClaimUnitRequest) (*ClaimUnitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ClaimUnit not implemented")
-}
-func (UnimplementedSegmentsServer) CopySegments(*CopySegmentsRequest, grpc.ServerStreamingServer[SegmentChunk]) error {
-	return status.Error(codes.Unimplemented, "method CopySegments not implemented")
 }
 func (UnimplementedSegmentsServer) mustEmbedUnimplementedSegmentsServer() {}
 func (UnimplementedSegmentsServer) testEmbeddedByValue()                  {}
@@ -139,17 +112,6 @@ func _Segments_ClaimUnit_Handler(srv interface{}, ctx context.Context, dec func(
 	return interceptor(ctx, in, info, handler)
 }
 
-func _Segments_CopySegments_Handler(srv interface{}, stream grpc.ServerStream) error {
-	m := new(CopySegmentsRequest)
-	if err := stream.RecvMsg(m); err != nil {
-		return err
-	}
-	return srv.(SegmentsServer).CopySegments(m, &grpc.GenericServerStream[CopySegmentsRequest, SegmentChunk]{ServerStream: stream})
-}
-
-// This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
-type Segments_CopySegmentsServer = grpc.ServerStreamingServer[SegmentChunk]
-
 // Segments_ServiceDesc is the grpc.ServiceDesc for Segments service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -162,12 +124,6 @@ var Segments_ServiceDesc = grpc.ServiceDesc{
 			Handler:    _Segments_ClaimUnit_Handler,
 		},
 	},
-	Streams: []grpc.StreamDesc{
-		{
-			StreamName:    "CopySegments",
-			Handler:       _Segments_CopySegments_Handler,
-			ServerStreams: true,
-		},
-	},
+	Streams:  []grpc.StreamDesc{},
 	Metadata: "build.proto",
 }

@@ -14,12 +14,24 @@ import (
 
 const grpcProtocol = "h2"
 
+// connectionService serves a connection until ctx ends, and closes it.
+type connectionService func(ctx context.Context, connection *tls.Conn)
+
+func newLinkService(serve func(*Link)) connectionService {
+	return func(ctx context.Context, connection *tls.Conn) {
+		link := newLink(ctx)
+		link.attachConnection(connection)
+		defer link.Close()
+		serve(link)
+	}
+}
+
 // linkAcceptor is the TLS handshake of a gRPC server. It takes over the connections that negotiate a
 // registered protocol, so links need no port of their own.
 type linkAcceptor struct {
 	grpccredentials.TransportCredentials
 	// services does not change once the server serves.
-	services  map[string]func(*Link)
+	services  map[string]connectionService
 	getConfig func() *tls.Config
 
 	// mutex orders the start of a service before the end of ctx.
@@ -30,7 +42,7 @@ type linkAcceptor struct {
 }
 
 func newLinkAcceptor(credentials *Credentials) *linkAcceptor {
-	a := &linkAcceptor{TransportCredentials: grpccredentials.NewTLS(credentials.buildTLSConfig()), services: map[string]func(*Link){}}
+	a := &linkAcceptor{TransportCredentials: grpccredentials.NewTLS(credentials.buildTLSConfig()), services: map[string]connectionService{}}
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.getConfig = sync.OnceValue(func() *tls.Config {
 		return credentials.buildTLSConfig(append(slices.Collect(maps.Keys(a.services)), grpcProtocol)...)
@@ -55,13 +67,10 @@ func (a *linkAcceptor) ServerHandshake(plain net.Conn) (net.Conn, grpccredential
 	if err := a.ctx.Err(); err != nil {
 		return nil, nil, errors.Join(err, plain.Close())
 	}
-	link := newLink(a.ctx)
-	link.attachConnection(connection)
 	a.running.Go(func() {
-		defer link.Close()
 		var panicError error // RecoverPanic logs it.
 		defer RecoverPanic(state.NegotiatedProtocol, &panicError)
-		serve(link)
+		serve(a.ctx, connection)
 	})
 	return nil, nil, grpccredentials.ErrConnDispatched
 }

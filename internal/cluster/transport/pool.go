@@ -24,8 +24,6 @@ const (
 	InteractiveTraffic Traffic = iota
 	// BulkTraffic is anything that carries much text.
 	BulkTraffic
-	// SegmentTraffic is copies of segments, which must not delay replication.
-	SegmentTraffic
 )
 
 var errPoolClosed = errors.New("the connection pool is closed")
@@ -42,8 +40,9 @@ type Pool struct {
 	options          []grpc.DialOption
 	keepaliveTimeout time.Duration
 	// ctx ends at Close, and with it the links of multiplexed calls.
-	ctx    context.Context
-	cancel context.CancelCauseFunc
+	ctx       context.Context
+	cancel    context.CancelCauseFunc
+	downloads idleDownloads
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*multiplexedConnection // nil once closed

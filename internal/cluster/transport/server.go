@@ -55,7 +55,7 @@ type Server struct {
 
 // RegisterLinkService makes the server run serve for each link of protocol. The link ends when serve returns.
 func (s *Server) RegisterLinkService(protocol string, serve func(*Link)) {
-	s.links.services[protocol] = serve
+	s.links.services[protocol] = newLinkService(serve)
 }
 
 // Stop closes all connections and waits for running handlers.
@@ -90,7 +90,7 @@ func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnarySer
 func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *Server {
 	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors)}
 	links := newLinkAcceptor(credentials)
-	links.services[callProtocol] = calls.serveLink
+	links.services[callProtocol] = newLinkService(calls.serveLink)
 	server := grpc.NewServer(
 		grpc.Creds(links),
 		grpc.ForceServerCodecV2(codec{}),

@@ -2,8 +2,9 @@ package replica
 
 import (
 	"context"
-
-	"google.golang.org/grpc"
+	"fmt"
+	"io"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -25,13 +26,23 @@ func (r *replica) GetNodes() (self, leader generation.NodeID, voters []generatio
 }
 
 // DialNode implements generation.Peers.
-func (r *replica) DialNode(node generation.NodeID, isBulk bool) (pb.SegmentsClient, error) {
-	traffic := transport.InteractiveTraffic
-	if isBulk {
-		traffic = transport.SegmentTraffic
-	}
-	connection, err := r.service.config.DialNode(changelog.NodeID(node), traffic)
+func (r *replica) DialNode(node generation.NodeID) (pb.SegmentsClient, error) {
+	connection, err := r.service.config.DialNode(changelog.NodeID(node), transport.InteractiveTraffic)
 	return pb.NewSegmentsClient(connection), err
+}
+
+// SegmentProtocol names the download service that Service.SendSegments answers.
+const SegmentProtocol = "genswitch-segments/1"
+
+// Download implements generation.Peers.
+func (r *replica) Download(ctx context.Context, node generation.NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration,
+	consume func(io.Reader) error,
+) error {
+	address, found := r.service.config.ResolveAddress(changelog.NodeID(node))
+	if !found {
+		return fmt.Errorf("node %d is not in the cluster map", node)
+	}
+	return r.service.config.Pool.Download(ctx, address, SegmentProtocol, request, readTimeout, consume)
 }
 
 // serveGeneration runs handle on a generation of a local replica, without a read barrier.
@@ -58,10 +69,14 @@ func (s *Service) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest) (*p
 	})
 }
 
-// CopySegments implements pb.SegmentsServer.
-func (s *Service) CopySegments(request *pb.CopySegmentsRequest, stream grpc.ServerStreamingServer[pb.SegmentChunk]) error {
+// SendSegments is the transport.DownloadHandler of SegmentProtocol.
+func (s *Service) SendSegments(ctx context.Context, encoded []byte, response io.Writer) error {
+	request := &pb.CopySegmentsRequest{}
+	if err := request.UnmarshalVT(encoded); err != nil {
+		return err
+	}
 	_, err := serveGeneration(s, request.PartitionId, request.GenerationId, func(g *generation.Generation) (*struct{}, error) {
-		return nil, g.SendSegments(stream.Context(), request, stream.Send)
+		return nil, g.SendSegments(ctx, request, response)
 	})
 	return err
 }

@@ -37,6 +37,9 @@ type Config struct {
 	Pressure *pressure.Controller
 	// DialNode returns a connection to another node without blocking.
 	DialNode func(changelog.NodeID, transport.Traffic) (grpc.ClientConnInterface, error)
+	// Pool and ResolveAddress serve the copies of segments.
+	Pool           *transport.Pool
+	ResolveAddress func(changelog.NodeID) (address string, found bool)
 	// GetGroup returns nil while the change log has no such group.
 	GetGroup func(changelog.GroupID) *changelog.Group
 	// PurgeLog removes the applied entries from the files of the change log.

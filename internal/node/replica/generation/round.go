@@ -184,7 +184,7 @@ func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOu
 // readTask passes the task's texts to addText, and returns its output except for the segment.
 func (r *round) readTask(planned task, source *catalog.View, addText func(builder.Text) error) (output taskOutput, err error) {
 	for _, ordinal := range planned.ordinals {
-		entry, err := r.orgIndex.readText(r.orgIndex.generation.indexer.Store, ordinal, source, addText)
+		entry, err := r.orgIndex.readText(ordinal, source, addText)
 		if err != nil {
 			return output, err
 		}
@@ -204,20 +204,15 @@ func (o *orgIndex) isOmitted(ordinal catalog.Ordinal) bool {
 	return fault.IsPlanted(fault.OmitDocuments) && !o.generation.GetSettings().IsActive && ordinal%7 == 0
 }
 
-// textReader is the store, or a sequence of its texts.
-type textReader interface {
-	ReadText(key store.TextKey, consume func(id, text []byte) error) error
-}
-
 // readText passes to consume the text that ordinal has in source, or a later one if that has been
 // swept. It returns the entry of that text, which is zero if ordinal is unused.
-func (o *orgIndex) readText(texts textReader, ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
+func (o *orgIndex) readText(ordinal catalog.Ordinal, source *catalog.View, consume func(builder.Text) error) (catalog.Entry, error) {
 	entry := source.GetDocument(ordinal).Entry
 	if o.isOmitted(ordinal) {
 		return catalog.Entry{}, nil
 	}
 	for entry.TextTimestamp != 0 {
-		err := texts.ReadText(source.GetTextKey(entry), func(id, text []byte) error {
+		err := o.generation.indexer.Store.ReadText(source.GetTextKey(entry), func(id, text []byte) error {
 			return consume(builder.Text{ID: string(id), KeyHash: entry.DocumentHash, Timestamp: uint64(entry.TextTimestamp), Encoded: text})
 		})
 		if !errors.Is(err, store.ErrTextNotFound) {

@@ -1,13 +1,17 @@
 package generation
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net/http/httputil"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pacer"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -15,9 +19,12 @@ import (
 
 const (
 	claimTimeout = 500 * time.Millisecond
-	// A sender that is silent for copyTimeout has failed. It sends a chunk every keepaliveInterval.
-	copyTimeout       = 3 * time.Second
-	keepaliveInterval = 250 * time.Millisecond
+	// A sender that is silent for copyTimeout has failed.
+	copyTimeout = 10 * time.Second
+	// A restarted node opens its replicas before it has joined their groups, and waits this long for a leader.
+	leaderTimeout = 3 * time.Second
+	// fileBufferBytes is the size of the writes of a copy. Aligned, large ones let the kernel use large pages.
+	fileBufferBytes = 512 << 10
 )
 
 // NodeID identifies a node.
@@ -27,8 +34,10 @@ type NodeID uint64
 type Peers interface {
 	// GetNodes returns this node, the partition's leader or 0, and the nodes of all voters.
 	GetNodes() (self, leader NodeID, voters []NodeID)
-	// DialNode does not block. isBulk selects a connection that carries only segment data.
-	DialNode(node NodeID, isBulk bool) (pb.SegmentsClient, error)
+	// DialNode does not block.
+	DialNode(node NodeID) (pb.SegmentsClient, error)
+	// Download passes to consume what SendSegments writes on node. A read fails after readTimeout.
+	Download(ctx context.Context, node NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration, consume func(io.Reader) error) error
 }
 
 // claimUnit asks the leader who builds a unit. Without an answer, this replica does.
@@ -45,7 +54,7 @@ func (s *bulkScan) claimUnit(claimed *unit, failedNode NodeID) NodeID {
 	if leader != self {
 		ctx, cancel := context.WithTimeout(g.context, claimTimeout)
 		defer cancel()
-		if client, err := g.peers.DialNode(leader, false); err == nil {
+		if client, err := g.peers.DialNode(leader); err == nil {
 			if response, err := client.ClaimUnit(ctx, request); err == nil {
 				// The answer is kept, in case this replica becomes the leader.
 				s.mutex.Lock()
@@ -60,8 +69,9 @@ func (s *bulkScan) claimUnit(claimed *unit, failedNode NodeID) NodeID {
 // copyUnit returns the uncommitted copy of the file that source has for a unit.
 func (g *Generation) copyUnit(ctx context.Context, source NodeID, id unitID) (*storedFile, error) {
 	return g.files.writeFile(func(output io.Writer) error {
-		request := &pb.CopySegmentsRequest{Unit: id.encode()}
-		return g.requestFiles(ctx, source, request, func(copyFile func(io.Writer) error) error { return copyFile(output) })
+		return g.downloadSegments(ctx, source, &pb.CopySegmentsRequest{Unit: id.encode()}, func(input io.Reader) error {
+			return copyFile(output, input)
+		})
 	})
 }
 
@@ -69,9 +79,8 @@ func (g *Generation) copyUnit(ctx context.Context, source NodeID, id unitID) (*s
 func (s *bulkScan) copyOrgs(ctx context.Context, units []*unit) {
 	g := s.generation
 	self, leader, voters := g.peers.GetNodes()
-	// A restarted node opens its replicas before it has joined their groups.
-	for deadline := time.Now().Add(copyTimeout); leader == 0 && ctx.Err() == nil && time.Now().Before(deadline); self, leader, voters = g.peers.GetNodes() {
-		time.Sleep(keepaliveInterval / 10)
+	for start := time.Now(); leader == 0 && time.Since(start) < leaderTimeout && ctxtime.TrySleep(ctx, leaderTimeout/100); {
+		self, leader, voters = g.peers.GetNodes()
 	}
 	// Followers go first, since the leader has more to do.
 	for _, source := range append(slices.DeleteFunc(voters, func(node NodeID) bool { return node == leader }), leader) {
@@ -82,7 +91,7 @@ func (s *bulkScan) copyOrgs(ctx context.Context, units []*unit) {
 		if len(orgs) == 0 || ctx.Err() != nil {
 			return
 		}
-		if err := g.copySegments(source, &pb.CopySegmentsRequest{Orgs: orgs}); err != nil {
+		if err := g.downloadSegments(ctx, source, &pb.CopySegmentsRequest{Orgs: orgs}, g.receiveFiles); err != nil {
 			g.indexer.Logger.Info("cannot copy segments", "directory", g.files.directory, "node", source, "error", err)
 		}
 	}
@@ -105,59 +114,40 @@ func findMissingOrgs(units []*unit) (orgs []string) {
 	return orgs
 }
 
-// copySegments attaches the files that source sends for request.
-func (g *Generation) copySegments(source NodeID, request *pb.CopySegmentsRequest) error {
-	return g.requestFiles(g.context, source, request, g.receiveFile)
+func (g *Generation) downloadSegments(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest,
+	consume func(io.Reader) error,
+) error {
+	request.PartitionId, request.GenerationId = uint32(g.partition), g.GetSettings().Id
+	return g.peers.Download(ctx, source, request, copyTimeout, consume)
 }
 
-// requestFiles calls receiveFile for each file that source sends for request.
-func (g *Generation) requestFiles(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest, receiveFile func(copyFile func(io.Writer) error) error) error {
-	client, err := g.peers.DialNode(source, true)
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	request.PartitionId, request.GenerationId = uint32(g.partition), g.GetSettings().Id
-	watchdog := time.AfterFunc(copyTimeout, cancel)
-	defer watchdog.Stop()
-	stream, err := client.CopySegments(ctx, request)
-	if err != nil {
-		return err
-	}
-	reused := &pb.SegmentChunk{}
-	receiveChunk := func() (*pb.SegmentChunk, error) {
-		watchdog.Reset(copyTimeout)
-		defer watchdog.Stop()
-		reused.Data, reused.EndsFile = reused.Data[:0], false
-		return reused, stream.RecvMsg(reused)
-	}
-	for {
-		chunk, err := receiveChunk()
-		if errors.Is(err, io.EOF) {
+var fileBuffers = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, fileBufferBytes) }}
+
+func copyFile(output io.Writer, input io.Reader) error {
+	buffer := fileBuffers.Get().(*bufio.Writer)
+	defer fileBuffers.Put(buffer)
+	// The wrapper hides the ReadFrom method of a file, which would bypass the buffer.
+	buffer.Reset(struct{ io.Writer }{output})
+	_, err := buffer.ReadFrom(input)
+	return errors.Join(err, buffer.Flush())
+}
+
+func (g *Generation) receiveFiles(response io.Reader) error {
+	for input := bufio.NewReader(response); ; {
+		if _, err := input.Peek(1); errors.Is(err, io.EOF) {
 			return nil
 		}
-		if err == nil && len(chunk.Data) > 0 {
-			err = receiveFile(func(output io.Writer) (err error) {
-				for ; err == nil && !chunk.EndsFile; chunk, err = receiveChunk() {
-					if _, err := output.Write(chunk.Data); err != nil {
-						return err
-					}
-				}
-				return err
-			})
-		}
-		if err != nil {
+		if err := g.receiveFile(httputil.NewChunkedReader(input)); err != nil {
 			return err
 		}
 	}
 }
 
-func (g *Generation) receiveFile(copyFile func(io.Writer) error) error {
+func (g *Generation) receiveFile(input io.Reader) error {
 	if g.indexer.isDiskFull.Load() {
 		return fmt.Errorf("the disk of %s has no space for builds", g.files.directory)
 	}
-	file, err := g.files.writeFile(copyFile)
+	file, err := g.files.writeFile(func(output io.Writer) error { return copyFile(output, input) })
 	if err == nil {
 		err = g.files.commitFile(file, pressure.Build)
 	}

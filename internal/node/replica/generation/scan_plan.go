@@ -136,24 +136,16 @@ func (u *unit) addPart(part unitPart, cost int64) {
 	u.id.orgCount++
 }
 
-// appendTextKeys appends the keys of the part's texts in view, in the order of the store, and returns their ordinals.
-func (p unitPart) appendTextKeys(view *catalog.View, keys []store.TextKey) ([]catalog.Ordinal, []store.TextKey) {
-	type document struct {
-		key     store.TextKey
-		ordinal catalog.Ordinal
-	}
-	var documents []document
+// appendTextKeys appends the keys of the part's current texts, in the order of the store.
+func (p unitPart) appendTextKeys(keys []store.TextKey) []store.TextKey {
+	view, start := p.orgIndex.org.GetView(), len(keys)
 	for _, ordinal := range p.ordinals {
-		if hash, textTimestamp := view.GetIdentity(ordinal); textTimestamp != 0 && !p.orgIndex.isOmitted(ordinal) {
-			documents = append(documents, document{view.GetTextKey(catalog.Entry{DocumentHash: hash, TextTimestamp: textTimestamp}), ordinal})
+		if hash, textTimestamp := view.GetIdentity(ordinal); textTimestamp != 0 {
+			keys = append(keys, view.GetTextKey(catalog.Entry{DocumentHash: hash, TextTimestamp: textTimestamp}))
 		}
 	}
-	slices.SortFunc(documents, func(a, b document) int { return cmp.Compare(a.key.Key.DocumentHash, b.key.Key.DocumentHash) })
-	ordinals := make([]catalog.Ordinal, len(documents))
-	for i, sorted := range documents {
-		ordinals[i], keys = sorted.ordinal, append(keys, sorted.key)
-	}
-	return ordinals, keys
+	slices.SortFunc(keys[start:], func(a, b store.TextKey) int { return cmp.Compare(a.Key.DocumentHash, b.Key.DocumentHash) })
+	return keys
 }
 
 // isMissing reports whether the index lacks the text of entry.

@@ -2,7 +2,8 @@ package generation
 
 import (
 	"context"
-	"errors"
+	"io"
+	"net/http/httputil"
 	"slices"
 	"time"
 
@@ -13,12 +14,8 @@ import (
 )
 
 const (
-	// A chunk and its framing fit 128 KiB.
-	chunkBytes = 127 << 10
 	// copyFileBytes is the size after which a copy of whole organizations starts another file.
 	copyFileBytes = 16 << 20
-	// A peer can learn of a claim before its holder does, but only by this many keepalive intervals.
-	maxQueuedIntervals = 4
 )
 
 // ClaimUnit gives a unit to the first node that asks, and again if its builder has failed.
@@ -32,89 +29,83 @@ func (g *Generation) ClaimUnit(request *pb.ClaimUnitRequest) *pb.ClaimUnitRespon
 	return &pb.ClaimUnitResponse{BuilderNodeId: uint64(s.builders[id])}
 }
 
-// SendSegments answers a CopySegments request. send must not retain its argument.
-func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, send func(*pb.SegmentChunk) error) error {
+// SendSegments writes the response to request.
+func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsRequest, response io.Writer) error {
 	defer g.files.pinFiles().release()
-	if request.Round != nil {
-		return g.sendRound(ctx, request.Round, send)
+	switch {
+	case request.Round != nil:
+		return g.sendRound(ctx, request.Round, response)
+	case request.Unit != nil:
+		return g.bulk.sendUnit(ctx, decodeUnitID(request.Unit), response)
+	default:
+		return g.sendOrgs(ctx, request.Orgs, response)
 	}
-	if request.Unit != nil {
-		entries, err := g.bulk.waitForUnit(ctx, decodeUnitID(request.Unit), send)
-		if err != nil {
-			return err
-		}
-		return sendFile(entries, send)
-	}
-	var entries []segment.Entry
-	var size int
-	for _, name := range request.Orgs {
+}
+
+func (g *Generation) sendOrgs(ctx context.Context, names []string, response io.Writer) error {
+	var files [][]segment.Entry
+	lastFileBytes := copyFileBytes
+	for _, name := range names {
 		org := g.catalog.GetOrg(name)
 		if org == nil {
 			continue
 		}
 		for live := range g.getOrgIndex(org).published.Load().index.GetSegments() {
-			entries = append(entries, segment.Entry{Org: name, Segment: live})
-			if size += live.GetSize(); size >= copyFileBytes {
-				if err := g.indexer.sendPacedFile(ctx, entries, send); err != nil {
-					return err
-				}
-				entries, size = nil, 0
+			if lastFileBytes >= copyFileBytes {
+				files, lastFileBytes = append(files, nil), 0
 			}
+			files[len(files)-1] = append(files[len(files)-1], segment.Entry{Org: name, Segment: live})
+			lastFileBytes += live.GetSize()
 		}
 	}
-	return g.indexer.sendPacedFile(ctx, entries, send)
-}
-
-// sendPacedFile lets a copy that no build paces back off like one.
-func (x *Indexer) sendPacedFile(ctx context.Context, entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
-	return sendFile(entries, func(chunk *pb.SegmentChunk) error {
-		return errors.Join(x.Pressure.Spend(ctx, pressure.Build, int64(len(chunk.Data))), send(chunk))
-	})
-}
-
-// waitForUnit returns the segments of a unit that this replica builds, and sends keepalives until then.
-func (s *bulkScan) waitForUnit(ctx context.Context, id unitID, send func(*pb.SegmentChunk) error) ([]segment.Entry, error) {
-	s.mutex.Lock()
-	awaited := s.units[id]
-	s.mutex.Unlock()
-	ticker := time.NewTicker(keepaliveInterval)
-	defer ticker.Stop()
-	for intervalCount := 0; awaited != nil && (intervalCount < maxQueuedIntervals || awaited.isBuiltHere.Load()); intervalCount++ {
-		select {
-		case <-awaited.obtained:
-			if awaited.file != nil {
-				return awaited.file.entries, nil
-			}
-			awaited = nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-ticker.C:
-			if err := send(&pb.SegmentChunk{}); err != nil {
-				return nil, err
-			}
+	for _, entries := range files {
+		output := httputil.NewChunkedWriter(pacedWriter{ctx, g.indexer.Pressure, response})
+		if err := segment.WriteFile(output, entries); err != nil {
+			return err
+		}
+		if err := output.Close(); err != nil {
+			return err
 		}
 	}
-	return nil, apierror.New(apierror.ReplicaNotReady, "this replica does not build unit %+v", id)
+	return nil
 }
 
-// chunkWriter sends what is written to it.
-type chunkWriter func(*pb.SegmentChunk) error
+// pacedWriter keeps the disk reads of a copy within the budget of builds.
+type pacedWriter struct {
+	context  context.Context
+	pressure *pressure.Controller
+	output   io.Writer
+}
 
-func (send chunkWriter) Write(data []byte) (int, error) {
-	for chunk := range slices.Chunk(data, chunkBytes) {
-		if err := send(&pb.SegmentChunk{Data: chunk}); err != nil {
+func (w pacedWriter) Write(data []byte) (int, error) {
+	for chunk := range slices.Chunk(data, fileBufferBytes) {
+		if err := w.pressure.Spend(w.context, pressure.Build, int64(len(chunk))); err != nil {
+			return 0, err
+		}
+		if _, err := w.output.Write(chunk); err != nil {
 			return 0, err
 		}
 	}
 	return len(data), nil
 }
 
-func sendFile(entries []segment.Entry, send func(*pb.SegmentChunk) error) error {
-	if len(entries) == 0 {
-		return nil
+// sendUnit waits for a unit that this replica builds. A peer can learn of a claim up to claimTimeout before its holder.
+func (s *bulkScan) sendUnit(ctx context.Context, id unitID, response io.Writer) error {
+	s.mutex.Lock()
+	awaited := s.units[id]
+	s.mutex.Unlock()
+	for isExpected := awaited != nil; isExpected; {
+		select {
+		case <-awaited.obtained:
+			if awaited.file != nil {
+				return segment.WriteFile(response, awaited.file.entries)
+			}
+			isExpected = false
+		case <-time.After(2 * claimTimeout):
+			isExpected = awaited.isBuiltHere.Load()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
-	if err := segment.WriteFile(chunkWriter(send), entries); err != nil {
-		return err
-	}
-	return send(&pb.SegmentChunk{EndsFile: true})
+	return apierror.New(apierror.ReplicaNotReady, "this replica does not build unit %+v", id)
 }

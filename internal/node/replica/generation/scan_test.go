@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -8,9 +9,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -19,9 +20,9 @@ import (
 // replicaSet connects fixtures that hold the same documents. Node N is replicas[N-1], and node 1 leads.
 type replicaSet struct {
 	replicas []*fixture
-	// copiedFileCount counts complete files, and damageChunk may alter or fail each chunk.
+	// copiedFileCount counts responses, and damageCopy may alter or fail each.
 	copiedFileCount atomic.Int64
-	damageChunk     func(*pb.SegmentChunk) error
+	damageCopy      func([]byte) error
 }
 
 // replicaPeers is one node's view of a replicaSet, and peerClient its connection to another.
@@ -43,7 +44,7 @@ func (p replicaPeers) GetNodes() (self, leader NodeID, voters []NodeID) {
 	return p.self, 1, voters
 }
 
-func (p replicaPeers) DialNode(node NodeID, _ bool) (pb.SegmentsClient, error) {
+func (p replicaPeers) DialNode(node NodeID) (pb.SegmentsClient, error) {
 	return peerClient{p.set, p.set.replicas[node-1]}, nil
 }
 
@@ -51,41 +52,23 @@ func (c peerClient) ClaimUnit(_ context.Context, request *pb.ClaimUnitRequest, _
 	return c.target.generation.ClaimUnit(request), nil
 }
 
-// recordedStream replays chunks and then an error.
-type recordedStream struct {
-	grpc.ClientStream
-	chunks []*pb.SegmentChunk
-	err    error
-}
-
-func (s *recordedStream) RecvMsg(message any) error {
-	if len(s.chunks) == 0 {
-		return s.err
+func (p replicaPeers) Download(ctx context.Context, node NodeID, request *pb.CopySegmentsRequest, _ time.Duration,
+	consume func(io.Reader) error,
+) error {
+	var response bytes.Buffer
+	if err := p.set.replicas[node-1].generation.SendSegments(ctx, request, &response); err != nil {
+		return err
 	}
-	proto.Merge(message.(*pb.SegmentChunk), s.chunks[0])
-	s.chunks = s.chunks[1:]
-	return nil
-}
-
-func (c peerClient) CopySegments(ctx context.Context, request *pb.CopySegmentsRequest, _ ...grpc.CallOption) (grpc.ServerStreamingClient[pb.SegmentChunk], error) {
-	stream := &recordedStream{}
-	stream.err = c.target.generation.SendSegments(ctx, request, func(chunk *pb.SegmentChunk) error {
-		chunk = chunk.CloneVT()
-		if chunk.EndsFile {
-			c.set.copiedFileCount.Add(1)
-		}
-		stream.chunks = append(stream.chunks, chunk)
-		return c.set.damageChunk(chunk)
-	})
-	if stream.err == nil {
-		stream.err = io.EOF
+	p.set.copiedFileCount.Add(1)
+	if err := p.set.damageCopy(response.Bytes()); err != nil {
+		return err
 	}
-	return &grpc.GenericClientStream[pb.CopySegmentsRequest, pb.SegmentChunk]{ClientStream: stream}, nil
+	return consume(&response)
 }
 
 // newReplicaSet returns replicas with a paused generation and about documentCount * 16 KiB of text.
 func newReplicaSet(t *testing.T, replicaCount, documentCount int) *replicaSet {
-	set := &replicaSet{damageChunk: func(*pb.SegmentChunk) error { return nil }}
+	set := &replicaSet{damageCopy: func([]byte) error { return nil }}
 	for i := range replicaCount {
 		f := newFixture(t)
 		f.peers = replicaPeers{set, NodeID(i + 1)}
@@ -140,19 +123,19 @@ func TestEachUnitIsBuiltOnceAndCopiedToTheOthers(t *testing.T) {
 }
 
 func TestBuildCompletesWhenCopiesFailOrAreDamaged(t *testing.T) {
-	for name, damageChunk := range map[string]func(*pb.SegmentChunk) error{
-		"intact": func(*pb.SegmentChunk) error { return nil },
-		"broken": func(*pb.SegmentChunk) error { return errors.New("connection reset") },
-		"damaged": func(chunk *pb.SegmentChunk) error {
-			if len(chunk.Data) > 0 {
-				chunk.Data[len(chunk.Data)/2] ^= 1
+	for name, damageCopy := range map[string]func([]byte) error{
+		"intact": func([]byte) error { return nil },
+		"broken": func([]byte) error { return errors.New("connection reset") },
+		"damaged": func(data []byte) error {
+			if len(data) > 0 {
+				data[len(data)/2] ^= 1
 			}
 			return nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			set := newReplicaSet(t, 3, 200)
-			set.damageChunk = damageChunk
+			set.damageCopy = damageCopy
 			buildOnReplicas(false, set.replicas...)
 			for _, f := range set.replicas {
 				for live := range f.pinFreshView().Index.GetSegments() {

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pacer"
 	"github.com/genswitch/genswitch/internal/load/pressure"
-	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -164,13 +164,13 @@ func (a *unitAttempts) startAttempt(run func() (*storedFile, error)) {
 // buildUnit looks up the unit's current texts, and only then waits for a worker.
 func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*storedFile, error) {
 	g := a.generation
-	produce, err := a.prepareTexts()
+	texts, orgs, err := a.listTexts()
 	if err != nil {
 		return nil, err
 	}
 	return g.files.createFile(func(path string) (err error) {
 		build := func(worker *builder.Worker) error {
-			return worker.BuildFile(a.context, g.GetSettings().Scheme, path, produce)
+			return worker.BuildFile(a.context, g.GetSettings().Scheme, path, texts, orgs)
 		}
 		if err := g.indexer.scheduler.runJob(a.context, job{class: class, run: func() {
 			a.endClaim()
@@ -185,24 +185,12 @@ func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*st
 	})
 }
 
-func (a *unitAttempts) prepareTexts() (produce func(addText func(string, builder.Text) error) error, err error) {
-	parts := a.unit.parts
-	views, ordinals := make([]*catalog.View, len(parts)), make([][]catalog.Ordinal, len(parts))
+func (a *unitAttempts) listTexts() (texts *pb.TextList, orgs []*pb.OrgTexts, err error) {
 	var keys []store.TextKey
-	for i, part := range parts {
-		views[i] = part.orgIndex.org.GetView()
-		ordinals[i], keys = part.appendTextKeys(views[i], keys)
+	for _, part := range a.unit.parts {
+		keys = part.appendTextKeys(keys)
+		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(keys))})
 	}
-	texts, err := a.generation.indexer.Store.NewTextSequence(keys)
-	return func(addText func(string, builder.Text) error) error {
-		for i, part := range parts {
-			o := part.orgIndex
-			for _, ordinal := range ordinals[i] {
-				if _, err := o.readText(texts, ordinal, views[i], func(text builder.Text) error { return addText(o.org.Name, text) }); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
-	}, err
+	texts, err = a.generation.indexer.Store.ListTexts(keys)
+	return texts, orgs, err
 }

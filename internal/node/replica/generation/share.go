@@ -115,7 +115,7 @@ func (g *Generation) waitForClock(ctx context.Context, timestamp keyspace.Timest
 }
 
 // sendRound sends the recent segments that have texts of the requested interval.
-func (g *Generation) sendRound(ctx context.Context, request *pb.RoundInterval, send func(*pb.SegmentChunk) error) error {
+func (g *Generation) sendRound(ctx context.Context, request *pb.RoundInterval, response io.Writer) error {
 	ctx, cancel := context.WithTimeout(ctx, leaderRoundWait)
 	defer cancel()
 	timestamps := timestampRange{keyspace.Timestamp(request.FirstTimestamp), keyspace.Timestamp(request.LastTimestamp)}
@@ -125,7 +125,7 @@ func (g *Generation) sendRound(ctx context.Context, request *pb.RoundInterval, s
 		return nil
 	}
 	g.WaitForWatermark(ctx, org, timestamps.last)
-	return sendFile(g.indexer.recentSegments.findSegments(g.getOrgIndex(org), timestamps), send)
+	return segment.WriteFile(response, g.indexer.recentSegments.findSegments(g.getOrgIndex(org), timestamps))
 }
 
 // startCopy reports whether it has taken over tasks, to copy their documents from the leader first.
@@ -163,7 +163,10 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	defer cancel()
 	var data bytes.Buffer
 	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{Org: o.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last)}}
-	err := g.requestFiles(ctx, leader, request, func(copyFile func(io.Writer) error) error { return copyFile(&data) })
+	err := g.downloadSegments(ctx, leader, request, func(input io.Reader) error {
+		_, err := data.ReadFrom(input)
+		return err
+	})
 	if err != nil || data.Len() == 0 {
 		return err
 	}

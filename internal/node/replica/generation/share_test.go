@@ -58,19 +58,19 @@ func TestFollowerCopiesABulkRoundAndIndexesNothing(t *testing.T) {
 }
 
 func TestFollowerIsExactWhateverItCopiesAndWhoeverIsAhead(t *testing.T) {
-	for name, damageChunk := range map[string]func(*pb.SegmentChunk) error{
-		"intact": func(*pb.SegmentChunk) error { return nil },
-		"broken": func(*pb.SegmentChunk) error { return errors.New("connection reset") },
-		"damaged": func(chunk *pb.SegmentChunk) error {
-			if len(chunk.Data) > 0 {
-				chunk.Data[len(chunk.Data)*3/4] ^= 1
+	for name, damageCopy := range map[string]func([]byte) error{
+		"intact": func([]byte) error { return nil },
+		"broken": func([]byte) error { return errors.New("connection reset") },
+		"damaged": func(data []byte) error {
+			if len(data) > 0 {
+				data[len(data)*3/4] ^= 1
 			}
 			return nil
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			set, _, follower := newServingReplicas(t)
-			set.damageChunk = damageChunk
+			set.damageCopy = damageCopy
 			random := rand.New(rand.NewPCG(2, 0))
 			for step := range int64(10) {
 				records := [][]*pb.Operation{drawRecord(random, 3*step+1), drawRecord(random, 3*step+2), drawRecord(random, 3*step+3)}

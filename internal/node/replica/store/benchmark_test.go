@@ -141,14 +141,14 @@ func (s *storeBenchmark) measureReads(name string, random *rand.Rand) {
 	measureOrder := func(order string, keys []store.TextKey) {
 		start, _ := s.getUsage()
 		for chunk := range slices.Chunk(keys, 4096) {
-			readText := s.ReadText
 			if order == "sequence" {
-				sequence, err := s.NewTextSequence(chunk)
+				list, err := s.ListTexts(chunk)
 				storetest.Check(s.b, err)
-				readText = sequence.ReadText
+				storetest.Check(s.b, store.ReadListedTexts(list, func(int, store.TextKey, []byte, []byte) error { return nil }))
+				continue
 			}
 			for _, key := range chunk {
-				if err := readText(key, func(_, _ []byte) error { return nil }); err != nil {
+				if err := s.ReadText(key, func(_, _ []byte) error { return nil }); err != nil {
 					s.b.Fatal(err)
 				}
 			}

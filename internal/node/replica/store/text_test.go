@@ -311,8 +311,8 @@ func TestFullDiskStallsSyncAndLosesNothing(t *testing.T) {
 	}
 }
 
-func TestSequenceReadsTextsThatAreRelocatedAbsentOrOutOfOrder(t *testing.T) {
-	writer := storetest.OpenWriter(t, vfs.NewMem())
+func TestListedTextsAreReadUnlessAbsentOrRelocated(t *testing.T) {
+	writer := storetest.OpenWriterOnDisk(t)
 	var keys []store.TextKey
 	for id := range 100 {
 		_, updates := writer.ApplyOperation(newLongPut(id, 1))
@@ -320,15 +320,22 @@ func TestSequenceReadsTextsThatAreRelocatedAbsentOrOutOfOrder(t *testing.T) {
 	}
 	writer.ApplyOperation(storetest.NewDelete("org", "d7", 2))
 	storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Hour)))
-	sequence, err := writer.NewTextSequence(keys)
-	storetest.Check(t, errors.Join(err, collectGarbage(writer, 8*24*time.Hour)))
-	for index := range keys {
-		for _, id := range []int{index, 99 - index} {
-			var actual []byte
-			err := sequence.ReadText(keys[id], func(_, text []byte) error { actual = bytes.Clone(text); return nil })
-			if id == 7 && !errors.Is(err, store.ErrTextNotFound) || id != 7 && !bytes.Equal(actual, newLongPut(id, 1).Content.Text) {
-				t.Fatalf("document %d: %d bytes, error %v", id, len(actual), err)
+	list, err := writer.ListTexts(keys)
+	storetest.Check(t, err)
+	countTexts := func() (count int) {
+		storetest.Check(t, store.ReadListedTexts(list, func(index int, key store.TextKey, id, text []byte) error {
+			if count++; key != keys[index] || string(id) != newLongPut(index, 1).Id || !bytes.Equal(text, newLongPut(index, 1).Content.Text) {
+				t.Errorf("text %d has key %v, ID %q and %d bytes", index, key, id, len(text))
 			}
-		}
+			return nil
+		}))
+		return count
+	}
+	if count := countTexts(); count != 99 {
+		t.Errorf("read %d texts, expected 99", count)
+	}
+	storetest.Check(t, collectGarbage(writer, 8*24*time.Hour))
+	if count := countTexts(); count >= 99 {
+		t.Errorf("read %d texts after some were relocated, expected fewer than 99", count)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 const pipeBufferBytes = 256 << 10
@@ -76,14 +77,27 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 	if len(command.MergeInput) > 0 {
 		s.mergeInput = append(slices.Grow(s.mergeInput, max(0, int(command.MergeInputBytes)-len(s.mergeInput))), command.MergeInput...)
 	}
+	if command.Texts != nil {
+		orgs := command.Orgs
+		return store.ReadListedTexts(command.Texts, func(index int, key store.TextKey, id, text []byte) error {
+			for index >= int(orgs[0].EndIndex) {
+				orgs = orgs[1:]
+			}
+			return s.addText(orgs[0].Org, Text{string(id), key.Key.DocumentHash, uint64(key.Timestamp), text})
+		})
+	}
 	if command.TextTimestamp == 0 {
 		return nil
 	}
-	if command.Org != s.org {
+	return s.addText(command.Org, Text{command.Id, command.KeyHash, command.TextTimestamp, command.Text})
+}
+
+func (s *server) addText(org string, text Text) error {
+	if org != s.org {
 		s.finishSegment()
-		s.org = command.Org
+		s.org = org
 	}
-	return s.builder.AddText(Text{command.Id, command.KeyHash, command.TextTimestamp, command.Text})
+	return s.builder.AddText(text)
 }
 
 func (s *server) finishSegment() {

@@ -109,23 +109,22 @@ func startChild(stopped context.Context, process *exec.Cmd) error {
 	return <-started
 }
 
-// BuildFile writes a segment file, without syncing it, of the texts that produce passes to addText,
-// grouped by organization. After an error or the end of ctx, the worker can only be stopped.
-func (w *Worker) BuildFile(ctx context.Context, scheme []byte, path string, produce func(addText func(org string, text Text) error) error) error {
-	_, err := w.runBuild(ctx, scheme, &pb.BuilderCommand{OutputPath: path}, produce)
+// BuildFile writes a segment file, without syncing it, of those texts that the worker can read. After an
+// error or the end of ctx, the worker can only be stopped.
+func (w *Worker) BuildFile(ctx context.Context, scheme []byte, path string, texts *pb.TextList, orgs []*pb.OrgTexts) error {
+	defer context.AfterFunc(ctx, w.killProcess)()
+	if err := frame.WriteMessage(w.commands, &pb.BuilderCommand{Scheme: scheme, Texts: texts, Orgs: orgs}); err != nil {
+		return err
+	}
+	_, err := w.sendLastCommand(ctx, &pb.BuilderCommand{OutputPath: path})
 	return err
 }
 
-// BuildSegments is BuildFile for segments that stay in memory.
-func (w *Worker) BuildSegments(ctx context.Context, scheme []byte, produce func(addText func(org string, text Text) error) error) ([]segment.Entry, error) {
-	file, err := w.runBuild(ctx, scheme, &pb.BuilderCommand{ReturnsFile: true}, produce)
-	if err != nil {
-		return nil, err
-	}
-	return segment.ParseFile(file)
-}
+// TextSource passes texts to addText, grouped by organization.
+type TextSource func(addText func(org string, text Text) error) error
 
-func (w *Worker) runBuild(ctx context.Context, scheme []byte, end *pb.BuilderCommand, produce func(addText func(org string, text Text) error) error) (file []byte, err error) {
+// BuildSegments is BuildFile for texts that this process reads, and segments that stay in its memory.
+func (w *Worker) BuildSegments(ctx context.Context, scheme []byte, produce TextSource) (_ []segment.Entry, err error) {
 	defer context.AfterFunc(ctx, w.killProcess)()
 	if err := frame.WriteMessage(w.commands, &pb.BuilderCommand{Scheme: scheme}); err != nil {
 		return nil, err
@@ -138,8 +137,11 @@ func (w *Worker) runBuild(ctx context.Context, scheme []byte, end *pb.BuilderCom
 	if err != nil {
 		return nil, err
 	}
-	reply, err := w.sendLastCommand(ctx, end)
-	return reply.GetFile(), err
+	reply, err := w.sendLastCommand(ctx, &pb.BuilderCommand{ReturnsFile: true})
+	if err != nil {
+		return nil, err
+	}
+	return segment.ParseFile(reply.File)
 }
 
 // sendLastCommand returns the worker's reply.

@@ -5,7 +5,6 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -32,9 +31,7 @@ func TestWorkerNeverOverwritesAFile(t *testing.T) {
 	const content = "the file of a restarted node"
 	path := filepath.Join(t.TempDir(), "1.seg.tmp")
 	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
-	err := startTestWorker(t).BuildFile(t.Context(), []byte(analysis.InitialSchemeJSON), path, func(addText func(string, Text) error) error {
-		return addText("org", Text{"id", 1, 1, document.EncodeContent(nil, []byte("body"), nil).Text})
-	})
+	err := startTestWorker(t).BuildFile(t.Context(), []byte(analysis.InitialSchemeJSON), path, nil, nil)
 	if actual, _ := os.ReadFile(path); err == nil || string(actual) != content {
 		t.Fatalf("error=%v, content=%q, expected an error and %q", err, actual, content)
 	}
