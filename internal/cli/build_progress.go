@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	buildPollInterval = 250 * time.Millisecond
+	buildPollInterval = 100 * time.Millisecond
 	// buildLogInterval separates progress lines when the output is not a terminal.
 	buildLogInterval = 2 * time.Second
 	progressBarWidth = 20

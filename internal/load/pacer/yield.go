@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"os"
 	"runtime"
+	"runtime/metrics"
 	"strconv"
 	"time"
 )
@@ -24,7 +25,8 @@ const (
 
 // Yielder makes a long loop in the node's process leave the cores to requests. The loop has the
 // priority of requests, so when its thread waits for a core, theirs do too. It then sleeps in
-// proportion to that wait. While any core is idle it never sleeps. The zero value is ready for use by
+// proportion to that wait, or to the number of goroutines that wait.
+// While any core is idle it never sleeps. The zero value is ready for use by
 // one goroutine, which must hold no lock that a request needs. journal/wide-profile.md has the measurements.
 type Yielder struct {
 	callCount int
@@ -52,7 +54,7 @@ func (y *Yielder) Yield() {
 		return
 	}
 	end := sampleThread()
-	if duration := computeSleep(y.start, end); duration > 0 {
+	if duration := max(computeSleep(y.start, end), computeQueueSleep()); duration > 0 {
 		time.Sleep(duration)
 		end = sampleThread()
 	}
@@ -67,6 +69,15 @@ func computeSleep(start, end threadSample) time.Duration {
 		return duration
 	}
 	return 0
+}
+
+// computeQueueSleep covers the requests that wait for a processor of the Go scheduler. The kernel does not see
+// them: on a machine of its own, a node's threads never outnumber the cores.
+func computeQueueSleep() time.Duration {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
+	metrics.Read(samples)
+	waitingCount := int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - runtime.GOMAXPROCS(0)
+	return min(time.Duration(waitingCount)*sliceDuration, maxYieldSleep)
 }
 
 // sampleThread returns a delay of 0 where the kernel does not report it.

@@ -12,6 +12,8 @@ import (
 
 const (
 	readinessInterval = 100 * time.Millisecond
+	// finalReadinessInterval applies once a build is expected to end within a second.
+	finalReadinessInterval = 25 * time.Millisecond
 	// maxReadyLag is well under maxGateLag, so that a cutover right after `ready` passes the gate.
 	maxReadyLag = 2 * time.Second
 )
@@ -131,7 +133,7 @@ func isIndexingUnready(generation *pb.Generation) bool {
 
 // runReadiness marks generations ready. Only a pause takes that back: lag does not.
 func (c *controller) runReadiness(ctx context.Context) {
-	for ctxtime.TrySleep(ctx, scaleInterval(readinessInterval, c.Watcher.GetMap())) {
+	for interval := readinessInterval; ctxtime.TrySleep(ctx, scaleInterval(interval, c.Watcher.GetMap())); {
 		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
 			return slices.ContainsFunc(m.Configuration.Generations, isIndexingUnready)
 		})
@@ -139,11 +141,14 @@ func (c *controller) runReadiness(ctx context.Context) {
 			return
 		}
 		s := c.surveyNodes(ctx)
+		interval = readinessInterval
 		for _, generation := range current.Configuration.Generations {
 			if !isIndexingUnready(generation) {
 				continue
 			}
-			c.estimateSeconds(generation, s.summarizeGeneration(generation.Id))
+			if seconds := c.estimateSeconds(generation, s.summarizeGeneration(generation.Id)); seconds != nil && *seconds < 1 {
+				interval = finalReadinessInterval
+			}
 			if s.isCaughtUp(generation.Id, current.Configuration.Revision) {
 				c.markReady(ctx, generation, current.Configuration.Revision)
 			}

@@ -84,7 +84,11 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	}
 	result.changedTexts = updateCatalog(next.catalog, batch.Updates)
 	for _, g := range next.generations {
-		g.NotifyChanges(result.changedTexts, next.clock)
+		if len(record.Operations) == 1 && len(result.changedTexts) == 1 {
+			g.NotifyEdit(result.changedTexts[0], next.clock, len(entry.Data))
+		} else {
+			g.NotifyChanges(result.changedTexts, next.clock)
+		}
 	}
 	if record.Configuration.GetRevision() > next.configuration.Revision {
 		if err := r.configureGenerations(&next, record.Configuration); err != nil {

@@ -39,6 +39,7 @@ type Generation struct {
 	partition keyspace.PartitionID
 	peers     Peers
 	bulk      *bulkScan
+	batch     roundBatch
 	openTime  time.Time
 	// context ends at Close.
 	context  context.Context
@@ -175,7 +176,12 @@ func (g *Generation) getOrgIndexes() []*orgIndex {
 
 // GetBacklog returns the oldest text change that is not indexed, over all organizations. The
 // watermark is just before it.
-func (g *Generation) GetBacklog() (backlog catalog.Backlog) {
+func (g *Generation) GetBacklog() catalog.Backlog {
+	g.batch.startRounds()
+	return g.getScheduledBacklog()
+}
+
+func (g *Generation) getScheduledBacklog() (backlog catalog.Backlog) {
 	g.mutex.RLock()
 	if g.scan.pendingCount > 0 {
 		// Every organization is busy during a scan, and the controller asks many times a second.
@@ -200,7 +206,7 @@ func (g *Generation) GetReplayLag(org *catalog.Org) time.Duration {
 
 // GetStatus reports progress and lag.
 func (g *Generation) GetStatus() *pb.GenerationStatus {
-	lag := g.GetBacklog().GetAge()
+	lag := g.getScheduledBacklog().GetAge()
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	total, done := g.scan.total, g.scan.done

@@ -6,7 +6,7 @@
 // whatever they hold that the catalog still lists counts as done. A bulk scan produces most of those
 // files ahead of the first rounds, once for all replicas.
 //
-// The lock order is: orgIndex.mutex, orgIndex.scheduleMutex, Generation.mutex, fileSet.mutex, scheduler.mutex.
+// The lock order is: orgIndex.mutex, roundBatch.mutex, orgIndex.scheduleMutex, Generation.mutex, fileSet.mutex, scheduler.mutex.
 package generation
 
 import (
@@ -110,6 +110,7 @@ func (x *Indexer) maintainGenerations() {
 		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isDiskFull)
 	}
 	for _, g := range generations {
+		g.batch.endInterval()
 		g.resumeJobs()
 		g.startPersistIfDue()
 	}

@@ -77,11 +77,13 @@ func (o *orgIndex) publishLocked() {
 }
 
 // scheduleRound queues a round if there is a backlog and no round is queued or running.
-func (o *orgIndex) scheduleRound() {
+func (o *orgIndex) scheduleRound() { o.scheduleRoundWith(o.startRound) }
+
+func (o *orgIndex) scheduleRoundWith(start func()) {
 	o.scheduleMutex.Lock()
 	defer o.scheduleMutex.Unlock()
 	if !o.hasRound {
-		o.scheduleRoundLocked()
+		o.scheduleRoundLocked(start)
 	}
 }
 
@@ -112,7 +114,7 @@ func (o *orgIndex) takeMissingLocked() (view *catalog.View, missing []catalog.Or
 	return view, missing
 }
 
-func (o *orgIndex) scheduleRoundLocked() {
+func (o *orgIndex) scheduleRoundLocked(start func()) {
 	g := o.generation
 	hasBacklog := !o.subscription.GetBacklog().IsEmpty()
 	if hasBacklog != o.hasRound {
@@ -126,7 +128,7 @@ func (o *orgIndex) scheduleRoundLocked() {
 		g.mutex.Unlock()
 	}
 	if hasBacklog {
-		g.submitJob(job{class: roundClass, flow: o.org.Name, run: o.startRound})
+		g.submitJob(job{class: roundClass, flow: o.org.Name, run: start})
 	}
 }
 

@@ -125,7 +125,7 @@ func (r *round) runTask(planned task, source *catalog.View) {
 		o.isScanPending = false
 		o.generation.recordScanProgress(catalog.Size{}, 1)
 	}
-	o.scheduleRoundLocked()
+	o.scheduleRoundLocked(o.startRound)
 	o.scheduleMutex.Unlock()
 	o.startMerges()
 }

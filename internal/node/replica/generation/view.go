@@ -53,6 +53,7 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 
 func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View, error) {
 	current := o.org.GetView()
+	o.generation.batch.recordQuery()
 	o.startMergesForQueries()
 	var timeout <-chan time.Time
 	for isExpired := false; ; {
@@ -65,6 +66,8 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 		case isExpired:
 			return o.pinStaleView()
 		case timeout == nil:
+			// The change may not have been reported yet, and could still join a batch.
+			o.scheduleRound()
 			timeout = time.After(maxWait)
 		}
 		select {
@@ -106,6 +109,7 @@ func (g *Generation) PinIndex(org *catalog.Org) View {
 // the organization is still being scanned, or when ctx ends.
 func (g *Generation) WaitForWatermark(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
 	o := g.getOrgIndex(org)
+	o.scheduleRound()
 	for published := o.published.Load(); published.isComplete && !o.subscription.GetBacklog().IsAfter(timestamp); published = o.published.Load() {
 		select {
 		case <-published.replaced:
