@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// A large record is acknowledged once this replica has indexed it, or after maxIndexingWait. That
-	// paces a bulk load to the indexer, and keeps the next query fresh.
-	maxIndexingWait = time.Second
+	// A large record is acknowledged once this replica has indexed it, or after a second for each slowIndexingBytes,
+	// from one second to maxLagForEdits. That paces a bulk load to the indexer, and keeps the next query fresh.
+	slowIndexingBytes = 2 << 20
 
 	// Text is refused for an organization whose active generation lags by more than this.
 	maxLagForBulk  = 2 * time.Second
@@ -57,7 +57,7 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
 		}
 		if cost > largeRecordBytes && class != changelog.ClassUrgent {
-			result.waitForIndexing(ctx)
+			result.waitForIndexing(ctx, min(time.Duration(max(cost/slowIndexingBytes, 1))*time.Second, maxLagForEdits))
 		}
 		return &pb.WriteResponse{Results: result.writes}, nil
 	})
@@ -109,8 +109,8 @@ func (s *state) checkIndexingLag(operations []*pb.Operation, maxLag time.Duratio
 	return nil
 }
 
-func (result *applyResult) waitForIndexing(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, maxIndexingWait)
+func (result *applyResult) waitForIndexing(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for _, g := range result.state.generations {
 		if g.GetSettings().Ready {
