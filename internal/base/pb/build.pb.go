@@ -220,7 +220,9 @@ type CopySegmentsRequest struct {
 	Unit *UnitID  `protobuf:"bytes,3,opt,name=unit,proto3" json:"unit,omitempty"`
 	Orgs []string `protobuf:"bytes,4,rep,name=orgs,proto3" json:"orgs,omitempty"`
 	// If set, one file of the segments that the leader has recently built for these texts.
-	Round         *RoundInterval `protobuf:"bytes,10,opt,name=round,proto3" json:"round,omitempty"`
+	Round *RoundInterval `protobuf:"bytes,10,opt,name=round,proto3" json:"round,omitempty"`
+	// The receiver.
+	NodeId        uint64 `protobuf:"fixed64,11,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *CopySegmentsRequest) GetRound() *RoundInterval {
 		return x.Round
 	}
 	return nil
+}
+
+func (x *CopySegmentsRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
 }
 
 // The texts of an organization whose timestamps are in an inclusive interval.
@@ -732,14 +741,15 @@ const file_build_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x06R\x06nodeId\x12$\n" +
 	"\x0efailed_node_id\x18\x05 \x01(\x06R\ffailedNodeId\";\n" +
 	"\x11ClaimUnitResponse\x12&\n" +
-	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\xce\x01\n" +
+	"\x0fbuilder_node_id\x18\x01 \x01(\x06R\rbuilderNodeId\"\xe7\x01\n" +
 	"\x13CopySegmentsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12(\n" +
 	"\x04unit\x18\x03 \x01(\v2\x14.genswitch.v1.UnitIDR\x04unit\x12\x12\n" +
 	"\x04orgs\x18\x04 \x03(\tR\x04orgs\x121\n" +
 	"\x05round\x18\n" +
-	" \x01(\v2\x1b.genswitch.v1.RoundIntervalR\x05round\"q\n" +
+	" \x01(\v2\x1b.genswitch.v1.RoundIntervalR\x05round\x12\x17\n" +
+	"\anode_id\x18\v \x01(\x06R\x06nodeId\"q\n" +
 	"\rRoundInterval\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +

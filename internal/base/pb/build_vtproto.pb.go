@@ -87,6 +87,7 @@ func (m *CopySegmentsRequest) CloneVT() *CopySegmentsRequest {
 	r.GenerationId = m.GenerationId
 	r.Unit = m.Unit.CloneVT()
 	r.Round = m.Round.CloneVT()
+	r.NodeId = m.NodeId
 	if rhs := m.Orgs; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -368,6 +369,9 @@ func (this *CopySegmentsRequest) EqualVT(that *CopySegmentsRequest) bool {
 		}
 	}
 	if !this.Round.EqualVT(that.Round) {
+		return false
+	}
+	if this.NodeId != that.NodeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -789,6 +793,12 @@ func (m *CopySegmentsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x59
 	}
 	if m.Round != nil {
 		size, err := m.Round.MarshalToSizedBufferVT(dAtA[:i])
@@ -1312,6 +1322,9 @@ func (m *CopySegmentsRequest) SizeVT() (n int) {
 	if m.Round != nil {
 		l = m.Round.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NodeId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1969,6 +1982,16 @@ func (m *CopySegmentsRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

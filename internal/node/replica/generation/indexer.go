@@ -33,9 +33,10 @@ const (
 	// New segments stay on the heap, where most are merged before they would be written, up to these sizes for a node.
 	heapBytesPerCore = 32 << 20
 	maxHeapBytes     = 256 << 20
-	// unitsPerCore bounds the units that a node is building, awaiting, copying or syncing. With three
-	// replicas, about four for each core are being built somewhere.
-	unitsPerCore = 6
+	// unitsPerCore bounds the units that a node is building, copying or syncing, and copiesPerCore those that it
+	// has requested from others. With three replicas, up to 2.5 for each core are still being built there.
+	unitsPerCore  = 6
+	copiesPerCore = 3
 )
 
 // IndexerConfig configures an Indexer.
@@ -60,12 +61,15 @@ type Indexer struct {
 	unitSlots      *semaphore.Weighted
 	// builtUnitCount counts the units that idle-priority workers have finished.
 	builtUnitCount atomic.Uint64
-	maxHeapBytes   int64
+	// freeCopyCount is the number of further copies that may be requested.
+	freeCopyCount atomic.Int64
+	maxHeapBytes  int64
 	// isHeapFull means that the heap segments take twice maxHeapBytes, because the disk is slow or failing.
 	isDiskFull, isHeapFull atomic.Bool
 
 	mutex       sync.Mutex
 	generations map[*Generation]struct{}
+	sendSlots   map[NodeID]*semaphore.Weighted
 
 	context context.Context
 	stop    context.CancelFunc
@@ -80,10 +84,11 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	coreCount := pressure.GetCoreCount()
 	x := &Indexer{
 		IndexerConfig: config, scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
-		unitSlots:    semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))),
+		unitSlots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), sendSlots: map[NodeID]*semaphore.Weighted{},
 		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
 	}
 	x.context, x.stop = context.WithCancel(context.Background())
+	x.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	x.maintainGenerations()
 	x.stopped.Go(x.runScrubber)
 	x.stopped.Go(func() {

@@ -117,7 +117,8 @@ func findMissingOrgs(units []*unit) (orgs []string) {
 func (g *Generation) downloadSegments(ctx context.Context, source NodeID, request *pb.CopySegmentsRequest,
 	consume func(io.Reader) error,
 ) error {
-	request.PartitionId, request.GenerationId = uint32(g.partition), g.GetSettings().Id
+	self, _, _ := g.peers.GetNodes()
+	request.PartitionId, request.GenerationId, request.NodeId = uint32(g.partition), g.GetSettings().Id, uint64(self)
 	return g.peers.Download(ctx, source, request, copyTimeout, consume)
 }
 

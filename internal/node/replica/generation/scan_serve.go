@@ -4,18 +4,19 @@ import (
 	"context"
 	"io"
 	"net/http/httputil"
-	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
 	// copyFileBytes is the size after which a copy of whole organizations starts another file.
-	copyFileBytes = 16 << 20
+	copyFileBytes    = 16 << 20
+	sendsPerReceiver = 2
 )
 
 // ClaimUnit gives a unit to the first node that asks, and again if its builder has failed.
@@ -36,9 +37,9 @@ func (g *Generation) SendSegments(ctx context.Context, request *pb.CopySegmentsR
 	case request.Round != nil:
 		return g.sendRound(ctx, request.Round, response)
 	case request.Unit != nil:
-		return g.bulk.sendUnit(ctx, decodeUnitID(request.Unit), response)
+		return g.bulk.sendUnit(ctx, decodeUnitID(request.Unit), NodeID(request.NodeId), g.indexer.Pressure.PaceSends(ctx, response))
 	default:
-		return g.sendOrgs(ctx, request.Orgs, response)
+		return g.sendOrgs(ctx, request.Orgs, g.indexer.Pressure.PaceSends(ctx, response))
 	}
 }
 
@@ -59,7 +60,7 @@ func (g *Generation) sendOrgs(ctx context.Context, names []string, response io.W
 		}
 	}
 	for _, entries := range files {
-		output := httputil.NewChunkedWriter(pacedWriter{ctx, g.indexer.Pressure, response})
+		output := httputil.NewChunkedWriter(response)
 		if err := segment.WriteFile(output, entries); err != nil {
 			return err
 		}
@@ -70,27 +71,24 @@ func (g *Generation) sendOrgs(ctx context.Context, names []string, response io.W
 	return nil
 }
 
-// pacedWriter keeps the disk reads of a copy within the budget of builds.
-type pacedWriter struct {
-	context  context.Context
-	pressure *pressure.Controller
-	output   io.Writer
-}
-
-func (w pacedWriter) Write(data []byte) (int, error) {
-	for chunk := range slices.Chunk(data, fileBufferBytes) {
-		if err := w.pressure.Spend(w.context, pressure.Build, int64(len(chunk))); err != nil {
-			return 0, err
-		}
-		if _, err := w.output.Write(chunk); err != nil {
-			return 0, err
-		}
+// sendInTurn sends few files to a receiver at a time. On a slow network the others then have cost nothing yet,
+// if the receiver builds them first.
+func (x *Indexer) sendInTurn(ctx context.Context, receiver NodeID, entries []segment.Entry, response io.Writer) error {
+	x.mutex.Lock()
+	if x.sendSlots[receiver] == nil {
+		x.sendSlots[receiver] = semaphore.NewWeighted(sendsPerReceiver)
 	}
-	return len(data), nil
+	slots := x.sendSlots[receiver]
+	x.mutex.Unlock()
+	if err := slots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer slots.Release(1)
+	return segment.WriteFile(response, entries)
 }
 
 // sendUnit waits for a unit that this replica builds. A peer can learn of a claim up to claimTimeout before its holder.
-func (s *bulkScan) sendUnit(ctx context.Context, id unitID, response io.Writer) error {
+func (s *bulkScan) sendUnit(ctx context.Context, id unitID, receiver NodeID, response io.Writer) error {
 	s.mutex.Lock()
 	awaited := s.units[id]
 	s.mutex.Unlock()
@@ -98,7 +96,7 @@ func (s *bulkScan) sendUnit(ctx context.Context, id unitID, response io.Writer) 
 		select {
 		case <-awaited.obtained:
 			if awaited.file != nil {
-				return segment.WriteFile(response, awaited.file.entries)
+				return s.generation.indexer.sendInTurn(ctx, receiver, awaited.file.entries, response)
 			}
 			isExpected = false
 		case <-time.After(2 * claimTimeout):

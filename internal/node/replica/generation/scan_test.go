@@ -189,3 +189,13 @@ func TestBuildEndsWhenIdlePriorityGetsNoCPU(t *testing.T) {
 	set.replicas[0].occupyClasses(unitClass, taskClass)
 	buildOnReplicas(false, set.replicas...)
 }
+
+func TestReplicaWhoseCopiesAreBackedUpBuildsUnitsItself(t *testing.T) {
+	set := newReplicaSet(t, 2, 200)
+	buildOnReplicas(false, set.replicas[0])
+	set.replicas[1].indexer.freeCopyCount.Store(0)
+	buildOnReplicas(false, set.replicas[1])
+	if builtCount, unitCount := countBuiltUnits(set.replicas[1]); builtCount != unitCount || set.copiedFileCount.Load() != 0 {
+		t.Errorf("built %d of %d units and copied %d, expected no copy", builtCount, unitCount, set.copiedFileCount.Load())
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/pacer"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -17,6 +18,8 @@ const (
 	overdueDelay          = 500 * time.Millisecond
 	overdueBytesPerSecond = 16 << 20
 )
+
+const capacityPollInterval = 5 * time.Millisecond
 
 // unitAttempts obtains the file of one unit. It starts with one attempt, which builds the unit or copies it
 // from the replica that does. While the unit is overdue it adds others, and the first file wins. That
@@ -92,7 +95,7 @@ func (a *unitAttempts) obtainFile() (*storedFile, error) {
 			}
 		}
 	}()
-	a.requestFile(a.claimUnit(a.unit, 0))
+	a.requestFile(a.chooseSource())
 	overdue := time.NewTicker(overdueDelay + time.Duration(a.unit.bytes)*time.Second/overdueBytesPerSecond)
 	defer overdue.Stop()
 	for {
@@ -112,6 +115,18 @@ func (a *unitAttempts) obtainFile() (*storedFile, error) {
 	}
 }
 
+// chooseSource returns the unit's builder, unless copies are backed up while a worker is free. So where the
+// network is the limit, replicas index some units twice, and use both it and their cores fully.
+func (a *unitAttempts) chooseSource() NodeID {
+	x, source := a.generation.indexer, a.claimUnit(a.unit, 0)
+	for source != a.self && x.freeCopyCount.Load() <= 0 && ctxtime.TrySleep(a.context, capacityPollInterval) {
+		if x.scheduler.hasCapacity(unitClass) {
+			return a.self
+		}
+	}
+	return source
+}
+
 // replacePeer builds the unit, unless the leader has already given it to another replica.
 func (a *unitAttempts) replacePeer() {
 	if source := a.claimUnit(a.unit, a.lastPeer); !a.sources[source] {
@@ -127,11 +142,15 @@ func (a *unitAttempts) addAttempt() {
 	a.builtUnitCount = x.builtUnitCount.Load()
 	if !a.sources[a.self] {
 		if x.scheduler.hasCapacity(unitClass) && !a.generation.isBlocked(claimClass) {
-			a.replacePeer()
+			// The claim lets the slow builder copy the unit from here.
+			a.claimUnit(a.unit, a.lastPeer)
+			a.requestFile(a.self)
 		}
 		return
 	}
-	a.requestFile(a.claimUnit(a.unit, 0))
+	if x.freeCopyCount.Load() > 0 {
+		a.requestFile(a.claimUnit(a.unit, 0))
+	}
 	// One worker above idle priority makes a build end on a saturated node.
 	if a.builtUnitCount == previousCount && !a.hasOverdueJob {
 		a.hasOverdueJob = true
@@ -147,8 +166,12 @@ func (a *unitAttempts) requestFile(source NodeID) {
 		a.startAttempt(func() (*storedFile, error) { return a.buildUnit(unitClass, builder.IdlePriority) })
 	default:
 		a.lastPeer = source
+		a.generation.indexer.freeCopyCount.Add(-1)
 		a.endClaim()
-		a.startAttempt(func() (*storedFile, error) { return a.generation.copyUnit(a.context, source, a.unit.id) })
+		a.startAttempt(func() (*storedFile, error) {
+			defer a.generation.indexer.freeCopyCount.Add(1)
+			return a.generation.copyUnit(a.context, source, a.unit.id)
+		})
 	}
 	a.sources[source] = true
 }

@@ -78,7 +78,11 @@ func decodeRegisterKey(encoded []byte, names ...*[]byte) (err error) {
 }
 
 func (k TextKey) encode(table byte) []byte {
-	return binary.BigEndian.AppendUint64(appendKeyPrefix(make([]byte, 0, keyPrefixBytes+8), table, k.Key), uint64(k.Timestamp))
+	return k.appendEncoded(make([]byte, 0, keyPrefixBytes+8), table)
+}
+
+func (k TextKey) appendEncoded(output []byte, table byte) []byte {
+	return binary.BigEndian.AppendUint64(appendKeyPrefix(output, table, k.Key), uint64(k.Timestamp))
 }
 
 func decodeTextKey(encoded []byte) (TextKey, error) {

@@ -28,10 +28,12 @@ func (r Reader) ListTexts(keys []TextKey) (*pb.TextList, error) {
 		return nil, err
 	}
 	list := &pb.TextList{Directory: r.store.texts.GetDirectory(), Fields: make([]uint64, 0, fieldsPerText*len(keys))}
+	var encodedKey []byte
 	var yielder pacer.Yielder
 	for _, key := range keys {
 		yielder.Yield()
-		location, err := seekLocation(iterator, key.encode(tableTexts))
+		encodedKey = key.appendEncoded(encodedKey[:0], tableTexts)
+		location, err := seekLocation(iterator, encodedKey)
 		if err != nil {
 			return nil, errors.Join(err, iterator.Close())
 		}
@@ -65,11 +67,13 @@ func seekLocation(iterator *pebble.Iterator, key []byte) (textfile.Location, err
 func ReadListedTexts(list *pb.TextList, consume func(index int, key TextKey, id, text []byte) error) (err error) {
 	files, buffer := textfile.NewReader(list.Directory), textfile.NewBuffer()
 	defer buffer.Release()
+	var encodedKey []byte
 	textCount, prefetchedCount := len(list.Fields)/fieldsPerText, 0
 	for index := 0; index < textCount && err == nil; index++ {
 		key, location := getListedText(list, index)
+		encodedKey = key.appendEncoded(encodedKey[:0], tableTexts)
 		start := time.Now()
-		record, readErr := files.Read(key.encode(tableTexts), location, buffer)
+		record, readErr := files.Read(encodedKey, location, buffer)
 		if time.Since(start) > slowReadDuration {
 			for prefetchedCount = max(prefetchedCount, index+1); prefetchedCount < min(index+prefetchTextCount, textCount); prefetchedCount++ {
 				_, next := getListedText(list, prefetchedCount)

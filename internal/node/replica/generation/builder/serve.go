@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"unsafe"
 
 	"github.com/genswitch/genswitch/internal/base/frame"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -83,7 +84,7 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 			for index >= int(orgs[0].EndIndex) {
 				orgs = orgs[1:]
 			}
-			return s.addText(orgs[0].Org, Text{string(id), key.Key.DocumentHash, uint64(key.Timestamp), text})
+			return s.addText(orgs[0].Org, Text{unsafe.String(unsafe.SliceData(id), len(id)), key.Key.DocumentHash, uint64(key.Timestamp), text})
 		})
 	}
 	if command.TextTimestamp == 0 {
