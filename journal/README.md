@@ -80,3 +80,5 @@ commit and machine that an entry names.
 | [Repairs](repairs.md) | How does a lowered version survive replay, and how do attribute updates commute? |
 | [Erasure](erasure.md) | How does erased data leave every file without stalling apply? |
 | [Divergence](divergence.md) | How do replicas notice that they differ? |
+| [Indexing scheduler](indexing-scheduler.md) | How do organizations share indexing, and when is a segment file written and unmapped? |
+| [Build pipeline](build-pipeline.md) | What do nodes spend on a build, and who builds when a peer or the network is slow? |
