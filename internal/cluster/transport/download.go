@@ -16,7 +16,7 @@ import (
 )
 
 // A download is one request frame and a response in HTTP's chunked coding, on a TLS connection that carries nothing
-// else meanwhile. Large responses take half the CPU time that they do through gRPC (journal/build-pipeline.md).
+// else meanwhile. That saves the buffer copies and goroutines of a gRPC stream (journal/build-pipeline.md).
 
 const (
 	// downloadBufferBytes is the size of a download's socket calls.
@@ -141,7 +141,8 @@ func (p *Pool) Download(ctx context.Context, address, protocol string, request M
 		}
 		ciphertext := secured.NetConn().(*ciphertextBuffer)
 		ciphertext.Conn = bufferedSocket{ciphertext.Conn, bufio.NewReaderSize(ciphertext.Conn, downloadBufferBytes)}
-		connection = &downloadConnection{ReadWriter: bufio.NewReadWriter(bufio.NewReader(secured), bufio.NewWriter(secured)), socket: ciphertext}
+		buffered := bufio.NewReadWriter(bufio.NewReader(secured), bufio.NewWriter(secured))
+		connection = &downloadConnection{ReadWriter: buffered, socket: ciphertext}
 	}
 	keepOpen := context.AfterFunc(ctx, func() { _ = connection.socket.Close() })
 	response := &downloadReader{chunks: httputil.NewChunkedReader(connection.Reader), socket: connection.socket, timeout: readTimeout}

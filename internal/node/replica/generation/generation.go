@@ -78,7 +78,9 @@ func (p scanProgress) needsFlush() bool { return p.isStarted && p.pendingCount =
 
 // Open loads what a generation has on disk and starts indexing the rest. clock is the partition
 // clock. The catalog must not change during the call.
-func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
+func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
+	settings Settings,
+) (*Generation, error) {
 	g, err := x.newGeneration(partition, peers, documents, clock, settings)
 	if err != nil {
 		return nil, err
@@ -91,7 +93,9 @@ func (x *Indexer) Open(partition keyspace.PartitionID, peers Peers, documents *c
 	return g, nil
 }
 
-func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp, settings Settings) (*Generation, error) {
+func (x *Indexer) newGeneration(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
+	settings Settings,
+) (*Generation, error) {
 	scheme, err := analysis.ParseScheme(settings.Scheme)
 	if err != nil {
 		return nil, fmt.Errorf("generation %q: %w", settings.Name, err)

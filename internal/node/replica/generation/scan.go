@@ -95,7 +95,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	g, scanned := s.generation, slices.Collect(maps.Keys(views))
 	isServing, threshold := g.GetSettings().Ready, int64(minBulkBytes)
 	if isServing {
-		threshold = minServingBulkBytes
+		threshold = max(minServingBulkBytes, getTotalCost(g.catalog.GetSize())/indexingToCopyCostRatio)
 	}
 	var units []*unit
 	if g.countUnscannedBytes(views) >= threshold {
@@ -112,7 +112,10 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	start := time.Now()
 	scannedBytes := s.runUnits(units)
 	catchUpStart := time.Now()
-	catchUpBytes := s.runCatchUpPasses(scanned, scannedBytes)
+	var catchUpBytes int64
+	if !isServing {
+		catchUpBytes = s.runCatchUpPasses(scanned, scannedBytes)
+	}
 	if ctx.Err() == nil {
 		g.indexer.Logger.Info("finished a scan", "partition", g.partition, "generation", g.GetSettings().Name,
 			"bytes", scannedBytes, "duration", catchUpStart.Sub(start).Round(time.Millisecond),

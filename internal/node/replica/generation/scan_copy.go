@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	claimTimeout = 500 * time.Millisecond
+	indexingToCopyCostRatio = 5
+	claimTimeout            = 500 * time.Millisecond
 	// A sender that is silent for copyTimeout has failed.
 	copyTimeout = 10 * time.Second
 	// A restarted node opens its replicas before it has joined their groups, and waits this long for a leader.
@@ -37,7 +38,8 @@ type Peers interface {
 	// DialNode does not block.
 	DialNode(node NodeID) (pb.SegmentsClient, error)
 	// Download passes to consume what SendSegments writes on node. A read fails after readTimeout.
-	Download(ctx context.Context, node NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration, consume func(io.Reader) error) error
+	Download(ctx context.Context, node NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration,
+		consume func(io.Reader) error) error
 }
 
 // claimUnit asks the leader who builds a unit. Without an answer, this replica does.
@@ -99,7 +101,6 @@ func (s *bulkScan) copyOrgs(ctx context.Context, units []*unit) {
 
 // findMissingOrgs returns the organizations for which copying everything costs less than indexing the rest.
 func findMissingOrgs(units []*unit) (orgs []string) {
-	const indexingToCopyCostRatio = 5
 	missingBytes := map[*orgIndex]int64{}
 	for _, planned := range units {
 		for _, part := range planned.parts {

@@ -162,7 +162,9 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	ctx, cancel := context.WithTimeout(g.context, roundCopyTimeout)
 	defer cancel()
 	var data bytes.Buffer
-	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{Org: o.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last)}}
+	request := &pb.CopySegmentsRequest{Round: &pb.RoundInterval{
+		Org: o.org.Name, FirstTimestamp: uint64(timestamps.first), LastTimestamp: uint64(timestamps.last),
+	}}
 	err := g.downloadSegments(ctx, leader, request, func(input io.Reader) error {
 		_, err := data.ReadFrom(input)
 		return err
@@ -170,7 +172,7 @@ func (r *round) copyFromLeader(leader NodeID, tasks []task) error {
 	if err != nil || data.Len() == 0 {
 		return err
 	}
-	entries, err := segment.ParseFile(data.Bytes())
+	entries, err := segment.ParseFile(bytes.Clone(data.Bytes())) // The segments would retain the spare capacity.
 	adopted := map[catalog.Ordinal]bool{}
 	for _, entry := range entries {
 		g.waitForClock(ctx, getTextTimestamps(entry.Segment).last)

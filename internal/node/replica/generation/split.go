@@ -18,7 +18,8 @@ const maxLinkAttempts = 3
 // the other documents are dead. Neither catalog may change during the call.
 //
 // The child is usable once attach has returned. Only documents must not change until then.
-func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp) (child *Generation, attach func(), err error) {
+func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents *catalog.Catalog, clock keyspace.Timestamp,
+) (child *Generation, attach func(), err error) {
 	child, err = g.indexer.newGeneration(partition, peers, documents, clock, g.GetSettings())
 	if err != nil {
 		return nil, nil, err
@@ -28,7 +29,8 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 		heapSegments, err = g.linkFiles(child)
 	}
 	if err != nil {
-		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again", "directory", child.files.directory, "error", err)
+		g.indexer.Logger.Warn("cannot link segment files; their documents are indexed again",
+			"directory", child.files.directory, "error", err)
 	}
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()

@@ -110,9 +110,10 @@ func (g *Generation) PinIndex(org *catalog.Org) View {
 func (g *Generation) WaitForWatermark(ctx context.Context, org *catalog.Org, timestamp keyspace.Timestamp) {
 	o := g.getOrgIndex(org)
 	o.scheduleRound()
-	for published := o.published.Load(); published.isComplete && !o.subscription.GetBacklog().IsAfter(timestamp); published = o.published.Load() {
+	for published := o.published.Load(); published.isComplete && !o.subscription.GetBacklog().IsAfter(timestamp); {
 		select {
 		case <-published.replaced:
+			published = o.published.Load()
 		case <-ctx.Done():
 			return
 		}

@@ -84,7 +84,8 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 			for index >= int(orgs[0].EndIndex) {
 				orgs = orgs[1:]
 			}
-			return s.addText(orgs[0].Org, Text{unsafe.String(unsafe.SliceData(id), len(id)), key.Key.DocumentHash, uint64(key.Timestamp), text})
+			borrowedID := unsafe.String(unsafe.SliceData(id), len(id)) // AddText does not retain it.
+			return s.addText(orgs[0].Org, Text{borrowedID, key.Key.DocumentHash, uint64(key.Timestamp), text})
 		})
 	}
 	if command.TextTimestamp == 0 {

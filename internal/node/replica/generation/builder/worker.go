@@ -131,7 +131,8 @@ func (w *Worker) BuildSegments(ctx context.Context, scheme []byte, produce TextS
 	}
 	var command pb.BuilderCommand
 	err = produce(func(org string, text Text) error {
-		command.Org, command.Id, command.KeyHash, command.TextTimestamp, command.Text = org, text.ID, text.KeyHash, text.Timestamp, text.Encoded
+		command.Org, command.Id, command.KeyHash = org, text.ID, text.KeyHash
+		command.TextTimestamp, command.Text = text.Timestamp, text.Encoded
 		return frame.WriteMessage(w.commands, &command)
 	})
 	if err != nil {
