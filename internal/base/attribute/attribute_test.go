@@ -133,7 +133,7 @@ func TestFilterMatches(t *testing.T) {
 		`{"urgent":{"lt":5}}`:                    false,
 	} {
 		filter, err := ParseFilter([]byte(json))
-		if err != nil || filter.Matches(encoded) != expected {
+		if err != nil || matchFilter(t, filter, encoded) != expected {
 			t.Errorf("filter %s: error %v, expected a match: %t", json, err, expected)
 		}
 	}
@@ -147,7 +147,7 @@ func FuzzEncode(f *testing.F) {
 		// Arbitrary bytes as stored attributes must not cause a panic.
 		_, _ = AppendJSON(nil, data)
 		filter, _ := ParseFilter(data)
-		filter.Matches(data)
+		matchFilter(t, filter, data)
 		encoded, err := Encode(data)
 		if err != nil {
 			return
@@ -162,8 +162,11 @@ func FuzzEncode(f *testing.F) {
 func BenchmarkFilterMatches(b *testing.B) {
 	encoded := mustEncode(b, ticketJSON)
 	filter, _ := ParseFilter([]byte(`{"status":["open","pending"],"updated":{"gte":1767225600}}`))
+	dictionary := new(Dictionary)
+	packed := dictionary.AppendPacked(nil, encoded)
+	packedFilter := dictionary.NewPackedFilter(filter)
 	b.ReportAllocs()
 	for b.Loop() {
-		filter.Matches(encoded)
+		packedFilter.Matches(packed)
 	}
 }

@@ -155,34 +155,6 @@ func areComparable(a, b []byte) bool {
 
 func isNumber(scalar []byte) bool { return scalar[0] >= tagNegative && scalar[0] <= tagPositive }
 
-// Matches reports whether the encoded attributes satisfy every condition. The nil Filter matches
-// everything. Matches does not allocate.
-func (f *Filter) Matches(encoded []byte) bool {
-	if f == nil {
-		return true
-	}
-	for conditions := f.conditions; len(conditions) > 0; {
-		name, rest := cutField(encoded)
-		value, rest := cutField(rest)
-		order := 1
-		if value != nil {
-			order = bytes.Compare(name, conditions[0].name)
-		}
-		if order > 0 {
-			value = nil
-		} else {
-			encoded = rest
-		}
-		if order >= 0 {
-			if !conditions[0].matchesValue(value) {
-				return false
-			}
-			conditions = conditions[1:]
-		}
-	}
-	return true
-}
-
 // matchesValue takes nil for an absent attribute.
 func (c *condition) matchesValue(value []byte) bool {
 	for _, set := range c.sets {

@@ -26,7 +26,7 @@ func TestNotExistsAndAll(t *testing.T) {
 			t.Fatal(err)
 		}
 		for i, document := range documents {
-			if encoded, _ := Encode([]byte(document)); filter.Matches(encoded) != (expected[i] == '1') {
+			if encoded, _ := Encode([]byte(document)); matchFilter(t, filter, encoded) != (expected[i] == '1') {
 				t.Errorf("%s on %s: expected %c", filterJSON, document, expected[i])
 			}
 		}

@@ -64,6 +64,16 @@ func (c *collector) isCompetitive(next *candidate) bool {
 	return (c.ordersByKey || next.score >= c.threshold) && (!c.isFull() || c.compareCandidates(next, &c.heap[0]) < 0)
 }
 
+// hasCandidate reports whether the document of next is on the page. Several steps of a search may propose it.
+func (c *collector) hasCandidate(next *candidate) bool {
+	for i := range c.heap {
+		if c.heap[i].document == next.document && c.heap[i].source == next.source {
+			return true
+		}
+	}
+	return false
+}
+
 // addCandidate inserts a competitive candidate.
 func (c *collector) addCandidate(next *candidate) {
 	c.addedCount++

@@ -1,113 +1,130 @@
 package search
 
 import (
-	"slices"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
+const (
+	// A term with fewer than minCachedCount positions is counted faster than it is found in the cache.
+	minCachedCount = 4
+	// Seeking a deleted document costs as much as decoding positionsPerDelete positions.
+	positionsPerDelete = 128
+	// Up to maxSearchedDeletes deleted documents are searched for among the positions. For more, the positions' documents are found.
+	maxSearchedDeletes = 96
+)
+
 // deadCountChange is the difference between a cached entry and a view's delete list.
 type deadCountChange struct {
-	cached      deadCountEntry
-	deleteCount uint32             // of the view
-	counts      segment.TermCounts // among the deletes that only one of them has
+	source   *snapshot
+	postings *segment.Postings
+	cached   deadCountEntry
+	counts   segment.TermCounts // among the deletes that only one of them has
 }
 
 // deadCounter counts the postings of deleted documents. It reads those of all segments in batches, so
 // that their cache misses overlap.
 type deadCounter struct {
 	changes []deadCountChange
-	// These three are parallel.
-	requests      []segment.OccurrenceRequest
-	changeIndexes [maxBatchSize]int
-	occurrences   [maxBatchSize]segment.Occurrences
-
-	cursor     segment.Cursor
-	finder     segment.OccurrenceFinder
-	prefetcher segment.Prefetcher
-	layout     segment.Layout
-	documents  []uint32
+	reader  positionReader
+	extents [maxBatchSize]segment.Extent // parallel to reader.requests
 }
 
 var deadCounterPool = sync.Pool{New: func() any { return new(deadCounter) }}
-
-func (c *deadCounter) release() {
-	c.cursor.Release()
-	c.finder.Release()
-	c.layout.Release()
-	deadCounterPool.Put(c)
-}
 
 // countLivePostings returns the document frequencies of a term of l among the live documents. It starts
 // from the cached dead counts, so its cost depends on the deletes since the last query for the term.
 func (c *deadCounter) countLivePostings(l *Lookup, termIndex int) (live segment.TermCounts) {
 	c.changes = c.changes[:0]
 	for i := range l.view.segments {
-		s, term := &l.view.segments[i], l.getLocations(i)[termIndex]
-		if term == segment.NoTerm {
+		s, postings := &l.view.segments[i], &l.getPostings(i)[termIndex]
+		if live.Add(postings.Counts); len(s.deleted) == 0 || postings.GetCount() == 0 {
 			continue
 		}
-		_, counts := s.segment.GetTermCounts(term)
-		live.Add(counts)
-		if deleteCount := uint32(len(s.deleted)); deleteCount > 0 {
-			cached := deadCounts.getEntry(s.id, term)
-			if live.Subtract(cached.counts); cached.deleteCount != deleteCount {
-				c.changes = append(c.changes, deadCountChange{cached: cached, deleteCount: deleteCount})
-				c.requestDeletedPostings(s, term, min(cached.deleteCount, deleteCount), max(cached.deleteCount, deleteCount))
-			}
+		change := deadCountChange{source: s, postings: postings}
+		if postings.GetCount() >= minCachedCount {
+			change.cached = deadCounts.getEntry(s.id, l.getLocations(i)[termIndex])
 		}
+		if live.Subtract(change.cached.counts); int(change.cached.deleteCount) != len(s.deleted) {
+			c.changes = append(c.changes, change)
+		}
+	}
+	for i := range c.changes {
+		if i+1 < len(c.changes) {
+			c.changes[i+1].postings.PositionList.Prefetch()
+		}
+		c.countChange(i)
 	}
 	c.countRequested()
 	for _, change := range c.changes {
-		if entry := change.cached; entry.deleteCount > change.deleteCount {
+		entry, deleteCount := change.cached, uint32(len(change.source.deleted))
+		if entry.deleteCount > deleteCount {
 			live.Add(change.counts)
-		} else {
-			live.Subtract(change.counts)
-			entry.counts.Add(change.counts)
-			entry.deleteCount = change.deleteCount
+			continue
+		}
+		live.Subtract(change.counts)
+		if entry.counts.Add(change.counts); entry.membershipID != 0 {
+			entry.deleteCount = deleteCount
 			deadCounts.putEntry(entry)
 		}
 	}
+	clear(c.changes)
 	return live
 }
 
-// requestDeletedPostings adds the term's postings among the elements [start, end) of the delete list to
-// the last change. end may come from a newer view: the cache's lock orders that view's deletes before
-// this call, and those that fit in the capacity of s.deleted were appended in its array.
-func (c *deadCounter) requestDeletedPostings(s *snapshot, term segment.Term, start, end uint32) {
-	c.cursor.Reset(s.segment, term)
-	c.documents = c.documents[:0]
-	if int(end) <= cap(s.deleted) && int(end-start)*postingsPerSeek < c.cursor.GetPostingCount() {
-		c.documents = append(c.documents, s.deleted[start:end]...)
-		slices.Sort(c.documents)
-	} else {
-		for block := range c.cursor.GetBlockCount() {
-			for _, document := range c.cursor.LoadDocuments(block) {
-				if number := s.deleteNumbers.loadNumber(document); start < number && number <= end {
-					c.documents = append(c.documents, document)
-				}
+// countChange sets the counts of a change, or requests them.
+func (c *deadCounter) countChange(index int) {
+	r, change := &c.reader, &c.changes[index]
+	s, postings := change.source, change.postings
+	start, end := min(int(change.cached.deleteCount), len(s.deleted)), max(int(change.cached.deleteCount), len(s.deleted))
+	// end may come from a newer view: the cache's lock orders that view's deletes before this call, and
+	// those that fit in the capacity of a list were appended in its array.
+	isListed := end <= min(cap(s.deleted), cap(s.deadExtents))
+	if isListed && (end-start)*positionsPerDelete < postings.GetCount() {
+		for i, extent := range s.deadExtents[start:end] {
+			c.extents[len(r.requests)] = extent
+			r.requests = append(r.requests, positionRequest{s.segment, &postings.PositionList, s.deleted[:end][start+i], extent.Start, extent.End, index})
+			if len(r.requests) == maxBatchSize {
+				c.countRequested()
 			}
 		}
+		return
 	}
-	for _, document := range c.documents {
-		if len(c.requests) == maxBatchSize {
-			c.countRequested()
+	_ = r.visitParts(s.segment, &postings.PositionList, func(positions []uint32) error { // The function never fails.
+		if isListed && end-start <= min(maxSearchedDeletes, len(positions)) {
+			change.countListed(positions, start, end)
+			return nil
 		}
-		index := len(c.requests)
-		c.requests = append(c.requests, segment.OccurrenceRequest{Segment: s.segment, Term: term, Document: document, Result: &c.occurrences[index]})
-		c.changeIndexes[index] = len(c.changes) - 1
-		c.prefetcher.AddRow(s.segment, document)
+		r.visitByDocument(s.segment, s.deadGranules.SelectPositions(s.segment, positions), start == 0, func(document uint32, positions []uint32) {
+			if number := int(s.deleteNumbers.loadNumber(document)); start < number && number <= end {
+				change.counts.Add(s.segment.CountPassages(document, new(s.segment.GetExtent(document)), positions))
+			}
+		})
+		return nil
+	})
+}
+
+// countListed counts positions in the elements from start to end of the delete list.
+func (c *deadCountChange) countListed(positions []uint32, start, end int) {
+	documents, extents := c.source.deleted[start:end], c.source.deadExtents[start:end]
+	for i := range extents {
+		first := countBelow(positions, extents[i].Start)
+		last := first
+		for last < len(positions) && positions[last] < extents[i].End {
+			last++
+		}
+		if last > first {
+			c.counts.Add(c.source.segment.CountPassages(documents[i], &extents[i], positions[first:last]))
+		}
 	}
 }
 
-// countRequested serves the requests, and adds their postings to their changes.
 func (c *deadCounter) countRequested() {
-	c.finder.FindOccurrences(c.requests, &c.prefetcher)
-	for i, request := range c.requests {
-		c.changes[c.changeIndexes[i]].counts.Add(request.Result.ComputeTermCounts(request.Segment, request.Document, &c.layout))
+	r := &c.reader
+	for i, request := range r.prefetchLists() {
+		r.positions = request.list.AppendRange(r.positions[:0], request.start, request.end)
+		c.changes[request.index].counts.Add(request.segment.CountPassages(request.document, &c.extents[i], r.positions))
 	}
-	clear(c.occurrences[:len(c.requests)])
-	clear(c.requests)
-	c.requests = c.requests[:0]
+	r.finishRequests()
 }

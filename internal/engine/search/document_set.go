@@ -8,9 +8,6 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// postingsPerSeek is the number of postings that can be scanned for the cost of one seek.
-const postingsPerSeek = 16
-
 // documentSet is a bitmap of the documents of one segment.
 type documentSet []uint64
 
@@ -64,23 +61,11 @@ func (d documentSet) listDocuments(yield func(uint32) bool) {
 	}
 }
 
-// appendPostings appends the documents of d, which has maxCount at most, that have a posting of cursor's term.
-func (d documentSet) appendPostings(documents []uint32, cursor *segment.Cursor, maxCount int) []uint32 {
-	if maxCount*postingsPerSeek+len(d) < cursor.GetPostingCount() {
-		for document := range d.listDocuments {
-			if cursor.HasPosting(document) {
-				documents = append(documents, document)
-			}
-		}
-		return documents
-	}
-	count := len(documents)
-	documents = extendSlice(documents, count+cursor.GetPostingCount())
-	for block := range cursor.GetBlockCount() {
-		for _, document := range cursor.LoadDocuments(block) {
-			documents[count] = document
-			count += d.getBit(document)
+// intersectLevels removes the documents that lack a dense term.
+func (d documentSet) intersectLevels(levels segment.Levels) {
+	for i, word := range d {
+		if word != 0 {
+			d[i] &= levels.GetPresence(i)
 		}
 	}
-	return documents[:count]
 }

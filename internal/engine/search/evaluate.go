@@ -1,30 +1,37 @@
 package search
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 const (
-	// maxBatchSize is the number of documents whose cache misses overlap. A batch is smaller if it
-	// would hold more than maxBatchOccurrences.
+	// maxBatchSize is the number of documents whose cache misses overlap. A batch is smaller if it would have
+	// more than maxBatchOccurrences pairs of a document and a term, or more than maxBatchPositions.
 	maxBatchSize        = 64
 	maxBatchOccurrences = 4096
+	maxBatchPositions   = 1 << 20
 	// roundingSlack covers the error of subtracting bounds from their sum.
-	roundingSlack = 1e-11
+	roundingSlack = 1e-9
 )
+
+// occurrences are those of one term in one document.
+type occurrences struct {
+	start, end uint32 // in evaluator.positions, if isLoaded
+	bound      float32
+	isLoaded   bool
+}
 
 // evaluation is the state of one document of a batch. Its score is that of the terms so far.
 type evaluation struct {
 	candidate
-	// occurrences has an element for each term of the query, which is valid if that of isLoaded is set.
-	occurrences    []segment.Occurrences
-	isLoaded       []bool
-	hasAlternative bool // of the clause that is being checked
+	occurrences    []occurrences // parallel to Query.terms
+	hasAlternative bool          // of the clause that is being checked
 
 	hasTerm               bool
-	prefixes              prefixScore
+	prefixes              termScore
 	titleScore, bodyScore float64
 	remainingBound        float64 // of the terms that are not in the score yet
 	bestChunk             uint32
@@ -40,17 +47,16 @@ type evaluator struct {
 	// expectsTerm selects the documents with a scored term, or else those that only prefixes match.
 	expectsTerm bool
 
-	batch     []evaluation
-	remaining []*evaluation // those of batch that have not been dropped
+	batch              [maxBatchSize]evaluation
+	remaining          []*evaluation // those of batch that have not been dropped
+	undecided, matched []*evaluation // of a clause, and of one of its alternatives
+	occurrences        []occurrences
+	positions          []uint32
 
-	occurrences        []segment.Occurrences
-	requests           []segment.OccurrenceRequest
-	prefetcher         segment.Prefetcher
-	layout             segment.Layout
-	phraseCursors      []phraseCursor
-	isLoaded           []bool
-	undecided, matched []*evaluation
-	tokens             []sequenceToken
+	reader        positionReader
+	layout        segment.Layout
+	tokens        []sequenceToken
+	phraseCursors []phraseCursor
 }
 
 func (e *evaluator) reset(lookup *Lookup, terms []termScorer, ranked []*termScorer) {
@@ -60,16 +66,10 @@ func (e *evaluator) reset(lookup *Lookup, terms []termScorer, ranked []*termScor
 // release drops e's references to the query and the view.
 func (e *evaluator) release() {
 	e.lookup = nil
-	for i := range e.batch {
+	for i := 0; i < len(e.batch) && e.batch[i].source != nil; i++ {
 		e.batch[i].source = nil
 	}
-	clear(e.occurrences)
-	e.occurrences = e.occurrences[:0]
 	e.layout.Release()
-}
-
-func (e *evaluator) getBatchSize() int {
-	return min(max(maxBatchOccurrences/max(len(e.terms), 1), 1), maxBatchSize)
 }
 
 // extendSlice returns values with at least the given length, and keeps what its capacity holds.
@@ -78,55 +78,65 @@ func extendSlice[T any](values []T, length int) []T {
 	return slices.Grow(values, length-len(values))[:length]
 }
 
-// startBatch makes documents, which are in the order of segments and documents, the remaining ones.
-func (e *evaluator) startBatch(documents []pendingDocument) {
-	termCount := len(e.terms)
-	e.batch, e.remaining = extendSlice(e.batch, len(documents)), e.remaining[:0]
-	e.occurrences = extendSlice(e.occurrences, len(documents)*termCount)
-	e.isLoaded = resetSlice(e.isLoaded, len(documents)*termCount)
-	for i, pending := range documents {
-		next := &e.batch[i]
+// listBatches makes one batch of documents after another the remaining ones, and yields it.
+func (e *evaluator) listBatches(documents []pendingDocument) iter.Seq[[]pendingDocument] {
+	return func(yield func([]pendingDocument) bool) {
+		for len(documents) > 0 {
+			count := e.startBatch(documents)
+			if !yield(documents[:count]) {
+				return
+			}
+			documents = documents[count:]
+		}
+	}
+}
+
+// startBatch makes the first of documents the remaining ones, and returns their number.
+func (e *evaluator) startBatch(documents []pendingDocument) int {
+	termCount, view := len(e.terms), e.lookup.view
+	documents = documents[:min(len(documents), maxBatchSize, maxBatchOccurrences/(termCount+1)+1)]
+	for _, pending := range documents {
+		e.reader.prefetcher.AddRow(view.sources[pending.sourceIndex], pending.document)
+	}
+	e.reader.prefetcher.LoadAll()
+	e.remaining, e.positions, e.occurrences = e.remaining[:0], e.positions[:0], resetSlice(e.occurrences, len(documents)*termCount)
+	for i, positionCount := 0, uint32(0); i < len(documents) && positionCount < maxBatchPositions; i++ {
+		next, source, document := &e.batch[i], &view.segments[documents[i].sourceIndex], documents[i].document
 		*next = evaluation{
-			candidate:   candidate{source: &e.lookup.view.segments[pending.sourceIndex], sourceIndex: pending.sourceIndex, document: pending.document},
-			occurrences: e.occurrences[i*termCount:][:termCount], isLoaded: e.isLoaded[i*termCount:][:termCount],
-			remainingBound: pending.bound * (1 + roundingSlack), chunkScores: next.chunkScores[:0],
+			candidate:   candidate{source: source, sourceIndex: documents[i].sourceIndex, document: document},
+			occurrences: e.occurrences[i*termCount:][:termCount], chunkScores: next.chunkScores[:0],
 		}
 		e.remaining = append(e.remaining, next)
+		positionCount += source.segment.GetStart(document+1) - source.segment.GetStart(document)
 	}
+	return len(e.remaining)
 }
 
-// loadTerm finds the term's occurrences in those of documents for which it has not done so.
-func (e *evaluator) loadTerm(term *termScorer, documents []*evaluation) {
-	requests := e.requests[:0]
-	for _, next := range documents {
-		if next.isLoaded[term.index] {
-			continue
-		}
-		next.isLoaded[term.index] = true
-		if result, location := &next.occurrences[term.index], e.lookup.getLocations(int(next.sourceIndex))[term.index]; location == segment.NoTerm {
-			*result = segment.Occurrences{}
-		} else {
-			requests = append(requests, segment.OccurrenceRequest{Segment: next.source.segment, Term: location, Document: next.document, Result: result})
+// loadTerm reads the positions of a term in those of documents for which it has not done so.
+func (e *evaluator) loadTerm(term int, documents []*evaluation) {
+	r := &e.reader
+	for i, next := range documents {
+		if list := &e.lookup.getPostings(int(next.sourceIndex))[term].PositionList; !next.occurrences[term].isLoaded && list.GetCount() > 0 {
+			r.requests = append(r.requests, positionRequest{segment: next.source.segment, list: list, document: next.document, index: i})
 		}
 	}
-	term.finder.FindOccurrences(requests, &e.prefetcher)
-	clear(requests)
-	e.requests = requests
+	for _, request := range r.prefetchRequests() {
+		loaded := &documents[request.index].occurrences[term]
+		loaded.start, loaded.isLoaded = uint32(len(e.positions)), true
+		e.positions = request.list.AppendRange(e.positions, request.start, request.end)
+		loaded.end = uint32(len(e.positions))
+	}
+	r.finishRequests()
 }
 
-func (e *evaluator) loadLayout(c *candidate) *segment.Layout {
-	e.layout.Reset(c.source.segment, c.document)
+// getPositions returns the positions of a loaded term.
+func (e *evaluator) getPositions(document *evaluation, term int) []uint32 {
+	return e.positions[document.occurrences[term].start:document.occurrences[term].end]
+}
+
+func (e *evaluator) loadLayout(s *segment.Segment, document uint32) *segment.Layout {
+	e.layout.Reset(s, document)
 	return &e.layout
-}
-
-// computeScores leaves the documents that match the terms and whose scores reach threshold.
-func (e *evaluator) computeScores(threshold float64) {
-	for _, next := range e.remaining {
-		e.prefetcher.AddRow(next.source.segment, next.document)
-	}
-	e.addAllTerms(threshold)
-	e.prefetcher.LoadAll()
-	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.hasTerm != e.expectsTerm || next.score < threshold })
 }
 
 // addAllTerms replaces the terms' bounds by their weights, the rarest first. It drops a document, before
@@ -136,15 +146,15 @@ func (e *evaluator) addAllTerms(threshold float64) {
 		if len(e.remaining) == 0 {
 			break
 		}
-		e.loadTerm(term, e.remaining)
+		e.loadTerm(term.index, e.remaining)
 		kept := e.remaining[:0]
 		for _, next := range e.remaining {
-			if occurrences := &next.occurrences[term.index]; occurrences.Positions.Count != 0 {
-				e.addTerm(next, term, occurrences)
+			if positions := e.getPositions(next, term.index); len(positions) > 0 {
+				e.addTerm(next, term, positions)
 			} else if term.isRequired {
 				continue
 			}
-			if next.score+next.remainingBound >= threshold {
+			if next.remainingBound -= float64(next.occurrences[term.index].bound); next.score+next.remainingBound >= threshold-roundingSlack {
 				kept = append(kept, next)
 			}
 		}
@@ -152,24 +162,18 @@ func (e *evaluator) addAllTerms(threshold float64) {
 	}
 }
 
-func (e *evaluator) addTerm(next *evaluation, term *termScorer, occurrences *segment.Occurrences) {
-	titleLength, maxChunkLength := next.source.segment.GetLengths(next.document)
-	titleWeight := term.computeTitleWeight(occurrences.Posting, titleLength)
-	next.hasTerm, next.titleScore = true, next.titleScore+titleWeight
-	next.remainingBound -= titleWeight + term.computeChunkBound(occurrences.Posting, maxChunkLength)
-	if occurrences.Peak != 0 {
-		layout := e.loadLayout(&next.candidate)
-		if len(next.chunkScores) == 0 {
-			next.chunkScores = resetSlice(next.chunkScores, layout.GetChunkCount())
+func (e *evaluator) addTerm(next *evaluation, term *termScorer, positions []uint32) {
+	layout := e.loadLayout(next.source.segment, next.document)
+	titleFrequency, positions := layout.CutTitle(positions)
+	if !next.hasTerm {
+		next.hasTerm, next.chunkScores = true, resetSlice(next.chunkScores, layout.GetChunkCount())
+	}
+	next.titleScore += term.title.computeWeight(titleFrequency, layout.TitleLength)
+	for _, chunk := range layout.ComputeChunkFrequencies(positions) {
+		chunkScore := next.chunkScores[chunk.Chunk] + term.chunk.computeWeight(chunk.Frequency, chunk.Length)
+		if next.chunkScores[chunk.Chunk] = chunkScore; chunkScore > next.bodyScore {
+			next.bodyScore, next.bestChunk = chunkScore, chunk.Chunk
 		}
-		for _, chunk := range layout.ComputeChunkFrequencies(&occurrences.Positions) {
-			chunkScore := next.chunkScores[chunk.Chunk] + term.chunk.computeWeight(chunk.Frequency, chunk.Length)
-			if next.chunkScores[chunk.Chunk] = chunkScore; chunkScore > next.bodyScore {
-				next.bodyScore, next.bestChunk = chunkScore, chunk.Chunk
-			}
-		}
-	} else if occurrences.BodyFrequency != 0 {
-		next.bodyScore += term.chunk.computeWeight(occurrences.BodyFrequency, maxChunkLength)
 	}
 	next.score = next.titleScore + next.bodyScore + next.prefixes.score
 }

@@ -42,19 +42,18 @@ func (f *FieldExplanation) addTerm(part TermExplanation) {
 func (e *Explanation) addPrefix(prefix queryPrefix, s *segment.Segment, weight *termWeight) {
 	title := TermExplanation{Term: prefix.text + "*", IDF: 1}
 	chunk := title
-	var cursor segment.Cursor
+	var completion segment.Postings
 	var layout segment.Layout
 	layout.Reset(s, 0)
-	titleLength, _ := s.GetLengths(0)
-	for location := range prefix.listCompletions(s) {
-		cursor.Reset(s, location)
-		cursor.Seek(0)
-		titleWeight := weight.computeTitleWeight(cursor.GetPosting(), titleLength)
-		if best, chunkWeight := weight.findBestChunk(&layout, cursor.GetPositions()); titleWeight+chunkWeight > title.Score+chunk.Score {
-			title.Frequency, title.Score = cursor.GetPosting().TitleFrequency, titleWeight
+	_ = new(positionReader).visitCompletions(s, prefix, 0, &completion, func() error { // The function never fails.
+		titleFrequency, positions := layout.CutTitle(completion.AppendRange(nil, 0, s.GetPositionCount()))
+		titleWeight := weight.title.computeWeight(titleFrequency, layout.TitleLength)
+		if best, chunkWeight := weight.findBestChunk(&layout, positions); titleWeight+chunkWeight > title.Score+chunk.Score {
+			title.Frequency, title.Score = titleFrequency, titleWeight
 			chunk.Frequency, chunk.Score = best.Frequency, chunkWeight
 		}
-	}
+		return nil
+	})
 	e.Title.addTerm(title)
 	e.Chunk.addTerm(chunk)
 }

@@ -53,6 +53,12 @@ func (f *documentFilter) removeImplausible(source *snapshot, documents documentS
 	}
 }
 
+// isPlausible reports whether document is inside the mask.
+func (f *documentFilter) isPlausible(source *snapshot, document uint32) bool {
+	mask := documentSet(f.getMask(1))
+	return mask == nil || int(source.ordinals[document]/64) < len(mask) && mask.getBit(uint32(source.ordinals[document])) != 0
+}
+
 // announceDocuments precedes the calls of isAccepted for documents.
 func (f *documentFilter) announceDocuments(source *snapshot, documents []uint32) {
 	if f.options.Prefetch != nil {
@@ -64,12 +70,30 @@ func (f *documentFilter) announceDocuments(source *snapshot, documents []uint32)
 	}
 }
 
+func (f *documentFilter) removeRejected(source *snapshot, documents []uint32) []uint32 {
+	if f.options.Accept == nil {
+		return documents
+	}
+	// In a loop of their own, the cache misses overlap.
+	f.timestamps = extendSlice(f.timestamps, len(documents))
+	for i, document := range documents {
+		f.timestamps[i] = source.segment.GetTextTimestamp(int(document))
+	}
+	accepted := documents[:0]
+	for i, document := range documents {
+		if f.options.Accept(source.ordinals[document], f.timestamps[i]) {
+			accepted = append(accepted, document)
+		}
+	}
+	return accepted
+}
+
 func (f *documentFilter) isAccepted(source *snapshot, document uint32) bool {
 	return f.options.Accept == nil || f.options.Accept(source.ordinals[document], source.segment.GetTextTimestamp(int(document)))
 }
 
 // selectPlausible removes the documents that are outside the mask.
-func (f *documentFilter) selectPlausible(source *snapshot, documents []boundedDocument) []boundedDocument {
+func (f *documentFilter) selectPlausible(source *snapshot, documents []pendingDocument) []pendingDocument {
 	if mask := f.getMask(len(documents)); mask != nil {
 		// The first loop's cache misses overlap, which they would not across the stores of the second.
 		f.ordinals = slices.Grow(f.ordinals[:0], len(documents))[:len(documents)]

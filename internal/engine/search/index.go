@@ -34,9 +34,12 @@ var lastMembershipID atomic.Uint64
 // snapshot is the state of one segment at one time.
 type snapshot struct {
 	*membership
-	segment *segment.Segment
-	deleted []uint32 // a prefix of the append-only delete list
-	slot    uint32   // index in Index.slots plus 1; 0 if the segment is not in the index
+	segment     *segment.Segment
+	deleted     []uint32         // a prefix of the append-only delete list
+	deadExtents []segment.Extent // parallel to deleted
+	// deadGranules is nil until the first delete. Later deletes are added to it too.
+	deadGranules segment.GranuleSet
+	slot         uint32 // index in Index.slots plus 1; 0 if the segment is not in the index
 }
 
 func (s *snapshot) isLive(document uint32) bool {
@@ -68,7 +71,16 @@ func (m *member) deleteDocument(document uint32) {
 	m.deleted = append(m.deleted, document)
 	m.deleteNumbers.storeNumber(document, uint32(len(m.deleted)))
 	counts := segment.Counts{Documents: 1}
-	m.readTable(func() { counts = m.segment.GetCounts(int(document)) })
+	if m.tableError == nil {
+		stored, extent, err := m.segment.ReadDocument(document)
+		if m.tableError = err; err == nil {
+			if m.deadGranules == nil {
+				m.deadGranules.Reset(m.segment)
+			}
+			m.deadGranules.AddRange(m.segment, extent.Start, extent.End)
+			counts, m.deadExtents = stored, append(m.deadExtents, extent)
+		}
+	}
 	m.live.Subtract(counts)
 }
 

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"math"
 	"slices"
-
-	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 const (
@@ -22,11 +20,8 @@ func (l *Lookup) estimatePostingCount() (total int) {
 		if l.query.matchesAll || l.query.scoredPrefixCount > 0 {
 			sum = source.GetDocumentCount()
 		}
-		for index, location := range l.getLocations(i)[:l.query.scoredCount] {
-			count := 0
-			if location != segment.NoTerm {
-				count, _ = source.GetTermCounts(location)
-			}
+		for index := range l.query.scoredCount {
+			count := l.getPostings(i)[index].DocumentCount
 			if sum += count; l.query.terms[index].isRequired {
 				rarestRequired = min(rarestRequired, count)
 			}
@@ -73,18 +68,11 @@ func (v *View) locateDocument(ordinal Ordinal) (address uint64, found bool) {
 	return uint64(index)<<32 | uint64(document), int(document) < len(s.ordinals) && s.ordinals[document] == ordinal && s.isLive(document)
 }
 
-// probeListed makes the competitive documents at addresses, which are in s.source, pending.
-func (s *searcher) probeListed(addresses []uint64) error {
-	s.assignRoles(probedRole)
-	s.sumRoles()
-	for part := range slices.Chunk(addresses, windowSize) {
-		s.bounded = s.bounded[:0]
-		for _, address := range part {
-			s.bounded = append(s.bounded, boundedDocument{document: uint32(address)})
-		}
-		if err := s.probeDocuments(s.getThreshold(), len(s.bounded)); err != nil {
-			return err
-		}
+// searchListed considers the documents of s.listed.
+func (s *searcher) searchListed() error {
+	s.bounded = s.bounded[:0]
+	for bound, addresses := sumBounds(s.lists), s.listed; len(addresses) > 0; addresses = addresses[1:] {
+		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, uint32(addresses[0]), bound})
 	}
-	return nil
+	return s.probeDocuments(s.lists, nil)
 }

@@ -8,36 +8,57 @@ import (
 	"slices"
 )
 
-// sortPassCount is the number of interleaved passes over a segment in a search by attribute. Attributes
-// such as dates often rise with the document number, and in one pass each document would enter the page.
-const sortPassCount = 32
-
-// CountMatches returns the number of accepted matches. It ignores the page and the order of options.
-func (l *Lookup) CountMatches(ctx context.Context, options Options) (count int, err error) {
+// SearchAndCount is Search, and also returns the number of accepted matches on all pages.
+func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hit, count int, err error) {
 	err = l.runSearcher(ctx, &options, func(s *searcher) error {
-		return s.visitSegments(func() error {
-			// Positions cost more than Options.Accept, which costs more than postings.
-			isConstrained := func(c *clause) bool { return slices.ContainsFunc(c.alternatives, sequence.isConstrained) }
-			if err := s.computeMatches(func(c *clause) bool { return !isConstrained(c) }); err != nil {
-				return err
-			}
-			if err := cmp.Or(s.removeRejected(s.matches.documents), s.applyClauses(isConstrained)); err != nil {
-				return err
-			}
-			if count += s.matches.documents.countDocuments(); options.VisitMatch != nil {
-				for document := range s.matches.documents.listDocuments {
-					options.VisitMatch(s.source.ordinals[document])
-				}
-			}
-			return nil
+		err := s.visitSegments(func() error {
+			segmentCount, err := s.countSegment()
+			count += segmentCount
+			return err
 		})
+		if err == nil && !s.collector.ordersByKey && options.Limit > 0 {
+			err = s.rankDocuments()
+		}
+		if err == nil {
+			hits = s.buildHits()
+		}
+		return err
 	})
-	return count, err
+	return hits, count, err
+}
+
+// countSegment returns the number of accepted matches in s.source. It offers them to a collector that orders by key.
+func (s *searcher) countSegment() (count int, err error) {
+	// Positions cost more than Options.Accept, which costs more than levels.
+	isConstrained := func(c *clause) bool { return slices.ContainsFunc(c.alternatives, sequence.isConstrained) }
+	if err := s.computeMatches(func(c *clause) bool { return !isConstrained(c) }); err != nil {
+		return 0, err
+	}
+	isFiltered := slices.ContainsFunc(s.query.clauses, func(c clause) bool { return isConstrained(&c) })
+	if isFiltered {
+		if err := cmp.Or(s.removeRejected(s.matches.documents), s.applyClauses(isConstrained)); err != nil {
+			return 0, err
+		}
+	}
+	visitMatch, isOffered := s.filter.options.VisitMatch, s.collector.ordersByKey && s.collector.limit > 0
+	err = s.visitPlausible(s.matches.documents, func(batch []uint32) error {
+		if !isFiltered {
+			batch = s.filter.removeRejected(s.source, batch)
+		}
+		for i := 0; visitMatch != nil && i < len(batch); i++ {
+			visitMatch(s.source.ordinals[batch[i]])
+		}
+		if count += len(batch); isOffered {
+			s.addByKey(batch)
+		}
+		return nil
+	})
+	return count, cmp.Or(err, s.scoreCollected())
 }
 
 // removeRejected removes the documents of s.source that are dead or that Options.Accept rejects.
 func (s *searcher) removeRejected(documents documentSet) error {
-	return s.visitPlausible(documents, 1, func(batch []uint32) error {
+	return s.visitPlausible(documents, func(batch []uint32) error {
 		for _, document := range batch {
 			if !s.filter.isAccepted(s.source, document) {
 				documents.removeDocument(document)
@@ -47,19 +68,21 @@ func (s *searcher) removeRejected(documents documentSet) error {
 	})
 }
 
-// visitPlausible removes the documents that are dead or outside the filter's mask, and visits the others in
-// batches that Options.Prefetch has announced. Each of passCount passes covers every passCount-th word of the set.
-func (s *searcher) visitPlausible(documents documentSet, passCount int, visit func(batch []uint32) error) error {
+// visitPlausible removes the documents that are dead or outside the filter's mask, and visits the others in batches that
+// Options.Prefetch has announced. It starts with the last ones: attributes such as dates often rise with the document
+// number, and in one pass each document would enter a page that is sorted by them.
+func (s *searcher) visitPlausible(documents documentSet, visit func(batch []uint32) error) error {
 	s.filter.removeImplausible(s.source, documents)
-	for pass := range passCount {
-		for i := pass; i < len(documents); {
-			for s.batch = s.batch[:0]; i < len(documents) && len(s.batch) < maxBatchSize; i += passCount {
+	tailStart := len(documents) - len(documents)/16
+	for _, part := range [...]struct{ start, end int }{{tailStart, len(documents)}, {0, tailStart}} {
+		for i := part.start; i < part.end; {
+			for s.batch = s.batch[:0]; i < part.end && len(s.batch) < maxBatchSize; i++ {
 				for word := documents[i]; word != 0; word &= word - 1 {
 					s.batch = append(s.batch, uint32(64*i+bits.TrailingZeros64(word)))
 				}
 			}
 			s.filter.announceDocuments(s.source, s.batch)
-			if err := cmp.Or(visit(s.batch), s.lookup.addWork(postingsPerSeek*len(s.batch))); err != nil {
+			if err := cmp.Or(visit(s.batch), s.lookup.addWork(positionsPerSeek*len(s.batch))); err != nil {
 				return err
 			}
 		}
@@ -74,7 +97,7 @@ func (s *searcher) sortSegment() error {
 	if err != nil {
 		return err
 	}
-	if err := s.visitPlausible(s.matches.documents, sortPassCount, s.offerByKey); err != nil {
+	if err := s.visitPlausible(s.matches.documents, s.offerByKey); err != nil {
 		return err
 	}
 	return s.scoreCollected()
@@ -94,25 +117,31 @@ func (s *searcher) offerByKey(documents []uint32) error {
 		next := s.buildKeyedCandidate(document)
 		return !s.collector.isCompetitive(&next) || !s.filter.isAccepted(s.source, document)
 	})
-	for batch := range slices.Chunk(documents, e.getBatchSize()) {
-		s.startUnboundedBatch(batch)
+	for range e.listBatches(s.listUnbounded(documents)) {
 		if err := e.selectByClauses(false); err != nil {
 			return err
 		}
 		for _, matched := range e.remaining {
-			if next := s.buildKeyedCandidate(matched.document); s.collector.isCompetitive(&next) {
-				next.sortKey = bytes.Clone(next.sortKey)
-				s.collector.addCandidate(&next)
-			}
+			s.addByKey([]uint32{matched.document})
 		}
 	}
 	return nil
 }
 
+// addByKey adds the competitive ones of accepted matches to the collector.
+func (s *searcher) addByKey(documents []uint32) {
+	for _, document := range documents {
+		if next := s.buildKeyedCandidate(document); s.collector.isCompetitive(&next) {
+			next.sortKey = bytes.Clone(next.sortKey)
+			s.collector.addCandidate(&next)
+		}
+	}
+}
+
 // scoreCollected sets the score and the match of the collector's documents in s.source.
 func (s *searcher) scoreCollected() error {
 	collected, e := map[uint32]*candidate{}, &s.evaluator
-	documents := &s.prefixes.candidates
+	documents := &s.matches.candidates
 	documents.resetEmpty(s.source.segment.GetDocumentCount())
 	for i := range s.collector.heap {
 		if next := &s.collector.heap[i]; next.source == s.source {
@@ -121,13 +150,13 @@ func (s *searcher) scoreCollected() error {
 		}
 	}
 	if len(collected) > 0 && s.query.scoredPrefixCount > 0 {
+		s.selection.reset(*documents)
 		if err := s.scorePrefixes(0); err != nil {
 			return err
 		}
 	}
 	s.batch = slices.AppendSeq(s.batch[:0], documents.listDocuments)
-	for batch := range slices.Chunk(s.batch, e.getBatchSize()) {
-		s.startUnboundedBatch(batch)
+	for range e.listBatches(s.listUnbounded(s.batch)) {
 		s.setPrefixScores()
 		e.addAllTerms(0)
 		for _, scored := range e.remaining {

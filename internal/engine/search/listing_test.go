@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -11,17 +12,27 @@ import (
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
+func checkEqualToSearch(t *testing.T, lookup *Lookup, options Options, hits []Hit) {
+	t.Helper()
+	expected, err := lookup.Search(t.Context(), options)
+	if requireNoError(t, err); !reflect.DeepEqual(hits, expected) {
+		t.Fatalf("hits=%v, expected %v as without a count", hits, expected)
+	}
+}
+
 // checkCountAndSort compares the count, and the first pages in an order with many ties, with matches.
 func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Options, matches []reference.Hit) {
 	t.Helper()
-	count := 0
+	count, visitCount := 0, 0
+	options.VisitMatch = func(Ordinal) { visitCount++ }
 	for _, view := range s.views {
-		part, err := view.NewLookup(query).CountMatches(t.Context(), options)
+		hits, part, err := view.NewLookup(query).SearchAndCount(t.Context(), options)
 		requireNoError(t, err)
+		checkEqualToSearch(t, view.NewLookup(query), options, hits)
 		count += part
 	}
-	if count != len(matches) {
-		t.Fatalf("count=%d, expected %d", count, len(matches))
+	if count != len(matches) || visitCount != count {
+		t.Fatalf("count=%d, visitCount=%d, expected %d", count, visitCount, len(matches))
 	}
 	getKey := func(id string) string { return id[len(id)-1:] }
 	compareIDs := func(left, right string) int {
@@ -36,8 +47,9 @@ func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Option
 	for page := 0; page < 2 && len(expected) > 0; page++ {
 		var hits []Hit
 		for _, view := range s.views {
-			part, err := view.NewLookup(query).Search(t.Context(), options)
+			part, _, err := view.NewLookup(query).SearchAndCount(t.Context(), options)
 			requireNoError(t, err)
+			checkEqualToSearch(t, view.NewLookup(query), options, part)
 			hits = append(hits, part...)
 		}
 		slices.SortFunc(hits, func(left, right Hit) int { return compareIDs(left.ID, right.ID) })

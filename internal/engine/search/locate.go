@@ -1,6 +1,7 @@
 package search
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -15,7 +16,7 @@ type bodyMatch struct {
 // locateMatch sets the match of a scored document. It prefers the best chunk, a phrase to a term, and a
 // term to a completion. The words of a phrase are no match where they stand alone.
 func (e *evaluator) locateMatch(scored *evaluation) {
-	layout := e.loadLayout(&scored.candidate)
+	layout := e.loadLayout(scored.source.segment, scored.document)
 	if layout.GetChunkCount() == 0 {
 		return
 	}
@@ -39,7 +40,7 @@ func (e *evaluator) findMatch(scored *evaluation, start, end uint32) (position u
 		}
 	}
 	for _, term := range e.ranked {
-		if position = scored.occurrences[term.index].Positions.FindPosition(start); term.isStandalone && position < end {
+		if position = findPosition(e.getPositions(scored, term.index), start); term.isStandalone && position < end {
 			return position, true
 		}
 	}
@@ -48,30 +49,35 @@ func (e *evaluator) findMatch(scored *evaluation, start, end uint32) (position u
 
 // locateCompletion sets the match of a hit that locateMatch has left without one to a sequence with a prefix.
 func (s *searcher) locateCompletion(hit *candidate) {
-	q, e := s.query, &s.evaluator
-	location, cursor := &s.lookup.getLocations(int(hit.sourceIndex))[q.completionTerm], &s.terms[q.completionTerm].cursor
-	defer func() { *location = segment.NoTerm }()
+	q, e, source := s.query, &s.evaluator, hit.source.segment
+	completion := &s.lookup.getPostings(int(hit.sourceIndex))[q.completionTerm]
 	e.startBatch([]pendingDocument{{sourceIndex: hit.sourceIndex, document: hit.document}})
+	bodyStart, end := e.loadLayout(source, hit.document).BodyStart, source.GetStart(hit.document+1)
 	for _, alternative := range q.highlighter.withPrefix {
-		if alternative.isTitleOnly {
+		if alternative.isTitleOnly || bodyStart == end {
 			continue
 		}
 		tokens := e.orderTokens(alternative)
-		for *location = range q.prefixes[alternative.prefix].listCompletions(hit.source.segment) {
-			if s.lookup.addWork(postingsPerSeek) != nil {
-				return
+		err := s.reader.visitCompletions(source, q.prefixes[alternative.prefix], 0, completion, func() error {
+			if !completion.HasPositionIn(bodyStart, end) {
+				return s.lookup.addWork(positionsPerSeek)
 			}
-			if cursor.Reset(hit.source.segment, *location); !cursor.HasPosting(hit.document) {
-				continue
-			}
-			e.remaining[0].isLoaded[q.completionTerm] = false
+			e.remaining[0].occurrences[q.completionTerm].isLoaded = false
 			for _, token := range tokens {
-				e.loadTerm(&e.terms[token.term], e.remaining)
+				e.loadTerm(token.term, e.remaining)
 			}
-			if position, found := e.findPhrase(tokens, e.remaining[0], e.loadLayout(hit).BodyStart); found {
-				hit.match = bodyMatch{true, e.layout.FindChunk(position), position}
-				return
+			position, found := e.findPhrase(tokens, e.remaining[0], bodyStart)
+			if !found {
+				return nil
 			}
+			hit.match = bodyMatch{true, e.layout.FindChunk(position), position}
+			return errLocated
+		})
+		if err != nil {
+			return
 		}
 	}
 }
+
+// errLocated ends a visit of completions.
+var errLocated = errors.New("the match has been located")

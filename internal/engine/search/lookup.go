@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -17,14 +18,16 @@ type Lookup struct {
 	// share a core among searches. Its error ends every further use of the Lookup.
 	Checkpoint func() error
 
-	view  *View
-	query *Query
-	// locations has an element for each segment and term, segment by segment. It is nil until first use.
+	view   *View // with the segments of reader, from the first use on
+	reader segment.Reader
+	query  *Query
+	// These have an element for each segment and term, segment by segment. They are nil until first use.
 	locations []segment.Term
+	postings  []segment.Postings
 
 	ctx             context.Context
 	checkpointError error
-	work            int // since the last checkpoint, in postings
+	work            int // since the last checkpoint, in positions
 }
 
 // NewLookup prepares q for the documents of v.
@@ -32,7 +35,7 @@ func (v *View) NewLookup(q *Query) *Lookup {
 	return &Lookup{view: v, query: q, ctx: context.Background()}
 }
 
-// Work is counted in decoded postings.
+// Work is counted in decoded positions.
 const workPerCheckpoint, workPerTerm = 1 << 16, 32
 
 // passCheckpoint returns an error if the search must end.
@@ -47,9 +50,9 @@ func (l *Lookup) passCheckpoint() error {
 	return l.checkpointError
 }
 
-// addWork counts the reading of a term's postingCount postings, and passes a checkpoint if one is due.
-func (l *Lookup) addWork(postingCount int) error {
-	if l.work += workPerTerm + postingCount; l.work < workPerCheckpoint {
+// addWork counts the reading of a term's positionCount positions, and passes a checkpoint if one is due.
+func (l *Lookup) addWork(positionCount int) error {
+	if l.work += workPerTerm + positionCount; l.work < workPerCheckpoint {
 		return l.checkpointError
 	}
 	return l.passCheckpoint()
@@ -62,8 +65,15 @@ func (l *Lookup) readSegments(read func() error) error {
 	if l.view.tableError != nil {
 		return l.view.tableError
 	}
-	return segment.ReadAll(l.view.sources, func() error {
-		if l.locations == nil {
+	if l.reader.Segments == nil {
+		l.reader, l.view = segment.NewReader(l.view.sources), new(*l.view)
+		l.view.sources, l.view.segments = l.reader.Segments, slices.Clone(l.view.segments)
+		for i, s := range l.reader.Segments {
+			l.view.segments[i].segment = s
+		}
+	}
+	return l.reader.Read(func() error {
+		if l.postings == nil {
 			terms := make([][]byte, len(l.query.terms))
 			for i := range terms {
 				terms[i] = l.query.terms[i].text
@@ -75,6 +85,11 @@ func (l *Lookup) readSegments(read func() error) error {
 			finder := termFinderPool.Get().(*segment.TermFinder)
 			l.locations = finder.FindTerms(make([]segment.Term, 0, len(l.view.sources)*len(terms)), l.view.sources, terms)
 			termFinderPool.Put(finder)
+			postings := make([]segment.Postings, len(l.locations))
+			for i, location := range l.locations {
+				postings[i].Reset(l.view.sources[i/len(terms)], location)
+			}
+			l.postings = postings
 		}
 		return read()
 	})
@@ -84,4 +99,10 @@ func (l *Lookup) readSegments(read func() error) error {
 func (l *Lookup) getLocations(segmentIndex int) []segment.Term {
 	termCount := len(l.query.terms)
 	return l.locations[segmentIndex*termCount:][:termCount]
+}
+
+// getPostings is getLocations for the terms' postings.
+func (l *Lookup) getPostings(segmentIndex int) []segment.Postings {
+	termCount := len(l.query.terms)
+	return l.postings[segmentIndex*termCount:][:termCount]
 }

@@ -19,16 +19,31 @@ type matchSet struct {
 
 // applyRequiredTerms leaves the documents with every required term in s.matches.
 func (s *searcher) applyRequiredTerms() error {
-	for _, term := range s.probeOrder {
-		if !term.isRequired || s.matches.documents.isEmpty() {
+	for _, list := range s.lists {
+		if !list.term.isRequired || s.matches.documents.isEmpty() {
 			break
 		}
-		s.matches.intersectPostings(s.matches.documents, &term.cursor)
-		if err := s.lookup.passCheckpoint(); err != nil {
+		var err error
+		if phrase := s.query.findRequiredPhrase(list.term.index); list == s.lists[0] && phrase != nil && len(s.listed) == 0 {
+			err = s.setPhraseCandidates(list, phrase)
+		} else {
+			err = s.intersectPostings(s.matches.documents, list.Postings)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// setPhraseCandidates sets s.matches to the documents that may contain phrase, which has the term of list.
+func (s *searcher) setPhraseCandidates(list *termList, phrase *sequence) error {
+	clear(s.matches.documents)
+	return s.reader.visitParts(s.source.segment, &list.PositionList, func(positions []uint32) error {
+		positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
+		s.reader.visitByDocument(s.source.segment, positions, false, func(document uint32, _ []uint32) { s.matches.documents.addDocument(document) })
+		return s.lookup.checkpointError
+	})
 }
 
 // applyClauses leaves the documents in s.matches that satisfy the selected clauses. It must follow applyRequiredTerms.
@@ -90,16 +105,16 @@ func (s *searcher) findUnmatched(c *clause) error {
 
 // removeMatched removes the documents that contain alternative from s.matches.unmatched.
 func (s *searcher) removeMatched(alternative *sequence) error {
-	if slices.ContainsFunc(alternative.tokens, func(token sequenceToken) bool { return !s.terms[token.term].isInSegment }) {
+	if slices.ContainsFunc(alternative.tokens, func(token sequenceToken) bool { return s.postings[token.term].GetCount() == 0 }) {
 		return nil
 	}
 	m := &s.matches
 	m.candidates.copyFrom(m.unmatched)
 	for _, token := range alternative.tokens {
-		if term := &s.terms[token.term]; !term.isRequired {
-			m.intersectPostings(m.candidates, &term.cursor)
+		if s.terms[token.term].isRequired {
+			continue
 		}
-		if err := s.lookup.passCheckpoint(); err != nil || m.candidates.isEmpty() {
+		if err := s.intersectPostings(m.candidates, &s.postings[token.term]); err != nil || m.candidates.isEmpty() {
 			return err
 		}
 	}
@@ -116,21 +131,14 @@ func (s *searcher) removeMatched(alternative *sequence) error {
 
 // removeCompleted is removeMatched for the candidates of an alternative with a prefix.
 func (s *searcher) removeCompleted(alternative *sequence) error {
-	m, q := &s.matches, s.query
-	cursor, candidateCount := &s.terms[q.completionTerm].cursor, m.candidates.countDocuments()
-	location := &s.lookup.getLocations(int(s.sourceIndex))[q.completionTerm]
-	defer func() { *location = segment.NoTerm }()
-	for *location = range q.prefixes[alternative.prefix].listCompletions(s.source.segment) {
-		cursor.Reset(s.source.segment, *location)
-		m.postings = m.candidates.appendPostings(m.postings[:0], cursor, candidateCount)
-		if err := s.removeVerified(alternative, m.postings); err != nil {
+	completion := &s.postings[s.query.completionTerm]
+	s.selection.reset(s.matches.candidates)
+	return s.reader.visitCompletions(s.source.segment, s.query.prefixes[alternative.prefix], 0, completion, func() error {
+		if err := s.collectSelected(completion); err != nil || len(s.matches.postings) == 0 {
 			return err
 		}
-		if err := s.lookup.addWork(cursor.GetPostingCount()); err != nil {
-			return err
-		}
-	}
-	return nil
+		return s.removeVerified(alternative, s.matches.postings)
+	})
 }
 
 // removeVerified is removeMatched for increasing documents that have all terms of alternative.
@@ -142,8 +150,7 @@ func (s *searcher) removeVerified(alternative *sequence, documents []uint32) err
 		}
 		return nil
 	}
-	for batch := range slices.Chunk(documents, e.getBatchSize()) {
-		s.startUnboundedBatch(batch)
+	for range e.listBatches(s.selectByPhrase(s.listUnbounded(documents), alternative)) {
 		matched, err := e.findSequence(alternative, e.remaining)
 		if err != nil {
 			return err
@@ -155,14 +162,31 @@ func (s *searcher) removeVerified(alternative *sequence, documents []uint32) err
 	return nil
 }
 
-// intersectPostings removes the documents without a posting of cursor's term from documents.
-func (m *matchSet) intersectPostings(documents documentSet, cursor *segment.Cursor) {
-	if cursor.IntersectDense(documents) {
-		return
+// collectSelected sets s.matches.postings to the documents of s.selection that have a term.
+func (s *searcher) collectSelected(postings *segment.Postings) error {
+	m := &s.matches
+	if m.postings = m.postings[:0]; postings.Levels == nil {
+		return s.visitSelected(postings, func(document uint32, _ []uint32) { m.postings = append(m.postings, document) })
 	}
-	m.postings = documents.appendPostings(m.postings[:0], cursor, documents.countDocuments())
+	for document := range s.selection.documents.listDocuments {
+		if postings.Levels.Get(document) != segment.AbsentLevel {
+			m.postings = append(m.postings, document)
+		}
+	}
+	return s.lookup.addWork(s.selection.count)
+}
+
+// intersectPostings removes the documents that lack a term.
+func (s *searcher) intersectPostings(documents documentSet, postings *segment.Postings) error {
+	if postings.Levels != nil {
+		documents.intersectLevels(postings.Levels)
+		return s.lookup.addWork(len(postings.Levels) / 8)
+	}
+	s.selection.reset(documents)
+	err := s.collectSelected(postings)
 	clear(documents)
-	for _, document := range m.postings {
+	for _, document := range s.matches.postings {
 		documents.addDocument(document)
 	}
+	return err
 }

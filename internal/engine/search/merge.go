@@ -43,7 +43,8 @@ func (m *member) estimateLiveFraction() float64 {
 }
 
 func (m *member) estimateLiveBytes() int {
-	return int(float64(m.segment.GetSize()) * m.estimateLiveFraction())
+	// Repetitive text takes little space, but a merge needs memory for each position.
+	return int(float64(max(m.segment.GetSize(), int(m.segment.GetPositionCount()))) * m.estimateLiveFraction())
 }
 
 // getTier returns the tier of m, or tierCount if m is too large to be merged with its equal.

@@ -13,10 +13,10 @@ const (
 	// minPrefixBandSize is higher, because prefixes are scored by a pass over their completions for each band.
 	minPrefixBandSize = 256
 	bucketCount       = 64
-	// Pending documents are evaluated each time that the scanned documents have grown by scanGrowth,
-	// or when there are maxPendingCount.
-	scanGrowth      = 4
-	maxPendingCount = 2048
+	// Pending documents are evaluated after each round of steps, each time that the considered documents have
+	// grown by consideredGrowth, and when there are maxPendingCount.
+	consideredGrowth = 3
+	maxPendingCount  = 2048
 )
 
 // pendingDocument is a document that may enter the page.
@@ -25,21 +25,10 @@ type pendingDocument struct {
 	bound                 float64 // of its score, less searcher.prefixBound
 }
 
-// evaluatePendingIfDue follows the scan of scannedCount more documents. Each evaluation raises the
-// threshold for the rest of the scan, but most documents that enter the page early are displaced later.
-func (s *searcher) evaluatePendingIfDue(scannedCount int) error {
-	s.scannedCount += scannedCount
-	if s.prefixBound > 0 || len(s.pending) < maxPendingCount && (len(s.pending) < 2*s.collector.limit || s.scannedCount < s.nextEvaluationCount) {
-		return nil
-	}
-	s.nextEvaluationCount = scanGrowth * s.scannedCount
-	return s.evaluatePending()
-}
-
 // evaluatePending offers the competitive documents of s.pending to the collector.
 //
 // In document order, many documents would have their positions read only to be displaced. In the
-// order of their bounds, the cursors would jump between blocks. So it takes bands by descending
+// order of their bounds, the reads would jump between segments. So it takes bands by descending
 // bound, and each band in document order.
 func (s *searcher) evaluatePending() error {
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
@@ -69,24 +58,45 @@ func (s *searcher) evaluatePending() error {
 }
 
 func (s *searcher) evaluateBand() error {
-	if s.prefixBound > 0 && len(s.band) > 0 {
-		if err := s.scoreBandPrefixes(); err != nil {
+	for _, phrase := range s.query.requiredPhrases {
+		if len(s.band) > 2*minBandSize {
+			s.band = s.selectByPhrase(s.band, phrase)
+		}
+	}
+	if s.usesMatchSet && len(s.band) > 0 {
+		if err := s.applyMatchSet(); err != nil {
 			return err
 		}
 	}
-	for batch := range slices.Chunk(s.band, s.evaluator.getBatchSize()) {
+	for batch := range s.evaluator.listBatches(s.band) {
 		if err := s.evaluateBatch(batch); err != nil {
 			return err
 		}
 	}
-	return nil
+	return s.lookup.checkpointError
+}
+
+// setTermBounds lets the evaluator drop the remaining documents early.
+func (s *searcher) setTermBounds() {
+	for _, term := range s.ranked[min(len(s.ranked), 1):] {
+		for _, next := range s.evaluator.remaining {
+			if list := &s.termLists[int(next.sourceIndex)*len(s.ranked)+term.index]; list.Postings != nil {
+				bound := float32(list.getQuickBound(next.document))
+				next.occurrences[term.index].bound, next.remainingBound = bound, next.remainingBound+float64(bound)
+			}
+		}
+	}
 }
 
 func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 	e, threshold := &s.evaluator, s.collector.threshold
-	e.startBatch(slices.DeleteFunc(batch, func(next pendingDocument) bool { return next.bound < s.getMinTermScore() }))
+	e.remaining = e.remaining[:0]
+	for i, next := range batch {
+		if next.bound >= s.getMinTermScore() {
+			e.remaining = append(e.remaining, &e.batch[i])
+		}
+	}
 	s.setPrefixScores()
-	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.score+next.remainingBound < threshold })
 	filtersFirst := s.filter.isSelective()
 	if filtersFirst {
 		e.remaining = s.filter.selectAccepted(e.remaining)
@@ -94,14 +104,19 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 	if err := e.selectByClauses(false); err != nil {
 		return err
 	}
-	if e.computeScores(threshold); !filtersFirst {
+	if threshold > 0 {
+		s.setTermBounds()
+	}
+	e.addAllTerms(threshold)
+	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.hasTerm != e.expectsTerm || next.score < threshold })
+	if !filtersFirst {
 		e.remaining = s.filter.selectAccepted(e.remaining)
 	}
 	if err := e.selectByClauses(true); err != nil {
 		return err
 	}
 	for _, next := range e.remaining {
-		if s.collector.isCompetitive(&next.candidate) {
+		if s.collector.isCompetitive(&next.candidate) && !s.collector.hasCandidate(&next.candidate) {
 			e.locateMatch(next)
 			s.collector.addCandidate(&next.candidate)
 		}
@@ -119,28 +134,30 @@ func (s *searcher) setPrefixScores() {
 	}
 }
 
-// startUnboundedBatch starts a batch with increasing documents of s.source.
-func (s *searcher) startUnboundedBatch(documents []uint32) {
-	s.band = s.band[:0]
+// listUnbounded returns documents of s.source as pending ones, which are valid until the next call.
+func (s *searcher) listUnbounded(documents []uint32) []pendingDocument {
+	s.unbounded = s.unbounded[:0]
 	for _, document := range documents {
-		s.band = append(s.band, pendingDocument{s.sourceIndex, document, math.Inf(1)})
+		s.unbounded = append(s.unbounded, pendingDocument{s.sourceIndex, document, math.Inf(1)})
 	}
-	s.evaluator.startBatch(s.band)
+	return s.unbounded
 }
 
 // selectBound returns a bound that count or somewhat more of documents reach, or all if there are few.
 func selectBound(documents []pendingDocument, count int) float64 {
 	if len(documents) < count+count/2 {
-		return 0
+		return ruledOut
 	}
-	// Non-negative floats are ordered like their bits.
-	lowestBits, highestBits := uint64(math.MaxUint64), uint64(0)
+	lowest, highest := documents[0].bound, documents[0].bound
 	for _, next := range documents {
-		lowestBits, highestBits = min(lowestBits, math.Float64bits(next.bound)), max(highestBits, math.Float64bits(next.bound))
+		if next.bound < lowest {
+			lowest = next.bound
+		} else if next.bound > highest {
+			highest = next.bound
+		}
 	}
-	lowest, highest := math.Float64frombits(lowestBits), math.Float64frombits(highestBits)
-	if highest-lowest <= boundTolerance*highest {
-		return 0
+	if highest-lowest <= boundTolerance*highest+roundingSlack {
+		return lowest
 	}
 	var counts [bucketCount]int32
 	scale := (bucketCount - 1) / (highest - lowest)

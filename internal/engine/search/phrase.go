@@ -17,8 +17,7 @@ const (
 
 // phraseCursor walks the positions of one token of a phrase.
 type phraseCursor struct {
-	positions *segment.Positions
-	index     int
+	positions []uint32
 	offset    uint32
 }
 
@@ -74,16 +73,13 @@ func (e *evaluator) findSequence(s *sequence, documents []*evaluation) ([]*evalu
 	for checkedCount := 0; checkedCount < len(tokens) && len(e.matched) > 0; {
 		checkedCount = min(max(4*checkedCount, leadingTokenCount), len(tokens))
 		for _, token := range tokens[:checkedCount] {
-			e.loadTerm(&e.terms[token.term], e.matched)
-			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool {
-				posting := next.occurrences[token.term].Posting
-				return posting.TitleFrequency == 0 && (s.isTitleOnly || posting.BodyFrequency == 0)
-			})
+			e.loadTerm(token.term, e.matched)
+			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool { return len(e.getPositions(next, token.term)) == 0 })
 		}
-		if checkedCount > 1 {
+		if s.isConstrained() {
 			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool {
 				start, found := e.findPhrase(tokens[:checkedCount], next, 0)
-				return !found || s.isTitleOnly && start >= e.loadLayout(&next.candidate).BodyStart
+				return !found || s.isTitleOnly && start >= e.loadLayout(next.source.segment, next.document).BodyStart
 			})
 		}
 	}
@@ -95,7 +91,7 @@ func (e *evaluator) findSequence(s *sequence, documents []*evaluation) ([]*evalu
 func (e *evaluator) findPhrase(tokens []sequenceToken, document *evaluation, start uint32) (_ uint32, found bool) {
 	cursors, lastOffset := e.phraseCursors[:0], uint32(0)
 	for _, token := range tokens {
-		cursors = append(cursors, phraseCursor{positions: &document.occurrences[token.term].Positions, offset: token.offset})
+		cursors = append(cursors, phraseCursor{e.getPositions(document, token.term), token.offset})
 		lastOffset = max(lastOffset, token.offset)
 	}
 	e.phraseCursors = cursors
@@ -110,7 +106,7 @@ func (e *evaluator) findPhrase(tokens []sequenceToken, document *evaluation, sta
 		case next+1 < len(cursors):
 			start, next = earliest, next+1
 		default:
-			bodyStart := e.loadLayout(&document.candidate).BodyStart
+			bodyStart := e.loadLayout(document.source.segment, document.document).BodyStart
 			if earliest >= bodyStart || earliest+lastOffset < bodyStart {
 				return earliest, true
 			}
@@ -122,8 +118,24 @@ func (e *evaluator) findPhrase(tokens []sequenceToken, document *evaluation, sta
 
 // seekStart returns the lowest start of a phrase, from start on, for which the token has a position.
 func (c *phraseCursor) seekStart(start uint32) (earliest uint32, exists bool) {
-	if c.index = c.positions.FindIndex(c.index, start+c.offset); c.index == c.positions.Count {
+	if c.positions = c.positions[countBelow(c.positions, start+c.offset):]; len(c.positions) == 0 {
 		return 0, false
 	}
-	return c.positions.Get(c.index) - c.offset, true
+	return c.positions[0] - c.offset, true
+}
+
+// countBelow returns the number of increasing positions below target, by a binary search without a branch.
+func countBelow(positions []uint32, target uint32) (count int) {
+	for rest := len(positions); rest > 0; rest /= 2 {
+		count += (rest - rest/2) & int((int64(positions[count+rest/2])-int64(target))>>63)
+	}
+	return count
+}
+
+// findPosition returns the first of increasing positions that is at least target, or segment.NoPosition.
+func findPosition(positions []uint32, target uint32) uint32 {
+	if index := countBelow(positions, target); index < len(positions) {
+		return positions[index]
+	}
+	return segment.NoPosition
 }

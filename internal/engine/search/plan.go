@@ -2,112 +2,276 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// probeCost is that of probing a document, in units of one accumulated posting.
-const probeCost = 1
+// Ranking takes steps in all segments, and scores what they have proposed before it takes further ones. A step
+// reads the champions of one term, which lowers the term's bound for all other documents. A segment is finished
+// once the sum of its bounds is below the threshold, or by a last step that reads whole lists.
 
-// The closer the bound of the probed lists is to the threshold, the fewer documents the accumulated
-// ones rule out. With many terms, the further probes cost more than accumulating another list.
+// Costs are in nanoseconds, roughly.
 const (
-	minLongQueryTerms    = 4
-	longQueryProbedShare = 0.6
+	// A champion costs more if the threshold is too low to rule most out at once.
+	prunedChampionCost, championCost = 2, 100
+	positionCost                     = 8
+	levelCost                        = 0.1
+	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.
+	prunedShare = 0.8
+	// With more terms, probing them for a champion costs more than its list saves.
+	maxSteppedTermCount = 6
+	// boundMargin covers the rounding of stored impacts, and of sums of thousands of 32-bit floats.
+	boundMargin = 1.001
+	// minBound tells a term that weighs nothing from an absent one.
+	minBound = 1e-20
 )
 
-// termRole says which of a term's bounds are accumulated in a window. The others are probed, and
-// only for documents that can still compete.
-type termRole int8
-
-const (
-	probedRole termRole = iota
-	titleRole
-	fullRole
-)
-
-// component is a term in one field. MaxScore treats the two fields as separate lists, because a
-// title occurrence is both rare and heavy: together they would give every term a high bound.
-type component struct {
-	term    *termScorer
-	isTitle bool
-	// boundPerCost orders the components. Those with the least are the first to be probed.
-	boundPerCost float64
+// termList is the state of one scored term in one segment.
+type termList struct {
+	*segment.Postings
+	term *termScorer
+	// An impact times its step bounds a weight.
+	titleStep, chunkStep float64
+	// bound holds for every document that no step has considered.
+	bound         float64
+	readChampions bool
+	levelBounds   [segment.LevelCount]float32 // see getLevelBounds
 }
 
-// orderComponents fills s.components, with each term's chunks before its titles.
-func (s *searcher) orderComponents(statistics *Statistics) {
-	s.components = s.components[:0]
-	chunksPerDocument := float64(max(statistics.ChunkCount, 1)) / float64(max(statistics.DocumentCount, 1))
-	for i := range s.query.scoredCount {
-		term, titleCount, chunkCount := &s.terms[i], float64(statistics.TitleFrequencies[i]), float64(statistics.ChunkFrequencies[i])
-		// Statistics count chunks, not postings. This is exact for the rarest and the most frequent terms.
-		postingCount := 1 + titleCount + chunkCount/(1+(chunksPerDocument-1)*min(chunkCount/float64(max(statistics.ChunkCount, 1)), 1))
-		chunkRatio := term.chunk.factor / postingCount
-		s.components = append(s.components, component{term, false, chunkRatio}, component{term, true, max(chunkRatio, term.title.factor/(1+titleCount))})
-	}
-	slices.SortStableFunc(s.components, func(left, right component) int { return cmp.Compare(left.boundPerCost, right.boundPerCost) })
+func (l *termList) computeBound(impacts segment.Impacts) float64 {
+	return float64(impacts.Title)*l.titleStep + float64(impacts.Chunk)*l.chunkStep
 }
 
-// planRoles assigns the roles, so that every match of s.source that reaches threshold is in an accumulated list.
-func (s *searcher) planRoles(threshold int) {
-	if threshold == s.plannedThreshold {
-		return
-	}
-	s.plannedThreshold = threshold
-	s.assignRoles(fullRole)
-	probedBound, maxProbedBound := 0, threshold
-	if len(s.probeOrder) >= minLongQueryTerms {
-		maxProbedBound = int(longQueryProbedShare * float64(threshold))
-	}
-	for _, next := range s.components {
-		role, bound := fullRole, next.term.getChunkBound()
-		if next.isTitle {
-			role, bound = titleRole, next.term.getTitleBound()
-		}
-		if next.term.isInSegment && next.term.role == role && probedBound+bound < maxProbedBound {
-			next.term.role--
-			probedBound += bound
+func (l *termList) getRestBound() float64 { return float64(l.RestImpact) * l.chunkStep }
+
+// getLevelBounds returns the bound of a dense term for each level.
+func (l *termList) getLevelBounds() *[segment.LevelCount]float32 {
+	if l.levelBounds[segment.BodyChampionLevel]+l.levelBounds[segment.LevelCount-1] == 0 {
+		for level := range byte(segment.LevelCount) {
+			l.levelBounds[level] = float32(l.computeBound(l.GetLevelImpacts(level)))
 		}
 	}
-	// Every match is also in the list of the rarest required term.
-	if rarest := s.probeOrder[0]; s.isConjunctive && s.estimateCost() >= rarest.cursor.GetPostingCount()*(1+probeCost*min(len(s.probeOrder)-1, 1)) {
-		s.assignRoles(probedRole)
-		rarest.role = fullRole
-	}
-	s.sumRoles()
+	return &l.levelBounds
 }
 
-func (s *searcher) assignRoles(role termRole) {
-	for _, term := range s.probeOrder {
-		term.role = role
+// getQuickBound bounds the term's weight in document, without a search.
+func (l *termList) getQuickBound(document uint32) float64 {
+	if l.Levels != nil {
+		return float64(l.getLevelBounds()[l.Levels.Get(document)])
+	}
+	return l.computeBound(l.MaxImpacts)
+}
+
+// getScanCost returns the cost of reading the whole list in a segment of documentCount documents.
+func (l *termList) getScanCost(documentCount int) float64 {
+	if l.Levels != nil {
+		return levelCost * float64(documentCount)
+	}
+	return positionCost * float64(l.GetCount())
+}
+
+// segmentPlan is the state of the search in one segment.
+type segmentPlan struct {
+	source      *snapshot
+	sourceIndex uint32
+	postings    []segment.Postings // parallel to Query.terms
+	// lists holds the scored terms that the segment has: the required ones first, and then by frequency.
+	lists      []*termList
+	listed     []uint64 // if any, the addresses outside which no document is accepted
+	maxScore   float64  // of the terms
+	isFinished bool
+}
+
+func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.isRequired }
+
+func sumBounds(lists []*termList) (sum float64) {
+	for _, list := range lists {
+		sum += list.bound
+	}
+	return sum
+}
+
+// planSegments sets s.plans to the segments that can hold an accepted match.
+func (s *searcher) planSegments() {
+	l, q := s.lookup, s.query
+	addresses, isListed := l.locateListed(s.filter.options.ListAccepted)
+	s.termLists = resetSlice(s.termLists, len(l.view.segments)*q.scoredCount)
+	s.listPointers = slices.Grow(s.listPointers[:0], len(s.termLists))
+	for i := range l.view.segments {
+		count, _ := slices.BinarySearch(addresses, uint64(i+1)<<32)
+		plan := segmentPlan{source: &l.view.segments[i], sourceIndex: uint32(i), postings: l.getPostings(i), listed: addresses[:count]}
+		if addresses = addresses[count:]; (!isListed || count > 0) && s.planLists(&plan) {
+			s.plans = append(s.plans, plan)
+		}
 	}
 }
 
-// estimateCost returns the number of postings that the current roles accumulate.
-func (s *searcher) estimateCost() (cost int) {
-	for _, term := range s.probeOrder {
-		switch term.role {
-		case fullRole:
-			cost += term.cursor.GetPostingCount()
-		case titleRole:
-			cost += term.cursor.GetTitleCount()
-		case probedRole:
+// planLists sets plan.lists, and reports whether the segment can hold a match.
+func (s *searcher) planLists(plan *segmentPlan) bool {
+	q, start := s.query, len(s.listPointers)
+	titleStep, chunkStep := plan.source.segment.GetImpactSteps(&s.saturations)
+	for i := range q.scoredCount {
+		term, list := &s.terms[i], &s.termLists[int(plan.sourceIndex)*q.scoredCount+i]
+		if plan.postings[i].GetCount() == 0 {
+			if term.isRequired {
+				return false
+			}
+			continue
 		}
+		list.Postings, list.term = &plan.postings[i], term
+		list.titleStep = boundMargin*titleStep*term.title.factor + minBound
+		list.chunkStep = boundMargin*chunkStep*term.chunk.factor + minBound
+		list.bound, list.readChampions = list.computeBound(list.MaxImpacts), list.Champions.GetCount() == 0
+		s.listPointers = append(s.listPointers, list)
 	}
-	return cost
+	plan.lists = s.listPointers[start:]
+	plan.maxScore = sumBounds(plan.lists)
+	getOrder := func(list *termList) int {
+		if list.term.isRequired {
+			return list.GetCount() - math.MaxUint32
+		}
+		return list.GetCount()
+	}
+	slices.SortFunc(plan.lists, func(left, right *termList) int { return cmp.Compare(getOrder(left), getOrder(right)) })
+	return len(plan.lists) > 0 || q.scoredPrefixCount > 0 || q.matchesAll
 }
 
-// sumRoles sets s.probedBound and s.accumulatedCount.
-func (s *searcher) sumRoles() {
-	s.probedBound, s.accumulatedCount = 0, 0
-	for _, term := range s.probeOrder {
-		if term.role != fullRole {
-			s.probedBound += term.getChunkBound()
-		}
-		if term.role == probedRole {
-			s.probedBound += term.getTitleBound()
-		} else {
-			s.accumulatedCount++
+// visitSegments calls visit with each plan as s.segmentPlan.
+func (s *searcher) visitSegments(visit func() error) error {
+	for i := range s.plans {
+		s.segmentPlan = &s.plans[i]
+		if err := visit(); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+// rankDocuments offers every competitive match to the collector.
+func (s *searcher) rankDocuments() error {
+	slices.SortFunc(s.plans, func(left, right segmentPlan) int { return cmp.Compare(right.maxScore, left.maxScore) })
+	if s.usesMatchSet {
+		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone())
+	}
+	for slices.ContainsFunc(s.plans, func(plan segmentPlan) bool { return !plan.isFinished }) {
+		if err := cmp.Or(s.visitSegments(s.takeStep), s.evaluatePending()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeStep makes some competitive documents of s.source that have a scored term pending.
+func (s *searcher) takeStep() error {
+	if s.isFinished = s.isFinished || len(s.lists) == 0 || sumBounds(s.lists) < s.getMinTermScore(); s.isFinished {
+		return nil
+	}
+	if list := s.selectChampions(); list != nil {
+		return s.searchChampions(list)
+	}
+	s.isFinished = true
+	switch {
+	case len(s.listed) > 0:
+		return s.searchListed()
+	case s.isConjunctive() && (s.lists[0].Levels == nil || s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)):
+		return s.searchPositions(s.lists[0])
+	}
+	return s.searchWindows()
+}
+
+// selectChampions returns the list whose champions lower the bound most for their cost, or nil if finishing is cheaper.
+func (s *searcher) selectChampions() (best *termList) {
+	if len(s.lists) > maxSteppedTermCount || len(s.listed) > 0 {
+		return nil
+	}
+	var restBound, finishCost, bestGain float64
+	for i, list := range s.lists {
+		if restBound += list.getRestBound(); i == 0 || !s.isConjunctive() {
+			finishCost += positionCost * float64(list.GetCount())
+		}
+		if gain := (list.bound - list.getRestBound()) / float64(list.Champions.GetCount()); !list.readChampions && gain >= bestGain {
+			best, bestGain = list, gain
+		}
+	}
+	cost := float64(prunedChampionCost)
+	if restBound >= s.getMinTermScore() {
+		if cost = championCost; s.hasRarePhrase() {
+			return nil
+		}
+	}
+	if best == nil || cost*float64(best.Champions.GetCount()) > finishCost {
+		return nil
+	}
+	return best
+}
+
+// hasRarePhrase reports whether the rarest required term is in a phrase that would hardly fill the page
+// with champions, if its words were independent.
+func (s *searcher) hasRarePhrase() bool {
+	const maxMatchesPerHit = 256
+	phrase := s.query.findRequiredPhrase(s.lists[0].term.index)
+	if phrase == nil {
+		return false
+	}
+	positionCount := float64(s.source.segment.GetPositionCount())
+	matchCount := float64(s.lookup.view.counts.ChunkTokens + s.lookup.view.counts.TitleTokens)
+	for _, token := range phrase.tokens {
+		matchCount *= float64(s.postings[token.term].GetCount()) / positionCount
+	}
+	return matchCount < float64(maxMatchesPerHit*s.collector.limit)
+}
+
+// searchChampions considers the champions of list.
+func (s *searcher) searchChampions(list *termList) error {
+	otherBound := sumBounds(s.lists) - list.bound
+	for first := 0; first < list.Champions.GetCount(); {
+		first = s.collectChampions(list, first, otherBound, s.getMinTermScore())
+		if err := s.probeDocuments(s.lists, list); err != nil {
+			return err
+		}
+	}
+	list.bound, list.readChampions = list.getRestBound(), true
+	return nil
+}
+
+// collectChampions sets s.bounded to the champions from first to the returned end that reach minScore with otherBound.
+func (s *searcher) collectChampions(list *termList, first int, otherBound, minScore float64) (end int) {
+	marked := documentSet(s.window.candidates[:min(len(s.window.candidates), (list.Champions.GetCount()-first+63)/64)])
+	count := list.Champions.MarkCompetitive(marked, first, list.titleStep, list.chunkStep, minScore-otherBound)
+	s.bounded = s.bounded[:0]
+	for index := range marked.listDocuments {
+		document, impacts := list.Champions.Get(first + int(index))
+		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + list.computeBound(impacts)})
+	}
+	return first + count
+}
+
+// searchPositions considers every document of list, which is required.
+func (s *searcher) searchPositions(list *termList) error {
+	otherBound, source := sumBounds(s.lists)-list.bound, s.source.segment
+	phrase := s.query.findRequiredPhrase(list.term.index)
+	// The term's exact weight is worth its cost unless another sparse term rules out most documents.
+	isWeighed := phrase == nil && (len(s.lists) == 1 || !s.lists[1].term.isRequired || s.lists[1].Levels != nil)
+	return s.reader.visitParts(source, &list.PositionList, func(positions []uint32) error {
+		if phrase != nil {
+			positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
+		}
+		s.bounded = s.bounded[:0]
+		s.reader.visitByDocument(source, positions, isWeighed, func(document uint32, positions []uint32) {
+			bound := list.bound
+			if isWeighed {
+				bound = boundMargin * list.term.weighPositions(s.evaluator.loadLayout(source, document), positions).score
+			}
+			s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + bound})
+		})
+		switch {
+		case list.Levels != nil:
+			list.probeLevels(s.bounded)
+		case !isWeighed && !list.readChampions:
+			list.probeChampions(s.bounded)
+		}
+		return s.probeDocuments(s.lists, list)
+	})
 }

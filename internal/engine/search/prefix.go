@@ -1,38 +1,52 @@
 package search
 
 import (
-	"iter"
+	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// listCompletions yields the terms of s that p matches.
-func (p queryPrefix) listCompletions(s *segment.Segment) iter.Seq[segment.Term] {
-	return func(yield func(segment.Term) bool) {
-		if p.stem != "" && !strings.HasPrefix(p.stem, p.text) {
-			if location := s.FindTerm([]byte(p.stem)); location != segment.NoTerm && !yield(location) {
-				return
-			}
+// findStem returns the location of the one completion that may not start with p.text, or segment.NoTerm.
+func (p queryPrefix) findStem(s *segment.Segment) segment.Term {
+	if p.stem == "" || strings.HasPrefix(p.stem, p.text) {
+		return segment.NoTerm
+	}
+	return s.FindTerm([]byte(p.stem))
+}
+
+// visitCompletions calls visit with completion reset to each term of s that p matches. It omits most of those
+// below minCombinedImpact.
+func (r *positionReader) visitCompletions(
+	s *segment.Segment, p queryPrefix, minCombinedImpact int, completion *segment.Postings, visit func() error,
+) error {
+	defer completion.Reset(s, segment.NoTerm)
+	batch := make([]segment.Term, 0, maxBatchSize)
+	if stem := p.findStem(s); stem != segment.NoTerm {
+		batch = append(batch, stem)
+	}
+	for completions := s.FindCompletions([]byte(p.text)); ; batch = batch[:0] {
+		if batch = completions.TakeTerms(batch, minCombinedImpact); len(batch) == 0 {
+			return nil
 		}
-		for _, location := range s.FindTermsWithPrefix([]byte(p.text)) {
-			if !yield(location) {
-				return
+		for _, location := range batch {
+			r.prefetcher.AddTerm(s, location)
+		}
+		r.prefetcher.LoadAll()
+		for _, location := range batch {
+			completion.Reset(s, location)
+			if err := visit(); err != nil {
+				return err
 			}
 		}
 	}
 }
 
-// prefixScore is what prefixes add to a document's score, and where one of them is in its body.
-type prefixScore struct {
-	score float64
-	match bodyMatch
-}
-
-// prefixScores holds a prefixScore for some documents of one segment.
+// prefixScores holds what prefixes add to the scores of some documents of one segment.
 type prefixScores struct {
 	documents documentSet
-	scores    []prefixScore // by document; unspecified outside documents
+	scores    []termScore // by document; unspecified outside documents
 }
 
 func (p *prefixScores) reset(documentCount int) {
@@ -40,45 +54,49 @@ func (p *prefixScores) reset(documentCount int) {
 	p.scores = extendSlice(p.scores, documentCount)
 }
 
-func (p *prefixScores) getScore(document uint32) prefixScore {
+func (p *prefixScores) getScore(document uint32) termScore {
 	if p.documents.getBit(document) == 0 {
-		return prefixScore{}
+		return termScore{}
 	}
 	return p.scores[document]
 }
 
-func (p *prefixScores) setScore(document uint32, score prefixScore) {
+func (p *prefixScores) setScore(document uint32, score termScore) {
 	p.documents.addDocument(document)
 	p.scores[document] = score
 }
 
 // prefixScorer scores prefixes one completion at a time. A prefix adds the highest score that one of its completions
-// has by itself, with an inverse document frequency of 1. That needs no statistics, and a completion's impacts bound it.
+// has by itself, with an inverse document frequency of 1. That needs no statistics, and impacts bound it, so a
+// search reads only the champions of the few completions that can reach the page.
 type prefixScorer struct {
 	weight     termWeight
-	candidates documentSet
 	sums, best prefixScores // of all prefixes, and of one
-	postings   []uint32
+	champions  []uint32
 }
 
 // getMaxScore bounds the score of one prefix.
 func (p *prefixScorer) getMaxScore() float64 { return p.weight.title.factor + p.weight.chunk.factor }
 
-// scorePrefixes sets s.prefixes.sums for s.prefixes.candidates. A sum below minScore may be too low or missing.
+// newCompletionList returns the list of Query.completionTerm in s.source, and the step of a combined impact.
+func (s *searcher) newCompletionList() (list termList, combinedStep float64) {
+	p := &s.prefixes
+	titleStep, chunkStep := s.source.segment.GetImpactSteps(&s.saturations)
+	list.Postings = &s.postings[s.query.completionTerm]
+	list.titleStep, list.chunkStep = boundMargin*titleStep*p.weight.title.factor, boundMargin*chunkStep
+	return list, boundMargin * max(titleStep, chunkStep) * p.getMaxScore()
+}
+
+// scorePrefixes sets s.prefixes.sums for the documents of s.selection. A sum below minScore may be too low or missing.
 func (s *searcher) scorePrefixes(minScore float64) error {
 	p, q, source := &s.prefixes, s.query, s.source.segment
-	minScore = minScore*(1-boundTolerance) - float64(q.scoredPrefixCount-1)*p.getMaxScore()
-	completion, candidateCount := &s.terms[q.completionTerm], p.candidates.countDocuments()
+	minScore -= float64(q.scoredPrefixCount-1)*p.getMaxScore() + roundingSlack
+	list, combinedStep := s.newCompletionList()
 	for i, prefix := range q.prefixes[:q.scoredPrefixCount] {
 		p.best.reset(source.GetDocumentCount())
-		for location := range prefix.listCompletions(source) {
-			completion.cursor.Reset(source, location)
-			for _, document := range s.selectPostings(completion, candidateCount, minScore) {
-				s.scoreCompletion(&completion.cursor, document, minScore)
-			}
-			if err := s.lookup.addWork(completion.cursor.GetPostingCount()); err != nil {
-				return err
-			}
+		scoreCompletion := func() error { return s.scoreCompletion(&list, minScore) }
+		if err := s.reader.visitCompletions(source, prefix, int(minScore/combinedStep), list.Postings, scoreCompletion); err != nil {
+			return err
 		}
 		if i == 0 {
 			p.sums, p.best = p.best, p.sums
@@ -86,86 +104,127 @@ func (s *searcher) scorePrefixes(minScore float64) error {
 		}
 		for document := range p.best.documents.listDocuments {
 			sum, best := p.sums.getScore(document), p.best.scores[document]
-			if sum.score += best.score; !sum.match.isFound {
-				sum.match = best.match
-			}
-			p.sums.setScore(document, sum)
+			p.sums.setScore(document, termScore{sum.score + best.score, cmp.Or(sum.match, best.match)})
 		}
 	}
 	return nil
 }
 
-// selectPostings returns the candidates in which completion may reach minScore.
-func (s *searcher) selectPostings(completion *termScorer, candidateCount int, minScore float64) []uint32 {
-	p, cursor := &s.prefixes, &completion.cursor
-	if cursor.GetTitleCount() == 0 && minScore > p.weight.chunk.factor {
+// scoreCompletion raises s.prefixes.best to the scores of one completion, where they may reach minScore.
+func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
+	p, source := &s.prefixes, s.source.segment
+	raiseScore := func(document uint32, positions []uint32) {
+		if !s.filter.isPlausible(s.source, document) {
+			return
+		}
+		next := p.weight.weighPositions(s.evaluator.loadLayout(source, document), positions)
+		if p.best.documents.getBit(document) == 0 || next.score > p.best.scores[document].score {
+			p.best.setScore(document, next)
+		}
+	}
+	if list.getRestBound() >= minScore {
+		return s.visitSelected(list.Postings, raiseScore)
+	}
+	if list.computeBound(list.MaxImpacts) < minScore {
+		return s.lookup.addWork(0)
+	}
+	p.champions = p.champions[:0]
+	for first := 0; first < list.Champions.GetCount(); {
+		first = s.collectChampions(list, first, 0, minScore)
+		for _, next := range s.filter.selectPlausible(s.source, s.bounded) {
+			if s.selection.documents.getBit(next.document) != 0 {
+				p.champions = append(p.champions, next.document)
+			}
+		}
+	}
+	s.reader.visitDocuments(source, &list.PositionList, p.champions, raiseScore)
+	return s.lookup.addWork(positionsPerSeek * len(p.champions))
+}
+
+// searchPrefixesAlone offers the documents that have a scored prefix and no scored term.
+func (s *searcher) searchPrefixesAlone() error {
+	q, maxPrefixScore, guesses := s.query, s.prefixBound, []float64{0}
+	if q.scoredPrefixCount == 0 || slices.ContainsFunc(q.terms, func(term queryTerm) bool { return term.isRequired }) {
 		return nil
 	}
-	p.postings = p.candidates.appendPostings(p.postings[:0], cursor, candidateCount)
-	return p.postings
-}
-
-// scoreCompletion raises the best score of document to that of cursor's term, which it has, unless that is below minScore.
-func (s *searcher) scoreCompletion(cursor *segment.Cursor, document uint32, minScore float64) {
-	p := &s.prefixes
-	cursor.Seek(document)
-	posting, best := cursor.GetPosting(), p.best.getScore(document)
-	titleLength, maxChunkLength := s.source.segment.GetLengths(document)
-	titleWeight := p.weight.computeTitleWeight(posting, titleLength)
-	if titleWeight+p.weight.computeChunkBound(posting, maxChunkLength) < max(minScore, best.score*(1-boundTolerance)) {
-		return
-	}
-	var next prefixScore
-	if posting.BodyFrequency != 0 {
-		layout, positions := s.evaluator.loadLayout(&candidate{source: s.source, document: document}), cursor.GetPositions()
-		chunk, weight := p.weight.findBestChunk(layout, positions)
-		start, _ := layout.GetPositionRange(chunk.Chunk)
-		next = prefixScore{weight, bodyMatch{true, chunk.Chunk, positions.FindPosition(start)}}
-	}
-	if next.score += titleWeight; next.score > best.score || p.best.documents.getBit(document) == 0 {
-		p.best.setScore(document, next)
-	}
-}
-
-// guessedScoreShares are the shares of the highest possible score that searchPrefixesAlone assumes, one after
-// another, for the last hit of the page. A high guess reads few postings, and the last is always right.
-var guessedScoreShares = [...]float64{0.55, 0.34, 0}
-
-// searchPrefixesAlone offers the documents of s.matches that have a scored prefix and no scored term.
-func (s *searcher) searchPrefixesAlone() error {
-	p := &s.prefixes
-	p.candidates.copyFrom(s.matches.documents)
-	maxScore, shares := s.prefixBound, guessedScoreShares[:]
-	if s.query.scoredPrefixCount > 1 || s.collector.threshold > 0 || p.candidates.countDocuments() < maxBatchSize {
-		shares = shares[len(shares)-1:]
+	if len(q.prefixes) == 1 {
+		guesses = s.guessLastScores()
 	}
 	s.prefixBound, s.evaluator.expectsTerm = 0, false
-	defer func() { s.prefixBound, s.evaluator.expectsTerm = maxScore, true }()
-	for minScore := maxScore; len(shares) > 0 && minScore > s.collector.threshold; shares = shares[1:] {
-		minScore = max(shares[0]*maxScore, s.collector.threshold)
-		if err := s.scorePrefixes(minScore); err != nil {
-			return err
-		}
-		for document := range p.sums.documents.listDocuments {
-			if score := p.sums.scores[document].score; score >= minScore {
-				s.pending = append(s.pending, pendingDocument{s.sourceIndex, document, score})
-				p.candidates.removeDocument(document)
-			}
-		}
-		if err := s.evaluatePending(); err != nil {
+	for maxScore := 2 * maxPrefixScore; min(maxScore, maxPrefixScore) > s.collector.threshold; maxScore, guesses = guesses[0], guesses[1:] {
+		if err := s.visitSegments(func() error { return s.searchScoreRange(max(guesses[0], s.collector.threshold), maxScore) }); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// scoreBandPrefixes sets s.prefixes.sums for s.band, whose documents are all in s.source.
-func (s *searcher) scoreBandPrefixes() error {
-	maxBound := 0.0
-	s.prefixes.candidates.resetEmpty(s.source.segment.GetDocumentCount())
+// guessLastScores returns falling guesses of the page's last score for a lone prefix, which end with 0. The higher a
+// guess is, the fewer postings a search above it reads.
+func (s *searcher) guessLastScores() []float64 {
+	maxScore, prefix := 0.0, s.query.prefixes[0]
+	_ = s.visitSegments(func() error { // The function never fails.
+		list, combinedStep := s.newCompletionList()
+		var stem segment.Postings
+		stem.Reset(s.source.segment, prefix.findStem(s.source.segment))
+		completions := s.source.segment.FindCompletions([]byte(prefix.text))
+		maxScore = max(maxScore, combinedStep*float64(completions.GetMaxCombinedImpact()), list.computeBound(stem.MaxImpacts))
+		return nil
+	})
+	return []float64{0.85 * maxScore, 0.7 * maxScore, 0.5 * maxScore, 0.3 * maxScore, 0}
+}
+
+// searchTerms offers the competitive documents of s.source that have a scored term.
+func (s *searcher) searchTerms() error {
+	for !s.isFinished {
+		if err := s.takeStep(); err != nil {
+			return err
+		}
+	}
+	// Only the first step that proposes a document has a valid bound for it.
+	slices.SortStableFunc(s.pending, func(left, right pendingDocument) int { return cmp.Compare(left.document, right.document) })
+	s.pending = slices.CompactFunc(s.pending, func(left, right pendingDocument) bool { return left.document == right.document })
+	return s.evaluatePending()
+}
+
+// searchScoreRange is searchPrefixesAlone for the documents of s.source with a score from minScore to maxScore.
+func (s *searcher) searchScoreRange(minScore, maxScore float64) error {
+	sums := &s.prefixes.sums
+	s.resetMatches()
+	s.selection.reset(s.matches.documents)
+	if err := s.scorePrefixes(minScore); err != nil {
+		return err
+	}
+	for document := range sums.documents.listDocuments {
+		if score := sums.scores[document].score; score >= minScore && score < maxScore {
+			s.pending = append(s.pending, pendingDocument{s.sourceIndex, document, score})
+		}
+	}
+	return s.evaluatePending()
+}
+
+// applyMatchSet removes the documents of s.band, which are all in s.source, that a clause with a prefix or
+// Query.minWordCount rules out. It sets s.prefixes.sums for the others, unless they are set.
+func (s *searcher) applyMatchSet() error {
+	maxBound, m := 0.0, &s.matches
+	m.documents.resetEmpty(s.source.segment.GetDocumentCount())
 	for _, next := range s.band {
-		s.prefixes.candidates.addDocument(next.document)
+		m.documents.addDocument(next.document)
 		maxBound = max(maxBound, next.bound)
 	}
-	return s.scorePrefixes(s.collector.threshold - maxBound)
+	if s.prefixBound > 0 {
+		s.selection.reset(m.documents)
+		if err := s.scorePrefixes(s.collector.threshold - maxBound); err != nil {
+			return err
+		}
+		for _, next := range s.band {
+			isMissing := s.query.requiresPrefix && s.prefixes.sums.documents.getBit(next.document) == 0
+			if isMissing || next.bound+s.prefixes.sums.getScore(next.document).score < s.collector.threshold-roundingSlack {
+				m.documents.removeDocument(next.document)
+			}
+		}
+	}
+	err := cmp.Or(s.applyClauses(func(c *clause) bool { return !c.isImplied && c.hasPrefix() }), s.applyMinWordCount())
+	s.band = slices.DeleteFunc(s.band, func(next pendingDocument) bool { return m.documents.getBit(next.document) == 0 })
+	return err
 }

@@ -1,146 +1,122 @@
 package search
 
 import (
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// minPrefetchedProbes is the number of documents from which a list of titles is prefetched.
-const minPrefetchedProbes = 4
+// ruledOut is the bound of a document that cannot match, or that an earlier step has considered.
+var ruledOut = math.Inf(-1)
 
-// From minSpreadPerBlock documents for each block, spreading the impacts over an array costs less than seeking.
-const minSpreadPerBlock = 4
+// getMinTermScore returns a little less than what the terms must add to the score of a competitive document.
+func (s *searcher) getMinTermScore() float64 {
+	return s.collector.threshold - s.prefixBound - roundingSlack
+}
 
-// probeDocuments completes the bounds of s.bounded with the lists that were not accumulated, the
-// cheapest first, and makes the documents that reach threshold pending. They are what remains of
-// scannedCount documents.
-func (s *searcher) probeDocuments(threshold, scannedCount int) error {
-	documents, minBound := s.bounded, threshold-s.probedBound
-	if s.usesMatchSet {
-		documents = slices.DeleteFunc(documents, func(next boundedDocument) bool { return s.matches.documents.getBit(next.document) == 0 })
-	}
-	for _, isDense := range [...]bool{true, false} {
-		for _, term := range s.probeOrder {
-			if len(documents) == 0 {
-				break
-			}
-			if term.impacts.IsDense != isDense || term.role == fullRole && (!term.isRequired || s.accumulatedCount == 1) {
-				continue
-			}
-			probe := term.newChunkProbe()
-			minBound += segment.MaxImpact*int(probe.step) + int(probe.titleBound)
-			probe.minBound = minBound
-			documents = probe.addImpacts(documents, s.readImpacts(term, documents))
+// probeDocuments makes the documents of s.bounded pending that remain competitive. Their bounds include that
+// of each of lists but the known one, and it replaces these by the document's own, the cheapest first.
+func (s *searcher) probeDocuments(lists []*termList, known *termList) error {
+	documents, minScore := s.bounded, s.getMinTermScore()
+	for _, index := range s.query.excludedTerms {
+		if levels := s.postings[index].Levels; levels != nil {
+			documents = slices.DeleteFunc(documents, func(next pendingDocument) bool { return levels.Get(next.document) != segment.AbsentLevel })
 		}
 	}
-	for _, term := range s.probeOrder {
-		if term.titleStep != 0 && (term.role == probedRole || term.role == fullRole && s.accumulatedCount == 1) {
-			documents = s.probeTitles(term, documents, threshold)
+	documents = selectCompetitive(documents, minScore)
+	for _, list := range lists {
+		if list != known && list.Levels != nil && len(documents) > 0 {
+			list.probeLevels(documents)
+			documents = selectCompetitive(documents, minScore)
 		}
 	}
+	documents = s.filter.selectPlausible(s.source, documents)
+	for _, list := range lists {
+		if list != known && list.Levels == nil && !list.readChampions && len(documents) > 0 {
+			list.probeChampions(documents)
+			documents = selectCompetitive(documents, minScore)
+		}
+	}
+	for _, list := range lists {
+		if list != known && list.Levels == nil && len(documents) > 0 {
+			s.probePositions(list, documents)
+			documents = selectCompetitive(documents, minScore)
+		}
+	}
+	s.pending = append(s.pending, documents...)
+	s.consideredCount += len(s.bounded)
+	if err := s.lookup.addWork(positionsPerSeek * len(s.bounded) * len(lists)); err != nil || s.usesMatchSet {
+		return err
+	}
+	// Each evaluation raises the threshold, but most documents that enter the page early are displaced later.
+	if len(s.pending) < maxPendingCount && (len(s.pending) < 4*s.collector.limit || s.consideredCount < s.nextEvaluationCount) {
+		return nil
+	}
+	s.nextEvaluationCount = consideredGrowth * s.consideredCount
+	return s.evaluatePending()
+}
+
+// selectCompetitive is not part of the loops that load bounds, because loads do not overlap across a store
+// whose address depends on them.
+func selectCompetitive(documents []pendingDocument, minScore float64) []pendingDocument {
+	var count uint64
 	for _, next := range documents {
-		s.pending = append(s.pending, pendingDocument{s.sourceIndex, next.document, float64(next.bound) * s.unit})
-	}
-	return s.evaluatePendingIfDue(scannedCount)
-}
-
-// chunkProbe adds a term's chunk impacts to documents, and keeps those that can still compete.
-type chunkProbe struct {
-	step uint32
-	// titleBound is added for a title occurrence, until probeTitles replaces it.
-	titleBound uint32
-	// minImpact is 1 for a required term, and otherwise 0.
-	minImpact int
-	minBound  int
-}
-
-func (t *termScorer) newChunkProbe() (probe chunkProbe) {
-	if t.role != fullRole {
-		probe.step = t.chunkStep
-	}
-	if t.role == probedRole {
-		probe.titleBound = uint32(t.getTitleBound())
-	}
-	if t.isRequired {
-		probe.minImpact = 1
-	}
-	return probe
-}
-
-func (p chunkProbe) getBound(impact byte) uint32 {
-	return uint32(impact)*p.step + uint32(impact&segment.HasTitleFlag)*p.titleBound
-}
-
-// addImpacts returns the documents that are kept, with their new bounds.
-func (p chunkProbe) addImpacts(documents []boundedDocument, impacts []byte) []boundedDocument {
-	var count uint
-	for i, next := range documents {
-		impact := impacts[i]
-		next.bound += p.getBound(impact)
 		documents[count] = next
-		count += isAtLeast(int(next.bound), p.minBound) & isAtLeast(int(impact), p.minImpact)
+		count += ^math.Float64bits(next.bound-minScore) >> 63
 	}
 	return documents[:count]
 }
 
-// readImpacts returns the term's chunk impact in each of documents. It is not part of the loop in
-// addImpacts, because loads do not overlap across a store whose address depends on them.
-func (s *searcher) readImpacts(term *termScorer, documents []boundedDocument) []byte {
-	probed, impacts, cursor := s.probedImpacts[:len(documents)], term.impacts.Chunks, &term.cursor
-	var first uint32 // the document of impacts[0]
-	if !term.impacts.IsDense {
-		term.impacts.PrefetchChunks(&s.prefetcher, len(documents), func(index int) uint32 { return documents[index].document })
-		last := documents[len(documents)-1].document
-		if first = documents[0].document; last-first >= maxScanCount || len(documents) < minSpreadPerBlock*(cursor.FindBlock(last)-cursor.FindBlock(first)+1) {
-			for i, next := range documents {
-				if probed[i] = 0; cursor.Seek(next.document) == next.document {
-					probed[i] = impacts[cursor.GetPostingIndex()]
-				}
-			}
-			return probed
-		}
-		impacts = term.spreadImpacts(s.spreadImpacts[:last-first+1], first)
+// getProbeBounds is getLevelBounds with the levels ruled out that no further step need consider.
+func (l *termList) getProbeBounds() [segment.LevelCount]float32 {
+	bounds := *l.getLevelBounds()
+	if l.term.isRequired {
+		bounds[segment.AbsentLevel] = float32(ruledOut)
 	}
-	for i, next := range documents {
-		probed[i] = impacts[next.document-first]
+	for level := segment.RestLevel + 1; level < len(bounds) && l.readChampions; level++ {
+		bounds[level] = float32(ruledOut)
 	}
-	return probed
+	return bounds
 }
 
-// spreadImpacts fills spread with a sparse term's chunk impact in each document from first on.
-func (t *termScorer) spreadImpacts(spread []byte, first uint32) []byte {
-	clear(spread)
-	for block, last := t.cursor.FindBlock(first), t.cursor.FindBlock(first+uint32(len(spread))-1); block <= last; block++ {
-		for i, document := range t.cursor.LoadDocuments(block) {
-			if offset := document - first; int(offset) < len(spread) {
-				spread[offset] = t.impacts.Chunks[block*segment.BlockSize+i]
-			}
-		}
+// probeLevels replaces l.bound in the bound of each of documents by that of its level.
+func (l *termList) probeLevels(documents []pendingDocument) {
+	bounds, levels, oldBound := l.getProbeBounds(), l.Levels, l.bound
+	for i := range documents {
+		documents[i].bound += float64(bounds[levels.Get(documents[i].document)]) - oldBound
 	}
-	return spread
 }
 
-// probeTitles replaces the term's highest title bound by each document's own, and returns the
-// documents that still reach threshold.
-func (s *searcher) probeTitles(t *termScorer, documents []boundedDocument, threshold int) []boundedDocument {
-	if len(documents) >= minPrefetchedProbes {
-		t.impacts.AddTitles(&s.prefetcher, documents[0].document, documents[len(documents)-1].document)
-		s.prefetcher.LoadAll()
-	}
-	kept, titles, index := documents[:0], t.impacts.Titles, t.titleIndex
-	for _, next := range documents {
-		if !t.impacts.IsDense || t.impacts.Chunks[next.document]&segment.HasTitleFlag != 0 {
-			if index = titles.FindIndex(index, next.document); index < titles.GetCount() {
-				if document, impact := titles.Get(index); document == next.document {
-					next.bound -= (segment.MaxImpact - impact) * t.titleStep
-				}
+// probeChampions replaces l.bound in the bound of each of increasing documents by what the champions say.
+func (l *termList) probeChampions(documents []pendingDocument) {
+	restDelta, index := l.getRestBound()-l.bound, 0
+	for i := range documents {
+		next := &documents[i]
+		next.bound += restDelta
+		if index = l.Champions.FindIndex(index, next.document); index < l.Champions.GetCount() {
+			if document, impacts := l.Champions.Get(index); document == next.document {
+				next.bound += l.computeBound(impacts) - l.getRestBound()
 			}
 		}
-		if int(next.bound) >= threshold {
-			kept = append(kept, next)
-		}
 	}
-	t.titleIndex = index
-	return kept
+}
+
+// probePositions lowers the bounds of the documents that lack a sparse term. It must follow probeChampions.
+func (s *searcher) probePositions(list *termList, documents []pendingDocument) {
+	absentDelta, r := -list.getRestBound(), &s.reader
+	if list.term.isRequired {
+		absentDelta = ruledOut
+	}
+	for batch := range slices.Chunk(documents, maxBatchSize) {
+		for _, next := range batch {
+			r.requests = append(r.requests, positionRequest{segment: s.source.segment, list: &list.PositionList, document: next.document})
+		}
+		for i, request := range r.prefetchRequests() {
+			if !list.HasPositionIn(request.start, request.end) {
+				batch[i].bound += absentDelta
+			}
+		}
+		r.finishRequests()
+	}
 }

@@ -30,6 +30,10 @@ type Query struct {
 	// A match satisfies all of clauses, and minWordCount of words, the bare words of the operator "or".
 	clauses, words []clause
 	minWordCount   int
+	// Every match has all of requiredPhrases and none of excludedTerms, and if requiresPrefix the only scored prefix.
+	requiredPhrases []*sequence
+	excludedTerms   []int
+	requiresPrefix  bool
 
 	highlighter  highlighter
 	analyzerPool *sync.Pool // of *textAnalyzer
@@ -57,8 +61,8 @@ func (p queryPrefix) matchesTerm(term []byte) bool {
 type clause struct {
 	alternatives           []sequence
 	isExcluded, isStopWord bool
-	// isImplied means that the clause holds for each document that has all required terms and some scored
-	// term or prefix. Ranking proposes no other documents.
+	// isImplied means that the clause holds for each document that has all required terms, the required prefix, and
+	// some scored term or prefix. Ranking proposes no other documents.
 	isImplied bool
 }
 
@@ -241,19 +245,29 @@ func appendVarints(buffer []byte, values ...int) []byte {
 	return buffer
 }
 
-// classifyClauses sets isRequired and isImplied. hasOneClause means that all scored terms are in q.clauses[0].
+// classifyClauses derives what every match has or lacks. hasOneClause means that all scored terms are in q.clauses[0].
 func (q *Query) classifyClauses(hasOneClause bool) {
 	for i := range q.clauses {
 		c := &q.clauses[i]
-		if c.isExcluded {
-			continue
-		}
-		if len(c.alternatives) == 1 {
-			for _, token := range c.alternatives[0].tokens {
+		switch first := &c.alternatives[0]; {
+		case c.isExcluded:
+			for _, alternative := range c.alternatives {
+				if !alternative.isConstrained() && !alternative.hasPrefix() {
+					q.excludedTerms = append(q.excludedTerms, alternative.tokens[0].term)
+				}
+			}
+		case len(c.alternatives) > 1:
+			c.isImplied = hasOneClause && !slices.ContainsFunc(c.alternatives, sequence.isConstrained)
+		default:
+			for _, token := range first.tokens {
 				q.terms[token.term].isRequired = true
 			}
+			if len(first.tokens) > 1 {
+				q.requiredPhrases = append(q.requiredPhrases, first)
+			}
+			q.requiresPrefix = q.requiresPrefix || first.hasPrefix() && q.scoredPrefixCount == 1
+			c.isImplied = !first.isConstrained() && (!first.hasPrefix() || q.requiresPrefix)
 		}
-		c.isImplied = (hasOneClause || len(c.alternatives) == 1 && !c.hasPrefix()) && !slices.ContainsFunc(c.alternatives, sequence.isConstrained)
 	}
 }
 

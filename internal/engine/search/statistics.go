@@ -56,7 +56,7 @@ func (l *Lookup) CollectStatistics() (Statistics, error) {
 	})
 	// After an error counter may hold unfinished requests, so it is not reused.
 	if err == nil {
-		counter.release()
+		deadCounterPool.Put(counter)
 	}
 	return statistics, err
 }

@@ -43,8 +43,11 @@ func computeLogRatio(numerator, denominator float64) float64 {
 	return float64(float64(exponent)*math.Ln2) + float64(x*series)
 }
 
-// computeWeight returns the exact weight. Both arguments must be positive.
+// computeWeight returns the exact weight.
 func (w *fieldWeight) computeWeight(frequency, length uint32) float64 {
+	if frequency == 0 {
+		return 0
+	}
 	tf := float64(frequency)
 	if w.IsBM25 {
 		return w.factor * tf / (tf + w.Constant + float64(w.Slope*float64(length)))
@@ -66,29 +69,30 @@ func newPrefixWeight(scorer *analysis.ScorerConfig, statistics *Statistics) term
 	}
 }
 
-// findBestChunk returns the first chunk in which a term with the given positions has its highest weight.
-func (w *termWeight) findBestChunk(layout *segment.Layout, positions *segment.Positions) (best segment.ChunkFrequency, bestWeight float64) {
+// termScore is what a term scores by itself in one document, and where it is in its best chunk.
+type termScore struct {
+	score float64
+	match bodyMatch
+}
+
+// weighPositions scores a term with the given positions in the document of layout.
+func (w *termWeight) weighPositions(layout *segment.Layout, positions []uint32) termScore {
+	titleFrequency, positions := layout.CutTitle(positions)
+	best, chunkWeight := w.findBestChunk(layout, positions)
+	result := termScore{score: w.title.computeWeight(titleFrequency, layout.TitleLength) + chunkWeight}
+	if len(positions) > 0 {
+		start, _ := layout.GetPositionRange(best.Chunk)
+		result.match = bodyMatch{true, best.Chunk, findPosition(positions, start)}
+	}
+	return result
+}
+
+// findBestChunk returns the first chunk in which a term with the given positions of the body has its highest weight.
+func (w *termWeight) findBestChunk(layout *segment.Layout, positions []uint32) (best segment.ChunkFrequency, bestWeight float64) {
 	for _, chunk := range layout.ComputeChunkFrequencies(positions) {
 		if weight := w.chunk.computeWeight(chunk.Frequency, chunk.Length); weight > bestWeight {
 			best, bestWeight = chunk, weight
 		}
 	}
 	return best, bestWeight
-}
-
-// computeTitleWeight returns the posting's exact weight in the title.
-func (w *termWeight) computeTitleWeight(posting segment.Posting, titleLength uint32) float64 {
-	if posting.TitleFrequency == 0 {
-		return 0
-	}
-	return w.title.computeWeight(posting.TitleFrequency, titleLength)
-}
-
-// computeChunkBound bounds the posting's weight in any chunk.
-func (w *termWeight) computeChunkBound(posting segment.Posting, maxChunkLength uint32) float64 {
-	frequency, peak := posting.GetChunkBound()
-	if frequency == 0 {
-		return 0
-	}
-	return w.chunk.factor * w.chunk.ComputeBound(float64(frequency), float64(peak), float64(maxChunkLength))
 }

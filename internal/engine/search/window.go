@@ -1,155 +1,98 @@
 package search
 
 import (
-	"math"
-	"math/bits"
+	"cmp"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// A segment is searched in windows of consecutive documents, by MaxScore over the terms' impacts. The
-// lists that planRoles selects add bounds to the window's documents, and the others are probed only for
-// documents whose bound can still reach the threshold. Bounds are integers, so their sums are exact.
 const (
-	windowSize = 8192
-	// These limit the documents whose windows are probed together.
-	minScanCount, maxScanCount = 1024, 8 * windowSize
-	// unitsPerSegment is the sum of the highest bounds of all terms, before they are rounded up.
-	unitsPerSegment = 1 << 30
+	// windowSize is the number of consecutive documents whose bounds are summed at a time.
+	windowSize = 4096
+	// firstWindowSize is lower, because a search without a threshold should find one soon.
+	firstWindowSize = 256
+	// The closer the bound of the probed lists is to the threshold, the fewer documents the summed ones
+	// rule out. With many terms, the further probes cost more than summing another list.
+	longQueryProbedShare = 0.1
 )
 
-// window accumulates bounds. Its arrays are zero between windows.
+// window sums the bounds of consecutive documents.
 type window struct {
-	bounds     [windowSize]uint32
+	sums       [windowSize]float32
 	candidates [windowSize / 64]uint64
+	order      []*termList // from the lowest bound for its cost
 }
 
-// boundedDocument is a document of the window.
-type boundedDocument struct {
-	document uint32
-	// bound is that of the lists that have been accumulated or probed, in units.
-	bound uint32
-}
-
-// loadImpacts prepares the terms' bounds in s.source, and reports whether a document can reach the threshold.
-func (s *searcher) loadImpacts() bool {
-	// Loading a rare term's impacts reads its postings, which its factors alone may rule out.
-	totalBound := 0.0
-	for _, term := range s.probeOrder {
-		totalBound += term.chunk.factor + term.title.factor*float64(min(term.cursor.GetTitleCount(), 1))
+// excludedLevelBounds rules out the documents that have a term.
+var excludedLevelBounds = func() (bounds [segment.LevelCount]float32) {
+	for level := 1; level < len(bounds); level++ {
+		bounds[level] = float32(ruledOut)
 	}
-	if totalBound < s.getMinTermScore() {
-		return false
-	}
-	totalBound = 0
-	for _, term := range s.probeOrder {
-		term.impacts.Load(&term.cursor, &s.saturations)
-		totalBound += term.chunk.factor*term.impacts.ChunkStep + term.title.factor*term.impacts.TitleStep
-	}
-	s.unit, s.totalBound, s.plannedThreshold = max(segment.MaxImpact*totalBound/unitsPerSegment, math.SmallestNonzeroFloat32), 0, -1
-	for _, term := range s.probeOrder {
-		term.titleStep = uint32(math.Ceil(term.title.factor * term.impacts.TitleStep / s.unit))
-		term.chunkStep = uint32(math.Ceil(term.chunk.factor * term.impacts.ChunkStep / s.unit))
-		term.titleIndex = 0
-		s.totalBound += term.getTitleBound() + term.getChunkBound()
-	}
-	return true
-}
+	return bounds
+}()
 
-func (t *termScorer) getTitleBound() int { return segment.MaxImpact * int(t.titleStep) }
-func (t *termScorer) getChunkBound() int { return segment.MaxImpact * int(t.chunkStep) }
-
-// getMinTermScore returns what the terms must add to the score of a competitive document.
-func (s *searcher) getMinTermScore() float64 { return max(s.collector.threshold-s.prefixBound, 0) }
-
-// getThreshold returns getMinTermScore in the units of s.source.
-func (s *searcher) getThreshold() int { return int(min(s.getMinTermScore()/s.unit, math.MaxInt32)) }
-
-// searchSegment makes the competitive documents of s.source pending.
-func (s *searcher) searchSegment() error {
-	documentCount := uint32(s.source.segment.GetDocumentCount())
-	for next := uint32(0); next < documentCount; {
-		threshold, start := s.getThreshold(), next
-		if err := s.lookup.passCheckpoint(); err != nil || s.totalBound < threshold {
-			return err
+// searchWindows considers every document of s.source, by MaxScore: the lists that cannot make a document
+// competitive by themselves are probed, and only for the documents that the sum of the others proposes.
+func (s *searcher) searchWindows() error {
+	w, documentCount := &s.window, s.source.segment.GetDocumentCount()
+	w.order = append(w.order[:0], s.lists...)
+	slices.SortFunc(w.order, func(left, right *termList) int {
+		return cmp.Compare(left.bound*right.getScanCost(documentCount), right.bound*left.getScanCost(documentCount))
+	})
+	for first, size := 0, 0; first < documentCount && sumBounds(w.order) >= s.getMinTermScore(); first += size {
+		if size = windowSize; s.collector.threshold == 0 && first == 0 {
+			size = firstWindowSize
 		}
-		// Probes wait for memory once for many documents, but a low threshold should rise soon.
-		end := start + min(documentCount-start, uint32(min(max(s.nextEvaluationCount-s.scannedCount, s.scannedCount, minScanCount), maxScanCount)))
-		s.planRoles(threshold)
-		s.prefetchAccumulated(start, end)
-		for s.bounded = s.bounded[:0]; next < end && len(s.bounded) < windowSize; next = min(next+windowSize, end) {
-			s.collectWindow(next, min(next+windowSize, end), threshold)
-		}
-		s.bounded = s.filter.selectPlausible(s.source, s.bounded)
-		if err := s.probeDocuments(threshold, int(next-start)); err != nil {
+		size = min(size, documentCount-first)
+		if err := s.searchWindow(uint32(first), uint32(first+size)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// prefetchAccumulated loads the accumulated lists for the documents from start to end.
-func (s *searcher) prefetchAccumulated(start, end uint32) {
-	for _, term := range s.probeOrder {
-		if term.role == titleRole || term.role == fullRole && s.accumulatedCount > 1 {
-			term.impacts.AddTitles(&s.prefetcher, start, end)
-		}
-		if term.role == fullRole {
-			term.impacts.AddChunks(&s.prefetcher, start, end)
-		}
+// countProbedLists returns the number of leading lists of s.window.order that are not summed.
+func (s *searcher) countProbedLists() (count int) {
+	order, maxBound := s.window.order, s.getMinTermScore()
+	if len(order) > maxSteppedTermCount {
+		maxBound *= longQueryProbedShare
 	}
-	s.prefetcher.LoadAll()
+	for ; count < len(order)-1 && !order[count].term.isRequired && order[count].bound < maxBound; count++ {
+		maxBound -= order[count].bound
+	}
+	return count
 }
 
-// collectWindow appends the documents from start to end that are in an accumulated list, and whose
-// bounds there leave a chance to reach threshold.
-func (s *searcher) collectWindow(start, end uint32, threshold int) {
-	for _, term := range s.probeOrder {
-		// A document needs this much from the term, even with the highest bounds of all others.
-		needed := threshold - (s.totalBound - term.getTitleBound() - term.getChunkBound())
-		switch {
-		case term.role == probedRole:
-		case s.accumulatedCount > 1:
-			s.collected = term.collectTitles(s.collected[:0], start, end, needed-term.getChunkBound())
-			if term.role == fullRole {
-				s.collected = term.collectChunks(s.collected, start, end, needed, 0)
-			}
-			s.window.addDocuments(s.collected, start)
-		case term.role == fullRole:
-			s.bounded = term.collectChunks(s.bounded, start, end, needed, uint32(term.getTitleBound()))
-		default:
-			s.bounded = term.collectTitles(s.bounded, start, end, needed-term.getChunkBound())
+func (s *searcher) searchWindow(first, end uint32) error {
+	w, probedCount := &s.window, s.countProbedLists()
+	candidates := documentSet(w.candidates[:(end-first+63)/64])
+	clear(w.sums[:64*len(candidates)])
+	sums := w.sums[:(end-first+segment.LevelGroupSize-1)&^(segment.LevelGroupSize-1)]
+	for _, index := range s.query.excludedTerms {
+		if levels := s.postings[index].Levels; levels != nil {
+			levels.AddBounds(sums, first, &excludedLevelBounds)
 		}
 	}
-	if s.accumulatedCount > 1 {
-		s.bounded = s.window.drainDocuments(s.bounded, start, end, threshold-s.probedBound)
-	}
-}
-
-func (w *window) addDocuments(documents []boundedDocument, start uint32) {
-	for _, next := range documents {
-		offset := (next.document - start) % windowSize
-		w.bounds[offset] += next.bound
-		w.candidates[offset/64] |= 1 << (offset % 64)
-	}
-}
-
-// drainDocuments empties the window, and appends its documents whose bound is at least minBound to
-// documents, which must have the capacity for a whole window.
-func (w *window) drainDocuments(documents []boundedDocument, start, end uint32, minBound int) []boundedDocument {
-	drained, count := (*[windowSize]boundedDocument)(documents[len(documents):][:windowSize]), uint(0)
-	candidates := w.candidates[:(end-start+63)/64]
-	for wordIndex, word := range candidates {
-		for ; word != 0; word &= word - 1 {
-			offset := uint32(64*wordIndex+bits.TrailingZeros64(word)) % windowSize
-			drained[count%windowSize] = boundedDocument{start + offset, w.bounds[offset]}
-			count += isAtLeast(int(w.bounds[offset]), minBound)
-			w.bounds[offset] = 0
+	s.summer.lists = s.summer.lists[:0]
+	for i := probedCount; i < len(w.order); i++ {
+		if list := w.order[i]; list.Levels != nil {
+			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
+		} else {
+			s.summer.lists = append(s.summer.lists, list)
 		}
 	}
-	clear(candidates)
-	return documents[:len(documents)+int(count)]
+	probedBound := sumBounds(w.order[:probedCount])
+	minSum := float32(max((s.getMinTermScore()-probedBound)*(1-boundTolerance), minBound/2))
+	if len(s.summer.lists) > 0 {
+		if err := s.sumChunks(first, end, minSum); err != nil {
+			return err
+		}
+	}
+	segment.MarkSums(candidates, w.sums[:], minSum)
+	s.bounded = s.bounded[:0]
+	for offset := range candidates.listDocuments {
+		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, first + offset, probedBound + float64(w.sums[offset])})
+	}
+	return s.probeDocuments(w.order[:probedCount], nil)
 }
-
-// isAtLeast returns 1 if value >= limit and otherwise 0, without a branch.
-func isAtLeast(value, limit int) uint { return uint(limit-1-value) >> 63 }

@@ -2,7 +2,7 @@ package segment
 
 import (
 	"encoding/binary"
-	"math/bits"
+	"unsafe"
 )
 
 // wordSize is the size of every load and store of packed data. A segment ends with a checksum of
@@ -21,15 +21,6 @@ func resize[T any](values []T, length int) []T {
 	grown := make([]T, length, max(length, 2*cap(values)))
 	copy(grown, values)
 	return grown
-}
-
-// computeWidth returns the number of bits that holds each of values.
-func computeWidth(values []uint32) uint {
-	var union uint32
-	for _, value := range values {
-		union |= value
-	}
-	return uint(bits.Len32(union))
 }
 
 // maskBelow returns -1 if value < target and otherwise 0, so that a binary search needs no branch.
@@ -91,34 +82,6 @@ func (a *packedArray) unpack(values []uint32) {
 	}
 }
 
-// unpackGaps fills values with an increasing sequence that starts at or after first, and in which the
-// array's elements count the numbers that are skipped. It returns the last value.
-func (a *packedArray) unpackGaps(values []uint32, first uint32) (last uint32) {
-	data, bitOffset, width := a.data, a.bitOffset, a.width&63
-	mask := uint32(uint64(1)<<width - 1)
-	last = first - 1
-	if 4*width <= maxRunBits {
-		for ; len(values) >= 4; values = values[4:] {
-			word := loadBits(data, bitOffset)
-			last += uint32(word)&mask + 1
-			values[0], word = last, word>>width
-			last += uint32(word)&mask + 1
-			values[1], word = last, word>>width
-			last += uint32(word)&mask + 1
-			values[2] = last
-			last += uint32(word>>width)&mask + 1
-			values[3] = last
-			bitOffset += 4 * width
-		}
-	}
-	for i := range values {
-		last += uint32(loadBits(data, bitOffset))&mask + 1
-		values[i] = last
-		bitOffset += width
-	}
-	return last
-}
-
 // getFollowing returns the array of the given width that starts after length elements of a.
 func (a *packedArray) getFollowing(length int, width uint) packedArray {
 	return packedArray{a.data, a.bitOffset + uint(length)*a.width, width}
@@ -153,38 +116,20 @@ func (w *bitWriter) reserve(bitCount uint) ([]byte, bitStream) {
 	return w.buffer, bitStream{w.bitCount, uint64(w.buffer[w.bitCount>>3]) & (1<<(w.bitCount&7) - 1)}
 }
 
-// appendValues appends a packedArray. Each of values must fit in width bits.
+// appendValues appends a packedArray of the low width bits of each of values.
 func (w *bitWriter) appendValues(values []uint32, width uint) {
 	buffer, stream := w.reserve(uint(len(values)) * width)
-	w.bitCount = stream.putValues(buffer, values, width).bitCount
-}
-
-func (s bitStream) putValues(buffer []byte, values []uint32, width uint) bitStream {
 	width &= 63
-	if width == 0 {
-		return s
-	}
-	if 4*width <= maxRunBits {
-		for ; len(values) >= 4; values = values[4:] {
-			low := uint64(values[0]) | uint64(values[1])<<width
-			high := uint64(values[2]) | uint64(values[3])<<width
-			s = s.put(buffer, low|high<<(2*width&63), 4*width)
-		}
+	mask := uint32(uint64(1)<<width - 1)
+	for ; len(values) >= 4 && 4*width <= maxRunBits; values = values[4:] {
+		low := uint64(values[0]&mask) | uint64(values[1]&mask)<<width
+		high := uint64(values[2]&mask) | uint64(values[3]&mask)<<width
+		stream = stream.put(buffer, low|high<<(2*width&63), 4*width)
 	}
 	for _, value := range values {
-		s = s.put(buffer, uint64(value), width)
+		stream = stream.put(buffer, uint64(value&mask), width)
 	}
-	return s
-}
-
-// appendBits copies the bits [start, end) of source.
-func (w *bitWriter) appendBits(source []byte, start, end uint) {
-	_ = source[end>>3] // A damaged range must fail before it is allocated.
-	buffer, stream := w.reserve(end - start)
-	for ; start+maxRunBits < end; start += maxRunBits {
-		stream = stream.put(buffer, loadBits(source, start)&(1<<maxRunBits-1), maxRunBits)
-	}
-	w.bitCount = stream.put(buffer, loadBits(source, start)&(1<<((end-start)&63)-1), end-start).bitCount
+	w.bitCount = stream.bitCount
 }
 
 // extend pads the last byte with zeros and returns size new bytes, which the caller must fill.
@@ -231,4 +176,14 @@ func getUint32(data []byte, index int) uint32 {
 // getUint64 returns element index of an array of little-endian 64-bit integers.
 func getUint64(data []byte, index int) uint64 {
 	return binary.LittleEndian.Uint64(data[8*index : 8*index+8])
+}
+
+// uint32Row is a little-endian integer of a table.
+type uint32Row [4]byte
+
+func (r *uint32Row) get() uint32 { return binary.LittleEndian.Uint32(r[:]) }
+
+// viewRows returns data as an array, in which an access takes one bounds check. Row must be an array of bytes.
+func viewRows[Row any](data []byte) []Row {
+	return unsafe.Slice((*Row)(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data))/unsafe.Sizeof(*new(Row)))
 }

@@ -53,21 +53,23 @@ func invertNaively(scheme *analysis.Scheme, documents []Document) map[string][]*
 	return index
 }
 
-func checkPosting(t *testing.T, s *Segment, cursor *Cursor, term string, expected *expectedPosting) {
+func checkPosting(t *testing.T, s *Segment, postings *Postings, term string, expected *expectedPosting) {
 	t.Helper()
 	var layout Layout
 	layout.Reset(s, expected.document)
-	posting, positions := cursor.GetPosting(), cursor.GetPositions()
-	chunks := layout.ComputeChunkFrequencies(positions)
-	if posting.TitleFrequency != expected.titleFrequency || !slices.Equal(positions.unpack(nil), expected.positions) || !slices.Equal(chunks, expected.chunks) {
-		t.Fatalf("term=%q: posting=%+v, positions=%v, chunks=%v, expected %+v", term, posting, positions.unpack(nil), chunks, *expected)
+	positions := postings.AppendRange(nil, s.GetStart(expected.document), s.GetStart(expected.document+1))
+	portable := make([]uint32, len(positions))
+	s.findDocumentsPortable(portable, positions)
+	if documents := slices.Compact(append(s.FindDocuments(nil, positions), portable...)); !slices.Equal(documents, []uint32{expected.document}) {
+		t.Fatalf("term=%q: documents=%v, expected %d", term, documents, expected.document)
 	}
-	frequency, peak := posting.GetChunkBound()
-	_, maxChunkLength := s.GetLengths(expected.document)
-	for _, chunk := range chunks {
-		if chunk.Frequency > frequency || uint64(chunk.Frequency)*uint64(maxChunkLength) > uint64(peak)*uint64(chunk.Length) {
-			t.Fatalf("term=%q: chunk=%+v exceeds posting=%+v", term, chunk, posting)
-		}
+	titleFrequency, bodyPositions := layout.CutTitle(positions)
+	chunks := layout.ComputeChunkFrequencies(bodyPositions)
+	for i := range positions {
+		positions[i] -= s.GetStart(expected.document)
+	}
+	if titleFrequency != expected.titleFrequency || !slices.Equal(positions, expected.positions) || !slices.Equal(chunks, expected.chunks) {
+		t.Fatalf("term=%q: titleFrequency=%d, positions=%v, chunks=%v, expected %+v", term, titleFrequency, positions, chunks, *expected)
 	}
 }
 
@@ -79,31 +81,36 @@ func checkSegment(t *testing.T, s *Segment, scheme *analysis.Scheme, documents [
 		}
 	}
 	index, random := invertNaively(scheme, documents), rand.New(rand.NewPCG(1, 1))
-	var cursor Cursor
-	for _, term := range slices.Sorted(maps.Keys(index)) {
+	terms := slices.Sorted(maps.Keys(index))
+	for _, term := range terms {
 		for _, probe := range []string{term, term + "\x00", term + "b", term[:len(term)-1], term[:len(term)-1] + "f"} {
 			if _, found := findTerm(s, []byte(probe)); found != (index[probe] != nil) {
 				t.Fatalf("findTerm(%q)=%t, expected the opposite", probe, found)
 			}
 		}
-		postings := index[term]
-		location, _ := findTerm(s, []byte(term))
-		cursor.Reset(s, location)
-		checkImpacts(t, s, location, scheme, postings)
+		var postings Postings
+		postings.Reset(s, s.FindTerm([]byte(term)))
+		checkImpacts(t, s, term, scheme, index[term])
 		var expectedCounts TermCounts
-		for _, i := range random.Perm(len(postings)) {
-			target := uint32(0)
-			if i > 0 {
-				target = postings[i].document - random.Uint32N(postings[i].document-postings[i-1].document)
-			}
-			if document := cursor.Seek(target); document != postings[i].document {
-				t.Fatalf("term=%q: Seek(%d)=%d, expected %d", term, target, document, postings[i].document)
-			}
-			checkPosting(t, s, &cursor, term, postings[i])
-			expectedCounts.Add(TermCounts{uint64(min(postings[i].titleFrequency, 1)), uint64(len(postings[i].chunks))})
+		positionCount := 0
+		for _, expected := range index[term] {
+			checkPosting(t, s, &postings, term, expected)
+			expectedCounts.Add(TermCounts{uint64(min(expected.titleFrequency, 1)), uint64(len(expected.chunks))})
+			positionCount += len(expected.positions)
 		}
-		if count, counts := s.GetTermCounts(location); count != len(postings) || counts != expectedCounts {
-			t.Fatalf("term=%q: postingCount=%d, counts=%+v, expected %d and %+v", term, count, counts, len(postings), expectedCounts)
+		if postings.GetCount() != positionCount || postings.Counts != expectedCounts {
+			t.Fatalf("term=%q: count=%d, counts=%+v, expected %d and %+v", term, postings.count, postings.Counts, positionCount, expectedCounts)
+		}
+		prefix := term[:1+random.IntN(len(term))]
+		var expected []Term
+		for _, other := range terms {
+			if strings.HasPrefix(other, prefix) {
+				expected = append(expected, s.FindTerm([]byte(other)))
+			}
+		}
+		completions := s.FindCompletions([]byte(prefix))
+		if actual := completions.TakeTerms(make([]Term, 0, len(terms)+termsPerBlock), 0); !slices.Equal(actual, expected) {
+			t.Fatalf("prefix=%q: completions=%v, expected %v", prefix, actual, expected)
 		}
 	}
 }
@@ -117,18 +124,12 @@ func TestBuilderMatchesNaiveIndex(t *testing.T) {
 				documents := generateDocuments(uint64(seed), count, 80)
 				checkSegment(t, buildSegment(builder, documents), scheme, documents)
 			}
-			for _, count := range []int{BlockSize - 1, BlockSize, BlockSize + 1, 2 * BlockSize} {
+			for _, count := range []int{minBoundedCount, minRankedCount - 1, minRankedCount, 2 * minRankedCount} {
 				documents := slices.Repeat([]Document{{ID: "same", Body: []byte("word")}}, count)
 				checkSegment(t, buildSegment(builder, documents), scheme, documents)
 			}
 		})
 	}
-}
-
-func TestPeakAboveSaturation(t *testing.T) {
-	scheme := mustParseScheme(t, "paragraph")
-	documents := []Document{{ID: "d", Body: []byte(strings.Repeat("x y ", 2*saturatedPeak) + "\n\nz")}}
-	checkSegment(t, buildSegment(NewBuilder(scheme), documents), scheme, documents)
 }
 
 func TestMergeEqualsBuild(t *testing.T) {
@@ -168,14 +169,12 @@ func TestPackedArrayRoundTrip(t *testing.T) {
 			for i := range expected {
 				expected[i] = uint32(random.Uint64N(1 << width))
 			}
-			var source, copied bitWriter
-			source.appendValues(expected, width)
-			source.extend(2 * wordSize)
+			var w bitWriter
 			offset := random.UintN(8)
-			copied.appendValues([]uint32{0}, offset)
-			copied.appendBits(source.getBytes(), 0, uint(length)*width)
-			copied.extend(2 * wordSize)
-			array, actual := packedArray{copied.getBytes(), offset, width}, make([]uint32, length)
+			w.appendValues([]uint32{0}, offset)
+			w.appendValues(expected, width)
+			w.extend(2 * wordSize)
+			array, actual := packedArray{w.getBytes(), offset, width}, make([]uint32, length)
 			if array.unpack(actual); !slices.Equal(actual, expected) {
 				t.Fatalf("width=%d, offset=%d: values=%v, expected %v", width, offset, actual, expected)
 			}

@@ -22,9 +22,18 @@ func (p *Prefetcher) addRange(data []byte, offset, size int) {
 	}
 }
 
-// AddRow adds what scoring and filtering read of a document in the table of s.
+// AddRow adds what a Layout reads of a document in the table of s.
 func (p *Prefetcher) AddRow(s *Segment, document uint32) {
-	p.addresses = append(p.addresses, &s.documents.lengths[lengthsSize*int(document)], &s.documents.positionWidths[document])
+	p.addresses = append(p.addresses, &s.documents.lengths[lengthsSize*int(document)], &s.documents.starts[startSize*int(document)])
+}
+
+// LoadRows is AddRow and LoadAll for documents that FindDocuments has returned.
+func (p *Prefetcher) LoadRows(s *Segment, documents []uint32) {
+	rows, loadedBits := viewRows[lengthsRow](s.documents.lengths), byte(0)
+	for _, document := range documents {
+		loadedBits |= rows[document][0][0]
+	}
+	p.loadedBits = loadedBits
 }
 
 // AddRecordOffset adds what AddRecord reads.
@@ -47,68 +56,30 @@ func (p *Prefetcher) LoadAll() {
 	p.addresses, p.loadedBits = p.addresses[:0], loadedBits
 }
 
-// addShare adds about the part of list that concerns the documents from start to end, as if they were
-// spread evenly over the segment of c. Beyond maxPrefetchedListSize, the CPU's own prefetcher takes over.
-func (p *Prefetcher) addShare(c *Cursor, list []byte, start, end uint32) {
-	const maxPrefetchedListSize = 16 << 10
-	documentCount := c.segment.documents.count
-	first, last := len(list)*int(start)/documentCount, len(list)*int(end)/documentCount
-	p.addRange(list, max(first-cacheLineSize, 0), min(last-first+2*cacheLineSize, maxPrefetchedListSize))
+// AddTerm adds the header of a term of s.
+func (p *Prefetcher) AddTerm(s *Segment, term Term) {
+	p.addresses = append(p.addresses, &s.postings[term])
 }
 
-// AddTitles adds the title impacts of the documents from start to end to p.
-func (m *Impacts) AddTitles(p *Prefetcher, start, end uint32) {
-	if m.cursor.impacts != nil {
-		p.addShare(m.cursor, m.Titles, start, end)
+// AddSample adds what AddBucket reads.
+func (p *Prefetcher) AddSample(l *PositionList, position uint32) {
+	if sample := position >> (l.lowWidth & 63) / bucketsPerSample; sample > 0 {
+		p.addresses = append(p.addresses, &l.data[sampleSize*(sample-1)])
 	}
 }
 
-// AddChunks adds the chunk impacts of the documents from start to end to p, and for a sparse term its blocks.
-func (m *Impacts) AddChunks(p *Prefetcher, start, end uint32) {
-	c := m.cursor
-	if c.impacts == nil {
-		return
-	}
-	if p.addShare(c, m.Chunks, start, end); !m.IsDense {
-		tableSize := c.blockCount * skipEntrySize
-		p.addShare(c, c.data[:tableSize], start, end)
-		p.addShare(c, c.data[tableSize:c.getSkipField(0, skipPositionOffset)>>3], start, end)
-	}
+// AddBucket adds what finding position in l most likely reads.
+func (p *Prefetcher) AddBucket(l *PositionList, position uint32) {
+	bucket := uint(position) >> (l.lowWidth & 63)
+	index := l.getSample(bucket)
+	lowOffset := uint(l.lowOffset) + min(index+bucket%bucketsPerSample*3/2, uint(l.count))*uint(l.lowWidth)
+	p.addresses = append(p.addresses, &l.data[(uint(l.bucketsOffset)+bucket+index)/8], &l.data[lowOffset/8])
 }
 
-// PrefetchChunks loads what probing a sparse term in count increasing documents reads.
-func (m *Impacts) PrefetchChunks(p *Prefetcher, count int, getDocument func(index int) uint32) {
-	c := m.cursor
-	if c.impacts == nil {
-		return
-	}
-	if start, end := getDocument(0), getDocument(count-1); 2*count >= int(end-start)*c.blocksPerDocument>>32 {
-		m.AddChunks(p, start, end)
-		p.LoadAll()
-		return
-	}
-	for i := range count {
-		p.addSkipEntries(c, getDocument(i))
-	}
-	p.LoadAll()
-	for i := range count {
-		block := c.FindBlock(getDocument(i))
-		p.addBlock(c, block)
-		p.addRange(m.Chunks, block*BlockSize, BlockSize)
-	}
-	p.LoadAll()
-}
+// maxPrefetchedSize is the part of a list after which the processor's own prefetcher takes over.
+const maxPrefetchedSize = 1024
 
-// addSkipEntries adds the entries that finding the block of document most likely reads.
-func (p *Prefetcher) addSkipEntries(c *Cursor, document uint32) {
-	if c.blockCount > 1 {
-		p.addRange(c.data, max(c.estimateBlock(document)-1, 0)*skipEntrySize, 3*skipEntrySize)
-	}
-}
-
-// addBlock adds the start of a block, and returns the document after the previous block's last.
-func (p *Prefetcher) addBlock(c *Cursor, block int) (start uint32) {
-	bitOffset, start := c.locateBlock(block)
-	p.addRange(c.data, int(bitOffset>>3), cacheLineSize)
-	return start
+// Prefetch starts loading the start of l, and does not wait for it.
+func (l *PositionList) Prefetch() {
+	prefetchBytes(l.data[:min((uint(l.lowOffset)+uint(l.count)*uint(l.lowWidth))/8+cacheLineSize, maxPrefetchedSize)])
 }

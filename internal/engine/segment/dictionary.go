@@ -9,8 +9,8 @@ import (
 const (
 	// termsPerBlock is the number of front-coded terms that a lookup scans at most.
 	termsPerBlock = 16
-	// termIndexEntrySize is the size of a block's sort prefix and its offset.
-	termIndexEntrySize = 12
+	// termIndexEntrySize is the size of a block's sort prefix, offset and combined impact.
+	termIndexEntrySize = 13
 	// longLengthsMarker replaces the byte that packs an entry's two lengths if they do not fit in it.
 	longLengthsMarker = 0xff
 	maxTermLength     = 255
@@ -33,15 +33,16 @@ func getSortPrefix(term []byte) uint64 {
 
 // dictionary is a sorted sequence of terms in front-coded blocks.
 type dictionary struct {
-	blockCount   int
-	entries      []byte
-	prefixes     []byte // sort prefix of each block's first term
-	blockOffsets []byte // into entries
+	blockCount      int
+	entries         []byte
+	prefixes        []byte // sort prefix of each block's first term
+	blockOffsets    []byte // into entries
+	combinedImpacts []byte // the highest of each block
 }
 
 func parseDictionary(entries, index []byte) dictionary {
 	blockCount := len(index) / termIndexEntrySize
-	return dictionary{blockCount, entries, index[:8*blockCount], index[8*blockCount:]}
+	return dictionary{blockCount, entries, index[:8*blockCount], index[8*blockCount : 12*blockCount], index[12*blockCount:]}
 }
 
 // readEntry decodes the entry at offset. Its term is the first sharedLength bytes of the previous
@@ -59,6 +60,11 @@ func (d *dictionary) readEntry(offset int) (sharedLength int, suffix []byte, pos
 	return sharedLength, d.entries[offset : offset+suffixLength], Term(delta), next
 }
 
+func (d *dictionary) getFirstTerm(block int) []byte {
+	_, term, _, _ := d.readEntry(int(getUint32(d.blockOffsets, block)))
+	return term
+}
+
 // findBlock returns the last block whose first term is at most term, or else block 0. It is not
 // before block first, and no later block has a lower sort prefix than term.
 func (d *dictionary) findBlock(term []byte, first int) int {
@@ -68,8 +74,7 @@ func (d *dictionary) findBlock(term []byte, first int) int {
 	for middle := low; low < high; middle = int(uint(low+high) >> 1) {
 		isAtMost := false
 		if getUint64(d.prefixes, middle) == prefix {
-			_, firstTerm, _, _ := d.readEntry(int(getUint32(d.blockOffsets, middle)))
-			isAtMost = bytes.Compare(firstTerm, term) <= 0
+			isAtMost = bytes.Compare(d.getFirstTerm(middle), term) <= 0
 		}
 		if isAtMost {
 			low = middle + 1
@@ -80,12 +85,29 @@ func (d *dictionary) findBlock(term []byte, first int) int {
 	return low - 1
 }
 
+// recordIndex records the term index from block first to the one after last. A search that damage has misled ends next
+// to that damage, so its path needs no record.
+func (s *Segment) recordIndex(first, last int) {
+	s.pages.addBytes(s.dictionary.prefixes, wordSize*first, wordSize*(last+2))
+}
+
+// recordBlock records the entries of block, and the first of the next.
+func (s *Segment) recordBlock(block int) {
+	d := &s.dictionary
+	start := int(getUint32(d.blockOffsets, block))
+	s.pages.addRow(d.blockOffsets, 4, block)
+	s.pages.addBytes(d.entries, start, start+len(d.getBlockEntries(block))+maxTermLength+wordSize)
+}
+
 // findTerm returns the location of term, or NoTerm. firstBlock is as for findBlock.
-func (d *dictionary) findTerm(term []byte, firstBlock int) (location Term) {
+func (s *Segment) findTerm(term []byte, firstBlock int) (location Term) {
+	d := &s.dictionary
 	if d.blockCount == 0 {
 		return NoTerm
 	}
 	block := d.findBlock(term, firstBlock)
+	s.recordIndex(firstBlock, block)
+	s.recordBlock(block)
 	// Every entry so far is below term, and the last one shares matchedLength bytes with it.
 	matchedLength, offset := 0, int(getUint32(d.blockOffsets, block))
 	for i := 0; i < termsPerBlock && offset < len(d.entries); i++ {
@@ -149,25 +171,27 @@ func (it *termIterator) advance() bool {
 
 // dictionaryWriter accumulates a dictionary.
 type dictionaryWriter struct {
-	entries, prefixes, blockOffsets []byte
-	termCount                       int
-	previous                        []byte
-	previousPrefix                  uint64
-	previousLocation                Term
+	entries, prefixes, blockOffsets, combinedImpacts []byte
+	termCount                                        int
+	previous                                         []byte
+	previousPrefix                                   uint64
+	previousLocation                                 Term
 }
 
 func (w *dictionaryWriter) reset() {
 	w.entries, w.prefixes, w.blockOffsets, w.termCount = w.entries[:0], w.prefixes[:0], w.blockOffsets[:0], 0
+	w.combinedImpacts = w.combinedImpacts[:0]
 }
 
 // addTerm appends term, which must be above the previous one and at most maxTermLength bytes long.
-func (w *dictionaryWriter) addTerm(term []byte, location Term) {
+func (w *dictionaryWriter) addTerm(term []byte, location Term, combinedImpact byte) {
 	prefix := getSortPrefix(term)
 	if w.termCount%termsPerBlock == 0 {
 		w.prefixes = binary.LittleEndian.AppendUint64(w.prefixes, prefix)
 		w.blockOffsets = binary.LittleEndian.AppendUint32(w.blockOffsets, uint32(len(w.entries)))
-		w.previous, w.previousLocation = w.previous[:0], 0
+		w.previous, w.previousLocation, w.combinedImpacts = w.previous[:0], 0, append(w.combinedImpacts, 0)
 	}
+	w.combinedImpacts[w.termCount/termsPerBlock] = max(w.combinedImpacts[w.termCount/termsPerBlock], combinedImpact)
 	sharedLength := min(bits.LeadingZeros64(prefix^w.previousPrefix)/8, len(w.previous), len(term))
 	if sharedLength == wordSize {
 		sharedLength += countCommonBytes(w.previous[wordSize:], term[wordSize:])

@@ -12,10 +12,37 @@ import (
 // Bytes per document in each fixed-width column of the document table.
 const (
 	identitySize     = 16
-	lengthsSize      = 12
+	startSize        = 4
+	lengthsSize      = 16
 	recordOffsetSize = 4
-	documentRowSize  = identitySize + lengthsSize + recordOffsetSize + 1
+	documentRowSize  = identitySize + startSize + lengthsSize + recordOffsetSize
 )
+
+// Fields of a lengthsRow. The first three count tokens.
+const (
+	titleLengthField = iota
+	maxChunkLengthField
+	regularLengthField // of the body if the document is regular, and otherwise 0
+	chunkCountField
+)
+
+type lengthsRow [lengthsSize / 4]uint32Row
+
+// getGranuleShift returns the logarithm of the size of a granule, which is a range of positions of about
+// a third of an average document.
+func getGranuleShift(documentCount int, positionCount uint32) uint {
+	const minShift = 6
+	return uint(max(bits.Len(uint(positionCount)/uint(max(documentCount, 1)))-2, minShift))
+}
+
+func countGranules(documentCount int, positionCount uint32) int {
+	return int(positionCount>>getGranuleShift(documentCount, positionCount)) + 1
+}
+
+// getColumnsSize returns the size of a document table without its records.
+func getColumnsSize(documentCount int, positionCount uint32) int {
+	return documentCount*documentRowSize + startSize + 4*countGranules(documentCount, positionCount)
+}
 
 // Counts are the collection statistics of a set of documents.
 type Counts struct {
@@ -38,51 +65,65 @@ func (c *Counts) Subtract(other Counts) {
 	c.ChunkTokens -= other.ChunkTokens
 }
 
-// documentTable holds one column per access pattern, so that scoring touches only lengths and
-// positionWidths.
+// documentTable holds one column per access pattern, so that scoring touches only starts and lengths.
 type documentTable struct {
 	schemeParameters
-	count          int
-	identities     []byte // key hash, text timestamp
-	lengths        []byte // tokens in the title, in the longest chunk, and in the body if it is regular
-	recordOffsets  []byte // into records
-	positionWidths []byte // bits per stored position
-	records        []byte
+	count         int
+	positionCount uint32
+	granuleShift  uint
+	identities    []byte // key hash, text timestamp
+	starts        []byte // the first position of each document, and then positionCount
+	lengths       []byte // a lengthsRow for each document
+	recordOffsets []byte // into records
+	granules      []byte // the document of each granule's first position
+	records       []byte
 }
 
-func parseDocumentTable(data []byte, count int, parameters schemeParameters) documentTable {
+func parseDocumentTable(data []byte, count int, positionCount uint32, parameters schemeParameters) documentTable {
 	cutColumn := func(size int) []byte {
-		column := data[:size*count]
-		data = data[size*count:]
+		column := data[:size]
+		data = data[size:]
 		return column
 	}
-	table := documentTable{schemeParameters: parameters, count: count}
-	table.identities = cutColumn(identitySize)
-	table.lengths = cutColumn(lengthsSize)
-	table.recordOffsets = cutColumn(recordOffsetSize)
-	table.positionWidths = cutColumn(1)
+	table := documentTable{schemeParameters: parameters, count: count, positionCount: positionCount}
+	table.granuleShift = getGranuleShift(count, positionCount)
+	table.identities = cutColumn(identitySize * count)
+	table.starts = cutColumn(startSize * (count + 1))
+	table.lengths = cutColumn(lengthsSize * count)
+	table.recordOffsets = cutColumn(recordOffsetSize * count)
+	table.granules = cutColumn(4 * countGranules(count, positionCount))
 	table.records = data
 	return table
 }
 
-// getLengths returns the token counts of the document's title and of its longest chunk.
-func (t *documentTable) getLengths(document uint32) (titleLength, maxChunkLength uint32) {
-	offset := lengthsSize * int(document)
-	lengths := binary.LittleEndian.Uint64(t.lengths[offset : offset+8])
-	return uint32(lengths), uint32(lengths >> 32)
+// GetStart returns the first position of document. For the number of documents, it returns the number of positions.
+func (s *Segment) GetStart(document uint32) uint32 {
+	s.pages.addRow(s.documents.starts, startSize, int(document))
+	return viewRows[uint32Row](s.documents.starts)[document].get()
 }
 
-// getRegularLength returns the token count of the document's body if it is regular, and otherwise 0.
-func (t *documentTable) getRegularLength(document uint32) uint32 {
-	return getUint32(t.lengths[lengthsSize*int(document):], 2)
+// GetPositionCount returns a number above every position.
+func (s *Segment) GetPositionCount() uint32 { return s.documents.positionCount }
+
+func (s *Segment) getGranuleShift() uint { return s.documents.granuleShift & 31 }
+
+// FindDocuments returns the document of each of increasing positions, in buffer.
+func (s *Segment) FindDocuments(buffer, positions []uint32) []uint32 {
+	documents := resize(buffer[:0], len(positions))
+	if len(positions) > 0 {
+		s.findDocuments(documents, positions)
+		s.pages.addRows(s.documents.granules, 4, positions, s.getGranuleShift())
+		s.pages.addRows(s.documents.starts, startSize, documents, 0)
+	}
+	return documents
 }
 
 // record is the variable-width part of a document's entry.
 type record struct {
-	data                        []byte // from the record's start to the end of the segment
-	chunkCount, chunkTokenCount uint64
-	id                          []byte
-	layoutOffset                int // into data
+	data            []byte // from the record's start to the end of the segment
+	chunkTokenCount uint64
+	id              []byte
+	layoutOffset    int // into data
 }
 
 func (t *documentTable) getRecord(document int) record {
@@ -90,9 +131,19 @@ func (t *documentTable) getRecord(document int) record {
 	idLength, offset := readUvarint(r.data, 0)
 	idEnd := offset + int(min(idLength, uint64(len(r.data)-offset)))
 	r.id = r.data[offset:idEnd:idEnd]
-	r.chunkCount, offset = readUvarint(r.data, idEnd)
-	r.chunkTokenCount, r.layoutOffset = readUvarint(r.data, offset)
+	r.chunkTokenCount, r.layoutOffset = readUvarint(r.data, idEnd)
 	return r
+}
+
+// readRecord is getRecord that records the pages of the whole record.
+func (s *Segment) readRecord(document int) record {
+	t, end := &s.documents, len(s.documents.records)-len(s.postings)
+	if document+1 < t.count {
+		end = int(getUint32(t.recordOffsets, document+1))
+	}
+	s.pages.addRow(t.recordOffsets, recordOffsetSize, document)
+	s.pages.addBytes(t.records, int(getUint32(t.recordOffsets, document)), end)
+	return t.getRecord(document)
 }
 
 // GetDocumentCount returns the number of documents.
@@ -100,13 +151,14 @@ func (s *Segment) GetDocumentCount() int { return s.documents.count }
 
 // GetID returns the document's ID, which is read-only and valid while s is reachable.
 func (s *Segment) GetID(document int) []byte {
-	id := s.documents.getRecord(document).id
+	id := s.readRecord(document).id
 	runtime.KeepAlive(s)
 	return id
 }
 
 // GetKeyHash returns the document's Document.KeyHash.
 func (s *Segment) GetKeyHash(document int) uint64 {
+	s.pages.addRow(s.documents.identities, identitySize, document)
 	keyHash := getUint64(s.documents.identities, 2*document)
 	runtime.KeepAlive(s)
 	return keyHash
@@ -130,6 +182,7 @@ func (s *Segment) HasMatchingKeyHashes() bool {
 
 // GetTextTimestamp returns the document's Document.TextTimestamp.
 func (s *Segment) GetTextTimestamp(document int) uint64 {
+	s.pages.addRow(s.documents.identities, identitySize, document)
 	timestamp := getUint64(s.documents.identities, 2*document+1)
 	runtime.KeepAlive(s)
 	return timestamp
@@ -137,77 +190,86 @@ func (s *Segment) GetTextTimestamp(document int) uint64 {
 
 // GetCounts returns the document's contribution to the collection statistics.
 func (s *Segment) GetCounts(document int) Counts {
-	r := s.documents.getRecord(document)
-	titleLength, _ := s.documents.getLengths(uint32(document))
+	var layout Layout
+	layout.Reset(s, uint32(document))
+	chunkTokenCount := s.readRecord(document).chunkTokenCount
 	runtime.KeepAlive(s)
-	return Counts{Documents: 1, TitleTokens: uint64(titleLength), Chunks: r.chunkCount, ChunkTokens: r.chunkTokenCount}
+	return Counts{Documents: 1, TitleTokens: uint64(layout.TitleLength), Chunks: uint64(layout.chunkCount), ChunkTokens: chunkTokenCount}
 }
 
-// GetLengths returns the token counts of the document's title and of its longest chunk.
-func (s *Segment) GetLengths(document uint32) (titleLength, maxChunkLength uint32) {
-	return s.documents.getLengths(document)
-}
-
-// documentWriter accumulates a document table. Its table has no records until it is assembled.
+// documentWriter accumulates a document table. Its table is incomplete until completeTable.
 type documentWriter struct {
-	table   documentTable
-	records bitWriter
-	totals  Counts
-	column  []uint32
+	table         documentTable
+	records       bitWriter
+	totals        Counts
+	positionCount uint64
+	column        []uint32
 }
 
 func (w *documentWriter) reset() {
 	t := &w.table
 	*t = documentTable{
-		schemeParameters: t.schemeParameters, identities: t.identities[:0], lengths: t.lengths[:0],
-		recordOffsets: t.recordOffsets[:0], positionWidths: t.positionWidths[:0],
+		schemeParameters: t.schemeParameters, identities: t.identities[:0], starts: t.starts[:0], lengths: t.lengths[:0],
+		recordOffsets: t.recordOffsets[:0], granules: t.granules[:0],
 	}
 	w.records.reset()
-	w.totals = Counts{}
+	w.totals, w.positionCount = Counts{}, 0
 }
 
-// addRow appends the fixed-width columns of a document whose record the caller appends next.
-func (w *documentWriter) addRow(keyHash, textTimestamp uint64, counts Counts, maxChunkLength, regularLength uint32, positionWidth byte) {
-	t := &w.table
+// addRow appends the fixed-width columns of a document whose record the caller appends next, and returns its first position.
+func (w *documentWriter) addRow(keyHash, textTimestamp uint64, counts Counts, maxChunkLength, regularLength, positionCount uint32) uint32 {
+	t, start := &w.table, uint32(w.positionCount)
 	t.count++
 	t.identities = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(t.identities, keyHash), textTimestamp)
+	t.starts = binary.LittleEndian.AppendUint32(t.starts, start)
 	t.lengths = binary.LittleEndian.AppendUint64(t.lengths, counts.TitleTokens|uint64(maxChunkLength)<<32)
-	t.lengths = binary.LittleEndian.AppendUint32(t.lengths, regularLength)
+	t.lengths = binary.LittleEndian.AppendUint64(t.lengths, uint64(regularLength)|counts.Chunks<<32)
 	t.recordOffsets = binary.LittleEndian.AppendUint32(t.recordOffsets, uint32(w.records.getSize()))
-	t.positionWidths = append(t.positionWidths, positionWidth)
 	w.totals.Add(counts)
+	w.positionCount += uint64(positionCount)
+	return start
 }
 
-// addDocument appends an analyzed document, and returns the token count of its longest chunk.
-func (w *documentWriter) addDocument(document *Document, title, body *analysis.Field) (maxChunkLength uint32) {
-	counts := Counts{Documents: 1, TitleTokens: uint64(len(title.Terms)), Chunks: uint64(len(body.Chunks))}
+// addDocument appends an analyzed document, and returns what to add to the positions of its title and body.
+func (w *documentWriter) addDocument(document *Document, title, body *analysis.Field) (titleStart, bodyStart uint32) {
+	counts, maxChunkLength := Counts{Documents: 1, TitleTokens: uint64(len(title.Terms)), Chunks: uint64(len(body.Chunks))}, uint32(0)
 	for _, chunk := range body.Chunks {
 		length := uint32(chunk.EndToken - chunk.StartToken)
 		counts.ChunkTokens += uint64(length)
 		maxChunkLength = max(maxChunkLength, length)
 	}
-	// The width also holds the exclusive end of the last chunk.
-	positionWidth := max(1, bits.Len32(getPositionCount(title)+getPositionCount(body)))
+	// An empty document takes a position too, which limits the documents that start in one granule.
+	positionCount := max(getPositionCount(title)+getPositionCount(body), 1)
 	regularLength := computeRegularLength(title, body, maxChunkLength, w.table.chunkStride)
-	w.addRow(document.KeyHash, document.TextTimestamp, counts, maxChunkLength, regularLength, byte(positionWidth))
+	titleStart = w.addRow(document.KeyHash, document.TextTimestamp, counts, maxChunkLength, regularLength, positionCount)
 	w.records.appendUvarint(uint64(len(document.ID)))
 	copy(w.records.extend(len(document.ID)), document.ID)
-	w.records.appendUvarint(counts.Chunks)
 	w.records.appendUvarint(counts.ChunkTokens)
-	if regularLength != 0 {
-		positionWidth = 0 // omits the chunk positions
-	}
-	w.appendLayout(getPositionCount(title), body, uint(positionWidth), uint(bits.Len(uint(len(document.Body)))))
-	return maxChunkLength
+	w.appendLayout(getPositionCount(title), body, getChunkWidth(regularLength, positionCount), uint(bits.Len(uint(len(document.Body)))))
+	return titleStart, titleStart + getPositionCount(title)
 }
 
-// copyDocument appends a document of source unchanged.
-func (w *documentWriter) copyDocument(source *Segment, document int, layout *Layout) {
-	_, maxChunkLength := source.GetLengths(uint32(document))
-	w.addRow(source.GetKeyHash(document), source.GetTextTimestamp(document), source.GetCounts(document),
-		maxChunkLength, source.documents.getRegularLength(uint32(document)), source.documents.positionWidths[document])
+// copyDocument appends a document of source unchanged, and returns what to add to its positions.
+func (w *documentWriter) copyDocument(source *Segment, document int, layout *Layout) (positionDelta uint32) {
 	layout.Reset(source, uint32(document))
+	start := w.addRow(source.GetKeyHash(document), source.GetTextTimestamp(document), source.GetCounts(document),
+		layout.maxChunkLength, layout.regularLength, source.GetStart(uint32(document+1))-layout.start)
 	w.records.appendBytes(layout.getRecordBytes())
+	return start - layout.start
+}
+
+// completeTable makes w.table readable. No document may be added afterwards.
+func (w *documentWriter) completeTable() {
+	t := &w.table
+	t.positionCount, t.starts = uint32(w.positionCount), binary.LittleEndian.AppendUint32(t.starts, uint32(w.positionCount))
+	t.records, _ = w.records.reserve(8)
+	document, shift := 0, getGranuleShift(t.count, t.positionCount)
+	for granule := range uint32(countGranules(t.count, t.positionCount)) {
+		for document < t.count && getUint32(t.starts, document+1) <= granule<<shift {
+			document++
+		}
+		t.granules = binary.LittleEndian.AppendUint32(t.granules, uint32(document))
+	}
 }
 
 // getPositionCount returns the exclusive upper bound of the field's positions.

@@ -18,7 +18,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-var updateGolden = flag.Bool("update", false, "rewrite testdata/version2.segments")
+var updateGolden = flag.Bool("update", false, "rewrite testdata/version3.segments")
 
 func requireCorruption(t *testing.T, err error, expectedSegment *Segment, expectedDetail string) {
 	t.Helper()
@@ -34,7 +34,7 @@ func buildSmallSegment(t testing.TB) *Segment {
 
 // TestGoldenFile fails if the encoding changes without a new version.
 func TestGoldenFile(t *testing.T) {
-	const path = "testdata/version2.segments"
+	const path = "testdata/version3.segments"
 	scheme := mustParseScheme(t, "window")
 	orgs, batches := []string{"first", "", "第三"}, [][]Document{generateDocuments(1, 5, 60), nil, slices.Repeat(generateDocuments(2, 1, 9), 130)}
 	var entries []Entry
@@ -87,7 +87,7 @@ func TestOpenFileRejectsDamage(t *testing.T) {
 		{"long segment", replaceDirectory(0, 0xff, 0xff, 0x7f), "exceeds"},
 		{"missing entry", replaceDirectory(), "belong to no entry"},
 		{"segment magic", flipByte(fileHeaderSize), "no segment header"},
-		{"segment version", flipByte(fileHeaderSize + headerVersion), "segment version=18"},
+		{"segment version", flipByte(fileHeaderSize + headerVersion), "segment version=19"},
 		{"document count", flipByte(fileHeaderSize + headerDocumentCount + 3), "section offsets"},
 		{"key hash", flipByte(fileHeaderSize + headerSize), "document table checksum"},
 	} {
@@ -174,9 +174,9 @@ func TestFileLivesAsLongAsItsSegments(t *testing.T) {
 // FuzzFile requires that no bytes crash a reader, even if their checksums are valid.
 func FuzzFile(f *testing.F) {
 	small := buildSmallSegment(f)
-	skippable := buildSegment(NewBuilder(mustParseScheme(f, "document")), slices.Repeat([]Document{{Body: []byte("a")}}, BlockSize+1))
+	dense := buildSegment(NewBuilder(mustParseScheme(f, "document")), slices.Repeat([]Document{{Body: []byte("a")}}, minRankedCount))
 	f.Add(small.data)
-	f.Add(skippable.data)
+	f.Add(dense.data)
 	f.Add(encodeFile(f, Entry{"a", small}, Entry{"b", small}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		entries, _ := parseFile(data, nil)

@@ -88,16 +88,17 @@ func decodeSegment(s *Segment) error {
 		s.GetCounts(document)
 	}
 	return s.Read(func() error {
-		var cursor Cursor
+		var postings Postings
 		var layout Layout
-		var impacts Impacts
 		for terms := (termIterator{dictionary: &s.dictionary}); terms.advance(); {
 			findTerm(s, terms.getTerm())
-			cursor.Reset(s, terms.location)
-			impacts.Load(&cursor, &s.saturations)
-			for document := cursor.Seek(0); document != NoDocument; document = cursor.Seek(document + 1) {
-				occurrences := cursor.GetOccurrences()
-				occurrences.ComputeTermCounts(s, document, &layout)
+			postings.Reset(s, terms.location)
+			positions := postings.AppendRange(nil, 0, s.GetPositionCount())
+			for i, document := range s.FindDocuments(nil, positions) {
+				postings.HasPositionIn(s.GetStart(document), s.GetStart(document+1))
+				layout.Reset(s, document)
+				_, bodyPositions := layout.CutTitle(positions[i : i+1])
+				layout.ComputeChunkFrequencies(bodyPositions)
 			}
 		}
 		return nil

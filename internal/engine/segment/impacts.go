@@ -1,222 +1,99 @@
 package segment
 
-import (
-	"encoding/binary"
-	"math"
-	"math/bits"
-
-	"github.com/genswitch/genswitch/internal/engine/analysis"
-)
+import "math/bits"
 
 const (
-	// MaxImpact is the highest impact. Each term's impacts are scaled to reach it.
-	MaxImpact = 255
-	// HasTitleFlag is set in a chunk impact if the term is in the document's title too.
-	HasTitleFlag = 1
-
-	// A term's impacts are stored if it has several blocks, and otherwise computed when it is searched.
-	minStoredPostings = BlockSize + 1
-	// A term with stored impacts is dense if it is in one of denseShare documents or more.
-	denseShare = 4
-
-	impactHeaderSize = 8 // the highest saturations in a title and in a chunk
-	titleEntrySize   = 4
+	// MaxImpact is the impact of a saturation of 1.
+	MaxImpact    = 255
+	championSize = 4
 )
 
-// Saturation is the part of a term's weight that depends on its frequency and on the length of a
-// title or chunk. It increases with the frequency and with frequency/length.
-type Saturation struct {
-	IsBM25 bool
-	// BM25's denominator is frequency + Constant + Slope*length.
-	Constant, Slope float64
+// Impacts bound the saturations of a term in a document's title and in its best chunk, under the average
+// lengths of the segment. 0 means that the field lacks the term.
+type Impacts struct{ Title, Chunk byte }
+
+// Champions lists, in increasing order, the documents that have a term in their title or with one of its
+// highest chunk impacts. Most searches find their hits here, and read no other posting.
+type Champions struct {
+	data        []byte
+	impactWidth uint8
 }
 
-// NewSaturation returns the saturation of scorer for an average length of 1.
-func NewSaturation(scorer *analysis.ScorerConfig) Saturation {
-	if scorer.Type != analysis.ScorerBM25 {
-		return Saturation{}
-	}
-	return Saturation{true, float64(scorer.K1 * (1 - scorer.B)), scorer.K1 * scorer.B}
+// getImpactWidth returns the number of bits that a champion has left for each impact.
+func getImpactWidth(documentCount int) uint8 {
+	return uint8(min((8*championSize-bits.Len(uint(documentCount)))/2, 8))
 }
 
-// ScaleToAverage returns s for unitCount titles or chunks of tokenCount tokens in all.
-func (s Saturation) ScaleToAverage(unitCount, tokenCount uint64) Saturation {
-	s.Slope /= float64(max(tokenCount, 1)) / float64(max(unitCount, 1))
-	return s
+func encodeChampion(document uint32, impacts Impacts, width uint8) uint32 {
+	return (document<<width|uint32(impacts.Title>>(8-width)))<<width | uint32(impacts.Chunk>>(8-width))
 }
-
-// ComputeBound returns the highest saturation for at most frequency occurrences, with a ratio of
-// occurrences to tokens of at most peak/length. All arguments must be positive.
-func (s *Saturation) ComputeBound(frequency, peak, length float64) float64 {
-	if s.IsBM25 {
-		return frequency * peak / ((frequency+s.Constant)*peak + s.Slope*length*frequency)
-	}
-	return math.Sqrt(peak / length)
-}
-
-// computeMaxRatio bounds s divided by reference, which has the same scorer and another average length.
-func (s *Saturation) computeMaxRatio(reference *Saturation) float64 {
-	if reference.Slope > s.Slope {
-		return reference.Slope / s.Slope
-	}
-	return 1
-}
-
-// FieldSaturations are the saturations of titles and of chunks.
-type FieldSaturations struct{ Title, Chunk Saturation }
-
-// NewFieldSaturations scales the saturation for an average length of 1 to the averages of totals.
-func NewFieldSaturations(unscaled Saturation, totals Counts) FieldSaturations {
-	return FieldSaturations{unscaled.ScaleToAverage(totals.Documents, totals.TitleTokens), unscaled.ScaleToAverage(totals.Chunks, totals.ChunkTokens)}
-}
-
-// Impacts bounds the saturations of one term with a byte for each posting, so that a search reads
-// neither frequencies nor lengths of the documents that it rules out. It is reused between terms.
-type Impacts struct {
-	// MaxImpact*TitleStep bounds the saturation in every title, and an impact times TitleStep in its
-	// own. ChunkStep is the same for chunks.
-	TitleStep, ChunkStep float64
-	Titles               TitleImpacts
-	// Chunks has an element for each posting, and none is 0. If IsDense, it has one for each document,
-	// which is 0 unless the document has a posting. Its capacity exceeds its length by a word or more.
-	Chunks  []byte
-	IsDense bool
-
-	cursor  *Cursor
-	encoder impactEncoder
-}
-
-// TitleImpacts lists the documents whose title contains a term, in increasing order.
-type TitleImpacts []byte
 
 // GetCount returns the number of documents.
-func (t TitleImpacts) GetCount() int { return len(t) / titleEntrySize }
+func (c *Champions) GetCount() int { return len(c.data) / championSize }
 
-// Get returns the document at index, and its impact.
-func (t TitleImpacts) Get(index int) (document, impact uint32) {
-	entry := getUint32(t, index)
-	return entry >> 8, entry & MaxImpact
+// Get returns the document at index, and its impacts. In a large segment they are rounded up, even from 0.
+func (c *Champions) Get(index int) (document uint32, impacts Impacts) {
+	entry, width := getUint32(c.data, index), c.impactWidth&15
+	rounding := byte(MaxImpact >> width)
+	return entry >> (2 * width), Impacts{byte(entry<<8>>(2*width)) | rounding, byte(entry<<8>>width) | rounding}
 }
 
 // FindIndex returns the first index, from the given one on, whose document is at least target, or GetCount.
-func (t TitleImpacts) FindIndex(index int, target uint32) int {
+func (c *Champions) FindIndex(index int, target uint32) int {
+	target <<= 2 * c.impactWidth & 31
 	count := 0 // of the documents from index on that may be below target
-	for ; index+count < t.GetCount() && getUint32(t, index+count)>>8 < target; count = 4*count + 3 {
+	for ; index+count < c.GetCount() && getUint32(c.data, index+count) < target; count = 4*count + 3 {
 		index += count + 1
 	}
-	for count = min(count, t.GetCount()-index); count > 0; count /= 2 {
-		index += (count - count/2) & maskBelow(getUint32(t, index+count/2)>>8, target)
+	for count = min(count, c.GetCount()-index); count > 0; count /= 2 {
+		index += (count - count/2) & maskBelow(getUint32(c.data, index+count/2), target)
 	}
 	return index
 }
 
-func isDense(postingCount, documentCount int) bool {
-	return postingCount >= minStoredPostings && postingCount*denseShare >= documentCount
+// Levels has four bits for each document of a segment, which say whether it has a term and bound its impacts.
+type Levels []byte
+
+// The levels from 1 to RestLevel divide the chunk impacts of the documents that are no champions evenly.
+const (
+	AbsentLevel = 0
+	RestLevel   = 10
+	// BodyChampionLevel is that of a champion without the term in its title. The higher levels divide the title
+	// impacts above half of the highest evenly.
+	BodyChampionLevel = 11
+	LevelCount        = 16
+)
+
+// getLevelsSize pads the levels to whole groups of the kernel.
+func getLevelsSize(documentCount int) int {
+	return (documentCount + LevelGroupSize - 1) / LevelGroupSize * LevelGroupSize / 2
 }
 
-// getImpactsSize returns the size of a term's encoded impacts.
-func getImpactsSize(postingCount, titleCount, documentCount int) int {
-	if isDense(postingCount, documentCount) {
-		postingCount = documentCount
+// Get returns the level of document.
+func (l Levels) Get(document uint32) byte { return l[document/2] >> (document % 2 * 4) % LevelCount }
+
+// GetPresence returns a bit for each of the 64 documents from 64*index on, which is set if it has the term.
+func (l Levels) GetPresence(index int) (word uint64) {
+	for group := range min(8, len(l)/4-8*index) {
+		present := getUint32(l, 8*index+group)
+		present |= present >> 1
+		present = (present | present>>2) & 0x11111111
+		present = (present | present>>3) & 0x03030303
+		const gatherPairs = 0x01041040
+		word |= uint64(present*gatherPairs>>24) << (8 * group)
 	}
-	return impactHeaderSize + titleEntrySize*titleCount + postingCount
+	return word
 }
 
-// Load makes m describe the term of c under the given saturations. It may move c.
-func (m *Impacts) Load(c *Cursor, saturations *FieldSaturations) {
-	m.cursor = c
-	encoded, reference, table := c.impacts, &c.segment.saturations, &c.segment.documents
-	if encoded == nil {
-		postings := c.LoadPostings(0)
-		m.encoder.buffer.reset()
-		m.encoder.appendImpacts(&m.encoder.buffer, &postings, c.GetTitleCount(), table, saturations)
-		encoded, reference = m.encoder.buffer.getBytes(), saturations
+// GetLevelImpacts returns the highest impacts of a dense term's documents of one level.
+func (p *Postings) GetLevelImpacts(level byte) Impacts {
+	switch {
+	case level == AbsentLevel:
+		return Impacts{}
+	case level == BodyChampionLevel:
+		return Impacts{Chunk: p.MaxImpacts.Chunk}
+	case level > BodyChampionLevel:
+		return Impacts{byte(uint(p.MaxImpacts.Title) * uint(level-BodyChampionLevel+4) / 8), p.MaxImpacts.Chunk}
 	}
-	m.TitleStep = float64(math.Float32frombits(getUint32(encoded, 0))) * saturations.Title.computeMaxRatio(&reference.Title) / MaxImpact
-	m.ChunkStep = float64(math.Float32frombits(getUint32(encoded, 1))) * saturations.Chunk.computeMaxRatio(&reference.Chunk) / (MaxImpact - HasTitleFlag)
-	titlesEnd := impactHeaderSize + titleEntrySize*c.GetTitleCount()
-	m.Titles, m.Chunks, m.IsDense = encoded[impactHeaderSize:titlesEnd], encoded[titlesEnd:], isDense(c.postingCount, table.count)
-}
-
-// Release drops m's references to its segment.
-func (m *Impacts) Release() { m.Titles, m.Chunks = nil, nil }
-
-// impactEncoder holds the buffers for computing impacts.
-type impactEncoder struct {
-	titleBounds, chunkBounds []float32
-	buffer                   bitWriter
-}
-
-// appendImpacts appends the impacts of postings, of which titleCount have a title occurrence.
-func (e *impactEncoder) appendImpacts(w *bitWriter, postings *Postings, titleCount int, table *documentTable, saturations *FieldSaturations) {
-	e.chunkBounds, e.titleBounds = resize(e.chunkBounds, len(postings.Documents)), e.titleBounds[:0]
-	// Non-negative floats are ordered like their bits, and an integer maximum needs no NaN handling.
-	var maxTitleBits, maxChunkBits uint32
-	for i, document := range postings.Documents {
-		titleLength, maxChunkLength := table.getLengths(document)
-		var bound float32
-		if frequency, peak := postings.Get(i).GetChunkBound(); frequency != 0 {
-			bound = float32(saturations.Chunk.ComputeBound(float64(frequency), float64(peak), float64(maxChunkLength)))
-		}
-		e.chunkBounds[i], maxChunkBits = bound, max(maxChunkBits, math.Float32bits(bound))
-		if frequency := float64(postings.titleFrequencies[i]); frequency != 0 {
-			bound = float32(saturations.Title.ComputeBound(frequency, frequency, float64(titleLength)))
-			e.titleBounds, maxTitleBits = append(e.titleBounds, bound), max(maxTitleBits, math.Float32bits(bound))
-		}
-	}
-
-	encoded := w.extend(getImpactsSize(len(postings.Documents), titleCount, table.count))
-	binary.LittleEndian.PutUint64(encoded, uint64(maxTitleBits)|uint64(maxChunkBits)<<32)
-	titles, chunks := encoded[impactHeaderSize:], encoded[impactHeaderSize+titleEntrySize*titleCount:]
-	clear(chunks)
-	const chunkLevels = MaxImpact >> 1
-	titleScale, chunkScale := computeScale(MaxImpact, maxTitleBits), computeScale(chunkLevels, maxChunkBits)
-	titleBounds, indexesByDocument := e.titleBounds, isDense(len(postings.Documents), table.count)
-	for i, document := range postings.Documents {
-		impact := min(uint32(e.chunkBounds[i]*chunkScale)+1, chunkLevels) << 1
-		if postings.titleFrequencies[i] != 0 {
-			binary.LittleEndian.PutUint32(titles, document<<8|min(uint32(titleBounds[0]*titleScale)+1, MaxImpact))
-			titles, titleBounds, impact = titles[titleEntrySize:], titleBounds[1:], impact|HasTitleFlag
-		}
-		if indexesByDocument {
-			i = int(document)
-		}
-		chunks[i] = byte(impact)
-	}
-}
-
-// computeScale returns the factor that turns the float with maxBits into levelCount.
-func computeScale(levelCount float32, maxBits uint32) float32 {
-	if maxBits == 0 {
-		return 0
-	}
-	return levelCount / math.Float32frombits(maxBits)
-}
-
-// getDenseImpacts returns a dense term's chunk impact in each document, and nil for any other term.
-func (c *Cursor) getDenseImpacts() []byte {
-	if documentCount := c.segment.documents.count; isDense(c.postingCount, documentCount) {
-		return c.impacts[len(c.impacts)-documentCount:]
-	}
-	return nil
-}
-
-// HasPosting reports whether document contains the term. It may move c.
-func (c *Cursor) HasPosting(document uint32) bool {
-	if impacts := c.getDenseImpacts(); impacts != nil {
-		return impacts[document] != 0
-	}
-	return c.Seek(document) == document
-}
-
-// IntersectDense reports whether the term is dense, and then removes the documents without it from a bitmap.
-func (c *Cursor) IntersectDense(documents []uint64) bool {
-	impacts := c.getDenseImpacts()
-	for i := 0; impacts != nil && i < len(documents); i++ {
-		for word := documents[i]; word != 0; word &= word - 1 {
-			offset := bits.TrailingZeros64(word)
-			documents[i] &^= (uint64(impacts[64*i+offset]) - 1) >> 63 << offset
-		}
-	}
-	return impacts != nil
+	return Impacts{Chunk: p.minImpact + byte(uint(p.RestImpact-p.minImpact)*uint(level-1)/(RestLevel-1))}
 }

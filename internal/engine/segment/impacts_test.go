@@ -1,6 +1,7 @@
 package segment
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,75 +9,102 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
-// checkImpacts requires the term's impacts to bound its saturations for any average length, and to be
-// tight in titles for the segment's own.
-func checkImpacts(t *testing.T, s *Segment, location Term, scheme *analysis.Scheme, postings []*expectedPosting) {
+func computeSaturation(s Saturation, frequency, length uint32) float64 {
+	switch {
+	case frequency == 0:
+		return 0
+	case s.IsBM25:
+		return float64(frequency) / (float64(frequency) + s.Constant + s.Slope*float64(length))
+	}
+	return math.Sqrt(float64(frequency) / float64(length))
+}
+
+// checkImpacts requires every stored bound of the term to hold for any average length, and those of
+// champions to be tight for the segment's own.
+func checkImpacts(t *testing.T, s *Segment, term string, scheme *analysis.Scheme, expectedPostings []*expectedPosting) {
 	t.Helper()
 	const tolerance = 1 + 1e-6
-	var cursor Cursor
-	var impacts Impacts
-	cursor.Reset(s, location)
+	var postings Postings
+	var layout Layout
+	postings.Reset(s, s.FindTerm([]byte(term)))
+	completions, boost := s.FindCompletions([]byte(term)), scheme.Scorer.TitleBoost
 	for _, totals := range []Counts{s.totals, {1, 1, 1, 1}, {1, 50, 1, 900}} {
 		saturations := NewFieldSaturations(NewSaturation(&scheme.Scorer), totals)
-		impacts.Load(&cursor, &saturations)
-		if count := len(slices.DeleteFunc(slices.Clone(impacts.Chunks), func(impact byte) bool { return impact == 0 })); count != len(postings) {
-			t.Fatalf("%d chunk impacts are not 0, expected %d", count, len(postings))
-		}
-		for i, expected := range postings {
-			if impacts.IsDense {
-				i = int(expected.document)
+		titleStep, chunkStep := s.GetImpactSteps(&saturations)
+		for _, expected := range expectedPostings {
+			layout.Reset(s, expected.document)
+			title, chunk := computeSaturation(saturations.Title, expected.titleFrequency, layout.TitleLength)/titleStep, 0.0
+			for _, next := range expected.chunks {
+				chunk = max(chunk, computeSaturation(saturations.Chunk, next.Frequency, next.Length)/chunkStep)
 			}
-			for _, chunk := range expected.chunks {
-				actual := saturations.Chunk.ComputeBound(float64(chunk.Frequency), float64(chunk.Frequency), float64(chunk.Length))
-				if bound := float64(impacts.Chunks[i]) * impacts.ChunkStep; actual > bound*tolerance {
-					t.Fatalf("document=%d, totals=%+v: chunk saturation=%g exceeds bound=%g", expected.document, totals, actual, bound)
+			bounds := []Impacts{{Chunk: postings.RestImpact}, postings.MaxImpacts}
+			if index := postings.Champions.FindIndex(0, expected.document); index < postings.Champions.GetCount() {
+				if document, impacts := postings.Champions.Get(index); document == expected.document {
+					if bounds[0] = impacts; totals == s.totals && max(float64(impacts.Title)-title, float64(impacts.Chunk)-chunk) > 1.001 {
+						t.Fatalf("term=%q, document=%d: impacts=%+v, expected about %g and %g", term, document, impacts, title, chunk)
+					}
 				}
 			}
-			if hasTitle := impacts.Chunks[i]&HasTitleFlag != 0; hasTitle != (expected.titleFrequency != 0) {
-				t.Fatalf("document=%d: title flag=%t, titleFrequency=%d", expected.document, hasTitle, expected.titleFrequency)
-			} else if !hasTitle {
-				continue
+			if postings.Levels != nil {
+				bounds = append(bounds, postings.GetLevelImpacts(postings.Levels.Get(expected.document)))
 			}
-			titleLength, _ := s.GetLengths(expected.document)
-			actual := saturations.Title.ComputeBound(float64(expected.titleFrequency), float64(expected.titleFrequency), float64(titleLength))
-			document, impact := impacts.Titles.Get(impacts.Titles.FindIndex(0, expected.document))
-			bound := float64(impact) * impacts.TitleStep
-			if document != expected.document || actual > bound*tolerance || totals == s.totals && bound > (actual+impacts.TitleStep)*tolerance {
-				t.Fatalf("totals=%+v: document=%d has title bound=%g, expected %d and saturation=%g", totals, document, bound, expected.document, actual)
+			isTooLow := func(bound Impacts) bool {
+				return title > float64(bound.Title)*tolerance || chunk > float64(bound.Chunk)*tolerance
+			}
+			combined := float64(completions.GetMaxCombinedImpact())
+			if slices.ContainsFunc(bounds, isTooLow) || (boost*title+chunk)/(boost+1) > combined*tolerance {
+				t.Fatalf("term=%q, totals=%+v: bounds=%+v, combined=%g, expected at least %g and %g", term, totals, bounds, combined, title, chunk)
 			}
 		}
 	}
 }
 
-func TestFindOccurrencesEqualsSeek(t *testing.T) {
-	builder, random := NewBuilder(mustParseScheme(t, "window")), rand.New(rand.NewPCG(4, 4))
-	// The first segment's terms are in its last documents only, so the estimate of a block is far off.
-	segments := []*Segment{
-		buildSegment(builder, append(make([]Document, 3000), generateDocuments(1, 700, 30)...)), buildSegment(builder, generateDocuments(2, 2000, 30)),
+func TestChampionsOfLargeSegmentsAreRoundedUp(t *testing.T) {
+	random := rand.New(rand.NewPCG(4, 4))
+	for documentBits := range 24 {
+		document, impacts := random.Uint32N(1<<documentBits), Impacts{byte(random.Uint32()), byte(random.Uint32())}
+		var w bitWriter
+		width := getImpactWidth(1 << documentBits)
+		w.appendValues([]uint32{encodeChampion(document, impacts, width)}, 32)
+		champions, expected := Champions{w.getBytes(), width}, Impacts{impacts.Title | 0xff>>width, impacts.Chunk | 0xff>>width}
+		if actualDocument, actual := champions.Get(champions.FindIndex(0, document)); actualDocument != document || actual != expected {
+			t.Errorf("documentBits=%d: champion is %d with %+v, expected %d with %+v", documentBits, actualDocument, actual, document, expected)
+		}
 	}
-	var finder OccurrenceFinder
-	var cursor Cursor
-	for _, term := range []string{"t", "te", "tha", "sharedprh"} {
-		var requests []OccurrenceRequest
-		for range 300 {
-			s := segments[random.IntN(len(segments))]
-			if location, found := findTerm(s, []byte(term)); found {
-				requests = append(requests, OccurrenceRequest{s, location, random.Uint32N(uint32(s.GetDocumentCount())), new(Occurrences)})
+}
+
+func TestKernelsEqualPortableVersions(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 5))
+	for wordCount := range 20 {
+		levels, bounds := make(Levels, 32*wordCount), [LevelCount]float32{float32(math.Inf(-1))}
+		actual, expected := make([]float32, 64*wordCount), make([]float32, 64*wordCount)
+		for range 3 {
+			for i := range levels {
+				levels[i], bounds[1+i%15] = byte(random.Uint32()), float32(random.IntN(5))
 			}
+			levels.AddBounds(actual, 0, &bounds)
+			addLevelBoundsPortable(expected, levels, &bounds)
 		}
-		finder.FindOccurrences(requests, new(Prefetcher))
-		foundCount := 0
-		for _, request := range requests {
-			var expected Occurrences
-			if cursor.Reset(request.Segment, request.Term); cursor.Seek(request.Document) == request.Document {
-				expected, foundCount = cursor.GetOccurrences(), foundCount+1
-			}
-			if actual := request.Result; actual.Posting != expected.Posting || expected.Positions.Count > 0 && !slices.Equal(actual.Positions.unpack(nil), expected.Positions.unpack(nil)) {
-				t.Fatalf("term=%q, document=%d: posting=%+v, expected %+v and its positions", term, request.Document, actual.Posting, expected.Posting)
-			}
+		actualWords, expectedWords := slices.Repeat([]uint64{math.MaxUint64}, wordCount), make([]uint64, wordCount)
+		MarkSums(actualWords, actual, 6)
+		if markSumsPortable(expectedWords, expected, 6); !slices.Equal(actual, expected) || !slices.Equal(actualWords, expectedWords) {
+			t.Fatalf("sums=%v, words=%x, expected %v and %x", actual, actualWords, expected, expectedWords)
 		}
-		if foundCount == 0 {
-			t.Errorf("term=%q is in none of the %d requested documents", term, len(requests))
+		positions, granules := make([]uint32, 7*wordCount), GranuleSet{random.Uint64(), random.Uint64()}
+		for i := range positions {
+			positions[i] = random.Uint32N(128 << 6)
+		}
+		selected := slices.Clone(positions)
+		selected, positions = selected[:selectByGranule(selected, granules, 6)], positions[:selectByGranulePortable(positions, granules, 6)]
+		if !slices.Equal(selected, positions) {
+			t.Fatalf("granules=%x: positions=%v, expected %v", granules, selected, positions)
+		}
+		width, championCount := uint8(4+wordCount%5), len(levels)/championSize
+		clear(actualWords)
+		clear(expectedWords)
+		markChampions(actualWords, levels, width, 0.7, 0.3, float32(int(1)<<width)/2)
+		if markChampionsPortable(expectedWords, levels, width, 0.7, 0.3, float32(int(1)<<width)/2); !slices.Equal(actualWords, expectedWords) {
+			t.Fatalf("championCount=%d: words=%x, expected %x", championCount, actualWords, expectedWords)
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package segment
 
 import (
-	"sort"
+	"math/bits"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
@@ -29,21 +29,20 @@ const (
 // not touch its record, which would usually be a cache miss.
 type Layout struct {
 	// BodyStart is the position of the body's position 0. Lower positions are in the title.
-	BodyStart uint32
+	BodyStart   uint32
+	TitleLength uint32 // in tokens
 
-	table      *documentTable
-	document   uint32
-	chunkCount int
+	table           *documentTable
+	document, start uint32
+	chunkCount      int
 	// The token counts of a regular document's body, which is otherwise 0, and of its longest chunk.
 	regularLength, maxChunkLength uint32
 
 	// From the record, which Reset loads only for an irregular document.
 	checkpointCount int
-	chunkPositions  packedArray // start, end and length columns; starts and ends never decrease
+	chunkPositions  packedArray // start, end and length columns, from the start of the document; starts and ends increase
 	byteOffsets     packedArray // chunk start column, chunk end column, checkpoints
-	chunks          []uint32    // chunkPositions unpacked; empty until it is needed
 
-	positions       []uint32
 	runs            []chunkRun
 	frequencyDeltas []uint32
 	frequencies     []ChunkFrequency
@@ -113,21 +112,44 @@ func (w *documentWriter) appendLayout(bodyStart uint32, body *analysis.Field, po
 	w.column = offsets
 }
 
-// Reset makes l describe a document of s.
-func (l *Layout) Reset(s *Segment, document uint32) {
-	l.table, l.document, l.regularLength = &s.documents, document, s.documents.getRegularLength(document)
-	if l.regularLength == 0 {
-		l.loadRecord()
-		return
+// getChunkWidth returns the width of a document's chunk table, which a regular document omits.
+func getChunkWidth(regularLength, positionCount uint32) uint {
+	if regularLength != 0 {
+		return 0
 	}
-	l.BodyStart, l.maxChunkLength = s.documents.getLengths(document)
-	l.setChunkCount(uint64(countRegularChunks(l.regularLength, l.maxChunkLength, l.table.chunkStride)))
+	return uint(bits.Len32(positionCount))
 }
 
-// setChunkCount keeps a damaged count from sizing an allocation. A chunk takes at least 2 bits of
-// its record, so a valid count is unchanged.
-func (l *Layout) setChunkCount(count uint64) {
-	l.chunkCount = int(min(count, 4*uint64(len(l.table.records))))
+// Reset makes l describe a document of s.
+func (l *Layout) Reset(s *Segment, document uint32) {
+	s.pages.addRow(s.documents.starts, startSize, int(document))
+	s.pages.addRow(s.documents.lengths, lengthsSize, int(document))
+	if l.resetTable(&s.documents, document); l.regularLength == 0 {
+		s.readRecord(int(document))
+	}
+}
+
+func (l *Layout) resetTable(table *documentTable, document uint32) {
+	lengths := &viewRows[lengthsRow](table.lengths)[document]
+	l.table, l.document, l.start = table, document, getUint32(table.starts, int(document))
+	l.TitleLength, l.maxChunkLength = lengths[titleLengthField].get(), lengths[maxChunkLengthField].get()
+	l.regularLength = lengths[regularLengthField].get()
+	// A damaged count must not size an allocation. A chunk takes at least 2 bits of its record.
+	l.BodyStart, l.chunkCount = l.start+l.TitleLength, min(int(lengths[chunkCountField].get()), 4*len(table.records))
+	if l.regularLength == 0 {
+		l.loadRecord()
+	}
+}
+
+func (l *Layout) getChunkField(column int, chunk uint32) uint32 {
+	return l.chunkPositions.get(column*l.chunkCount + int(chunk))
+}
+
+func (l *Layout) getChunkLength(chunk uint32) uint32 {
+	if l.regularLength == 0 {
+		return l.getChunkField(chunkLengthColumn, chunk)
+	}
+	return min(l.maxChunkLength, l.regularLength-chunk*l.table.chunkStride)
 }
 
 func (l *Layout) loadRecord() {
@@ -135,14 +157,10 @@ func (l *Layout) loadRecord() {
 	bodyStart, offset := readUvarint(r.data, r.layoutOffset)
 	checkpointCount, offset := readUvarint(r.data, offset)
 	offsetWidth, offset := readUvarint(r.data, offset)
-	l.setChunkCount(r.chunkCount)
-	l.BodyStart, l.checkpointCount = uint32(bodyStart), int(uint32(checkpointCount))
-	l.chunkPositions = packedArray{data: r.data, bitOffset: 8 * uint(offset)}
-	if l.regularLength == 0 {
-		l.chunkPositions.width = uint(l.table.positionWidths[l.document])
-	}
+	l.BodyStart, l.checkpointCount = l.start+uint32(bodyStart), int(uint32(checkpointCount))
+	positionCount := getUint32(l.table.starts, int(l.document)+1) - l.start
+	l.chunkPositions = packedArray{r.data, 8 * uint(offset), getChunkWidth(l.regularLength, positionCount)}
 	l.byteOffsets = l.chunkPositions.getFollowing(chunkPositionColumnCount*l.chunkCount, uint(offsetWidth))
-	l.chunks = l.chunks[:0]
 }
 
 // Release drops l's references to its segment and keeps its buffers.
@@ -161,7 +179,7 @@ func (l *Layout) GetChunkCount() int { return l.chunkCount }
 // GetPositionRange returns the half-open range of the chunk's positions.
 func (l *Layout) GetPositionRange(chunk uint32) (start, end uint32) {
 	if l.regularLength == 0 {
-		return l.chunkPositions.get(chunkStartColumn*l.chunkCount + int(chunk)), l.chunkPositions.get(chunkEndColumn*l.chunkCount + int(chunk))
+		return l.start + l.getChunkField(chunkStartColumn, chunk), l.start + l.getChunkField(chunkEndColumn, chunk)
 	}
 	offset := chunk * l.table.chunkStride
 	return l.BodyStart + offset, l.BodyStart + min(offset+l.maxChunkLength, l.regularLength)
@@ -169,15 +187,31 @@ func (l *Layout) GetPositionRange(chunk uint32) (start, end uint32) {
 
 // FindChunk returns the first chunk that contains a position of a token of the body.
 func (l *Layout) FindChunk(position uint32) uint32 {
-	return uint32(sort.Search(l.chunkCount-1, func(chunk int) bool {
-		_, end := l.GetPositionRange(uint32(chunk))
-		return position < end
-	}))
+	chunk := 0
+	for count := l.chunkCount - 1; count > 0; count /= 2 {
+		_, end := l.GetPositionRange(uint32(chunk + count/2))
+		chunk += (count - count/2) &^ maskBelow(position, end)
+	}
+	return uint32(chunk)
+}
+
+// findChunkRange returns the half-open range of the chunks that contain the position of a token.
+func (l *Layout) findChunkRange(position uint32) (first, end uint32) {
+	first = l.FindChunk(position)
+	for end = first; int(end) < l.chunkCount; end++ {
+		if start, _ := l.GetPositionRange(end); start > position {
+			break
+		}
+	}
+	return first, end
 }
 
 // GetByteRange returns a range of the body, inside the chunk and about checkpointInterval positions
 // long at most, in which the token at position starts. The chunk must contain position.
-func (l *Layout) GetByteRange(chunk, position uint32) (start, end uint32) {
+func (s *Segment) GetByteRange(document, chunk, position uint32) (start, end uint32) {
+	var l Layout
+	l.Reset(s, document)
+	s.readRecord(int(document))
 	l.loadRecord()
 	checkpoint := int((position - l.BodyStart) / checkpointInterval)
 	start = max(l.byteOffsets.get(chunkStartColumn*l.chunkCount+int(chunk)), l.byteOffsets.get(2*l.chunkCount+checkpoint))
@@ -189,14 +223,26 @@ func (l *Layout) GetByteRange(chunk, position uint32) (start, end uint32) {
 	return start, end
 }
 
-// ComputeChunkFrequencies returns an element for each chunk that contains a position of list, in
-// chunk order. The result is valid until the next call.
-func (l *Layout) ComputeChunkFrequencies(list *Positions) []ChunkFrequency {
-	l.positions = list.unpack(l.positions)
-	if l.regularLength != 0 {
-		l.frequencies = l.computeRegularFrequencies(l.positions)
-	} else {
-		l.frequencies = l.computeIrregularFrequencies(l.positions)
+// CutTitle returns the number of the document's increasing positions that are in its title, and the others.
+func (l *Layout) CutTitle(positions []uint32) (titleFrequency uint32, bodyPositions []uint32) {
+	for int(titleFrequency) < len(positions) && positions[titleFrequency] < l.BodyStart {
+		titleFrequency++
+	}
+	return titleFrequency, positions[titleFrequency:]
+}
+
+// ComputeChunkFrequencies returns an element for each chunk that contains one of the increasing positions
+// of the body, in chunk order. The result is valid until the next call.
+func (l *Layout) ComputeChunkFrequencies(positions []uint32) []ChunkFrequency {
+	switch {
+	case len(positions) == 0:
+		return nil
+	case l.chunkCount == 1:
+		l.frequencies = append(l.frequencies[:0], ChunkFrequency{0, l.maxChunkLength, uint32(len(positions))})
+	case l.regularLength != 0:
+		l.frequencies = l.computeRegularFrequencies(positions)
+	default:
+		l.frequencies = l.computeIrregularFrequencies(positions)
 	}
 	return l.frequencies
 }
@@ -204,10 +250,14 @@ func (l *Layout) ComputeChunkFrequencies(list *Positions) []ChunkFrequency {
 // computeRegularFrequencies marks where each position's run of chunks starts and ends, and then sums
 // the marks. Neither loop has a branch that depends on the positions.
 func (l *Layout) computeRegularFrequencies(positions []uint32) []ChunkFrequency {
-	for len(positions) > 0 && positions[0] < l.BodyStart {
-		positions = positions[1:]
-	}
 	stride, size, lastChunk := l.table.chunkStride, l.maxChunkLength, uint32(l.chunkCount-1)
+	if len(positions) == 1 {
+		frequencies, offset := l.frequencies[:0], positions[0]-l.BodyStart
+		for chunk, last := (max(offset+stride, size)-size)/stride, min(offset/stride, lastChunk); chunk <= last; chunk++ {
+			frequencies = append(frequencies, ChunkFrequency{chunk, min(size, l.regularLength-chunk*stride), 1})
+		}
+		return frequencies
+	}
 	// In one loop, each load would wait for the divisions that address the stores before it.
 	l.runs = resize(l.runs, len(positions))
 	runs := l.runs[:len(positions)]
@@ -255,18 +305,11 @@ func (l *Layout) countSparseRuns(runs []chunkRun) []ChunkFrequency {
 }
 
 func (l *Layout) computeIrregularFrequencies(positions []uint32) []ChunkFrequency {
-	chunkCount := l.chunkCount
-	if len(l.chunks) == 0 {
-		l.chunks = resize(l.chunks, chunkPositionColumnCount*chunkCount)
-		l.chunkPositions.unpack(l.chunks)
-	}
-	starts := l.chunks[chunkStartColumn*chunkCount:][:chunkCount]
-	ends := l.chunks[chunkEndColumn*chunkCount:][:chunkCount]
-	lengths := l.chunks[chunkLengthColumn*chunkCount:][:chunkCount]
 	frequencies := l.frequencies[:0]
 	first, last := 0, 0 // positions[first:last] are in the current chunk
-	for chunk, end := range ends {
-		for first < len(positions) && positions[first] < starts[chunk] {
+	for chunk := l.FindChunk(positions[0]); int(chunk) < l.chunkCount; chunk++ {
+		start, end := l.GetPositionRange(chunk)
+		for first < len(positions) && positions[first] < start {
 			first++
 		}
 		if first == len(positions) {
@@ -276,7 +319,9 @@ func (l *Layout) computeIrregularFrequencies(positions []uint32) []ChunkFrequenc
 			last++
 		}
 		if last > first {
-			frequencies = append(frequencies, ChunkFrequency{uint32(chunk), lengths[chunk], uint32(last - first)})
+			frequencies = append(frequencies, ChunkFrequency{chunk, l.getChunkLength(chunk), uint32(last - first)})
+		} else {
+			chunk = max(l.FindChunk(positions[first]), chunk+1) - 1
 		}
 	}
 	return frequencies

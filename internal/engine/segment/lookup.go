@@ -64,7 +64,7 @@ func (f *TermFinder) finishBatch(locations []Term) []Term {
 	f.prefetcher.LoadAll()
 	for i := range f.batch {
 		next := &f.batch[i]
-		locations = append(locations, next.segment.dictionary.findTerm(next.term, next.first))
+		locations = append(locations, next.segment.findTerm(next.term, next.first))
 	}
 	for i, location := range locations[len(locations)-len(f.batch):] {
 		if location != NoTerm {

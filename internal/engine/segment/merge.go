@@ -2,9 +2,13 @@ package segment
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 )
+
+// NoDocument is above every document number.
+const NoDocument = math.MaxUint32
 
 // MergeInput is a segment and the documents that a merge leaves out of it.
 type MergeInput struct {
@@ -14,17 +18,19 @@ type MergeInput struct {
 
 // mergeSource is an input of a running merge.
 type mergeSource struct {
-	segment    *Segment
-	numbers    []uint32 // output number of each document, or NoDocument
-	hasDeletes bool
-	terms      termIterator
+	segment        *Segment
+	numbers        []uint32 // output number of each document, or NoDocument
+	positionDeltas []uint32 // by document: its output positions less its input positions
+	hasDeletes     bool
+	terms          termIterator
 }
 
 // merger holds the buffers of a merge.
 type merger struct {
-	writer writer
-	cursor Cursor
-	layout Layout
+	writer    writer
+	positions []uint32     // of one term
+	documents [1024]uint32 // of some positions
+	layout    Layout
 }
 
 var mergerPool = sync.Pool{New: func() any { return new(merger) }}
@@ -47,14 +53,12 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 			sources[i] = m.copyDocuments(input)
 			numbers = append(numbers, sources[i].numbers)
 		}
-		m.mergeTerms(sources)
-		merged, err = m.writer.finish()
+		merged, err = m.writer.finish(func() { m.mergeTerms(sources) })
 		return err
 	})
 	if err != nil {
 		return nil, nil, err
 	}
-	m.cursor.Release()
 	m.layout.Release()
 	mergerPool.Put(m)
 	return merged, numbers, nil
@@ -62,10 +66,11 @@ func Merge(inputs []MergeInput) (merged *Segment, numbers [][]uint32, err error)
 
 func (m *merger) copyDocuments(input MergeInput) *mergeSource {
 	source := &mergeSource{
-		segment:    input.Segment,
-		numbers:    make([]uint32, input.Segment.GetDocumentCount()),
-		hasDeletes: len(input.Deleted) > 0,
-		terms:      termIterator{dictionary: &input.Segment.dictionary},
+		segment:        input.Segment,
+		numbers:        make([]uint32, input.Segment.GetDocumentCount()),
+		positionDeltas: make([]uint32, input.Segment.GetDocumentCount()),
+		hasDeletes:     len(input.Deleted) > 0,
+		terms:          termIterator{dictionary: &input.Segment.dictionary},
 	}
 	m.writer.documents.table.schemeParameters = input.Segment.documents.schemeParameters
 	for _, document := range input.Deleted {
@@ -74,7 +79,7 @@ func (m *merger) copyDocuments(input MergeInput) *mergeSource {
 	for document, number := range source.numbers {
 		if number != NoDocument {
 			source.numbers[document] = uint32(m.writer.documents.table.count)
-			m.writer.documents.copyDocument(input.Segment, document, &m.layout)
+			source.positionDeltas[document] = m.writer.documents.copyDocument(input.Segment, document, &m.layout)
 		}
 	}
 	return source
@@ -84,17 +89,15 @@ func (m *merger) copyDocuments(input MergeInput) *mergeSource {
 // inputs of a tiered merge.
 func (m *merger) mergeTerms(sources []*mergeSource) {
 	sources = slices.DeleteFunc(sources, func(source *mergeSource) bool { return !source.terms.advance() })
-	lowest, term := make([]*mergeSource, 0, len(sources)), &m.writer.term
+	lowest := make([]*mergeSource, 0, len(sources))
 	for len(sources) > 0 {
 		lowest = findLowestTerm(sources, lowest[:0])
-		term.resize(0)
-		term.positions.reset()
-		term.counts = TermCounts{}
+		m.positions = m.positions[:0]
 		for _, source := range lowest {
-			m.copyPostings(source)
+			m.copyPositions(source)
 		}
-		if len(term.Documents) > 0 {
-			m.writer.addTerm(lowest[0].terms.getTerm())
+		if len(m.positions) > 0 {
+			m.writer.addTerm(lowest[0].terms.getTerm(), m.positions)
 		}
 		for _, source := range lowest {
 			if !source.terms.advance() {
@@ -129,40 +132,26 @@ func findLowestTerm(sources, lowest []*mergeSource) []*mergeSource {
 	return lowest
 }
 
-// copyPostings appends the remaining postings of the source's current term to m.writer.term.
-func (m *merger) copyPostings(source *mergeSource) {
-	cursor, counts := &m.cursor, &m.writer.term.counts
-	cursor.Reset(source.segment, source.terms.location)
-	counts.Add(cursor.counts)
-	for block := range cursor.blockCount {
-		cursor.unpackBlock(block)
-		runStart := 0
-		if source.hasDeletes {
-			for i, document := range cursor.documents[:cursor.length] {
-				if source.numbers[document] == NoDocument {
-					m.copyRun(source, runStart, i)
-					cursor.index, runStart = i, i+1
-					occurrences := cursor.GetOccurrences()
-					counts.Subtract(occurrences.ComputeTermCounts(source.segment, document, &m.layout))
-				}
-			}
+// copyPositions appends the remaining positions of the source's current term to m.positions.
+func (m *merger) copyPositions(source *mergeSource) {
+	var postings Postings
+	postings.Reset(source.segment, source.terms.location)
+	count := len(m.positions)
+	m.positions = postings.AppendRange(m.positions, 0, source.segment.GetPositionCount())
+	added := m.positions[count:]
+	if !source.hasDeletes {
+		for i, delta := 0, source.positionDeltas[0]; i < len(added); i++ {
+			added[i] += delta
 		}
-		m.copyRun(source, runStart, cursor.length)
-	}
-}
-
-// copyRun appends the postings [start, end) of the cursor's block. The encoding of a document's
-// positions does not depend on its segment, so they are copied without decoding.
-func (m *merger) copyRun(source *mergeSource, start, end int) {
-	if start == end {
 		return
 	}
-	cursor, term := &m.cursor, &m.writer.term
-	output := len(term.Documents)
-	term.resize(output + end - start)
-	for i := start; i < end; i, output = i+1, output+1 {
-		term.Documents[output], term.frequencies[output] = source.numbers[cursor.documents[i]], cursor.frequencies[i]
-		term.titleFrequencies[output], term.peaks[output] = cursor.titleFrequencies[i], cursor.peaks[i]
+	for part := range slices.Chunk(added, len(m.documents)) {
+		for i, document := range source.segment.FindDocuments(m.documents[:], part) {
+			if source.numbers[document] != NoDocument {
+				m.positions[count] = part[i] + source.positionDeltas[document]
+				count++
+			}
+		}
 	}
-	term.positions.appendBits(cursor.data, cursor.getPositionsOffset(start), cursor.getPositionsOffset(end))
+	m.positions = m.positions[:count]
 }

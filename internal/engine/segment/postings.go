@@ -1,29 +1,21 @@
 package segment
 
-import "encoding/binary"
-
-// BlockSize is the number of postings in each block of a term but the last.
-const BlockSize = 32
-
-// Packed columns of a block, in stored order. The block starts with their widths.
 const (
-	gapColumn = iota
-	frequencyColumn
-	titleFrequencyColumn
-	peakColumn
-	columnCount
-
-	widthBits       = 5
-	blockHeaderBits = columnCount * widthBits
+	// A term without a title occurrence has impacts from minBoundedCount positions on.
+	minBoundedCount = 3
+	// A term has champions outside titles, and may be dense, from minRankedCount positions on.
+	minRankedCount = 32
+	// At most one in championShare of a term's documents is a champion for its chunk impact.
+	championShare = 32
+	// A term is dense if it is in one of denseShare documents or more, and in minRankedCount.
+	denseShare = 5
 )
 
-// 32-bit fields of a skip entry. A term has one entry per block, or none if it has only one block.
+// Flags of a term's first varint.
 const (
-	skipLastDocument = iota
-	skipBlockOffset
-	skipPositionOffset
-	skipFieldCount
-	skipEntrySize = 4 * skipFieldCount
+	hasTitlesFlag = 1 << iota
+	hasChunkCountFlag
+	termFlagBits = iota
 )
 
 // TermCounts are the document frequencies of a term.
@@ -43,149 +35,57 @@ func (c *TermCounts) Subtract(other TermCounts) {
 	c.Chunks -= other.Chunks
 }
 
-// Posting describes the occurrences of a term in one document.
-type Posting struct {
-	BodyFrequency, TitleFrequency uint32
-	// Peak bounds the term's weight in a body of several chunks without reading positions. With L
-	// tokens in the longest chunk, every chunk has frequency/length <= Peak/L. It is 0 if the body
-	// has one chunk or does not contain the term.
-	Peak uint32
-}
-
-// GetChunkBound returns an upper bound of the frequency in any chunk, and the peak. If the body has
-// one chunk, both are the exact frequency.
-func (p Posting) GetChunkBound() (frequency, peak uint32) {
-	peak = p.Peak
-	if peak == 0 {
-		peak = p.BodyFrequency
-	}
-	return min(p.BodyFrequency, peak), peak
-}
-
-// Postings is a run of postings of one term, as parallel columns.
+// Postings is everything that a segment holds for one term. The zero value is a term that it lacks.
 type Postings struct {
-	Documents        []uint32 // increasing
-	frequencies      []uint32 // occurrences in the title and the body
-	titleFrequencies []uint32
-	peaks            []uint32
+	PositionList
+	Counts TermCounts
+	// DocumentCount is exact for a frequent term, and otherwise an upper bound.
+	DocumentCount int
+	// MaxImpacts bounds the term in every document. Outside Champions, no title has the term and no
+	// chunk impact exceeds RestImpact.
+	MaxImpacts            Impacts
+	RestImpact, minImpact byte
+	Champions             Champions
+	// Levels is nil unless the term is dense.
+	Levels Levels
 }
 
-// Get returns the posting of Documents[index].
-func (p *Postings) Get(index int) Posting {
-	titleFrequency := p.titleFrequencies[index]
-	return Posting{p.frequencies[index] - titleFrequency, titleFrequency, p.peaks[index]}
+func isDense(termDocumentCount, documentCount int) bool {
+	return termDocumentCount >= minRankedCount && termDocumentCount*denseShare >= documentCount
 }
 
-func (p *Postings) resize(length int) {
-	p.Documents, p.frequencies = resize(p.Documents, length), resize(p.frequencies, length)
-	p.titleFrequencies, p.peaks = resize(p.titleFrequencies, length), resize(p.peaks, length)
-}
-
-func (p *Postings) getRange(start, end int) Postings {
-	return Postings{p.Documents[start:end], p.frequencies[start:end], p.titleFrequencies[start:end], p.peaks[start:end]}
-}
-
-// countPositionBits returns the size of the positions of the given postings.
-func countPositionBits(documents, frequencies []uint32, positionWidths []byte) uint {
-	var bitCount uint
-	frequencies = frequencies[:len(documents)]
-	for i, document := range documents {
-		bitCount += uint(frequencies[i]) * uint(positionWidths[document])
+// Reset makes p describe a term of s, which may be NoTerm. It reads only the term's header.
+func (p *Postings) Reset(s *Segment, term Term) {
+	if *p = (Postings{}); term == NoTerm {
+		return
 	}
-	return bitCount
-}
-
-// termData is the content of one term, before it is encoded.
-type termData struct {
-	Postings
-	counts    TermCounts
-	positions bitWriter // of all postings, each at its document's position width
-}
-
-// postingsWriter accumulates the postings section.
-type postingsWriter struct {
-	bitWriter
-	gaps, extraFrequencies [BlockSize]uint32
-	impacts                impactEncoder
-}
-
-// addTerm appends term, which must have a posting, and returns its location.
-func (w *postingsWriter) addTerm(term *termData, documents *documentWriter) Term {
-	location, postingCount := Term(w.getSize()), len(term.Documents)
-	w.appendUvarint(uint64(postingCount)<<1 | min(term.counts.Titles, 1))
-	if term.counts.Titles != 0 {
-		w.appendUvarint(term.counts.Titles)
+	data := s.postings
+	first, offset := readUvarint(data, int(term))
+	count := first >> termFlagBits
+	if p.Counts.Chunks = count; first&hasChunkCountFlag != 0 {
+		p.Counts.Chunks, offset = readUvarint(data, offset)
 	}
-	w.appendUvarint(term.counts.Chunks)
-	table := &documents.table
-	if postingCount >= minStoredPostings {
-		saturations := NewFieldSaturations(table.saturation, documents.totals)
-		w.impacts.appendImpacts(&w.bitWriter, &term.Postings, int(term.counts.Titles), table, &saturations)
+	if first&hasTitlesFlag != 0 {
+		p.MaxImpacts.Title = data[offset]
+		p.Counts.Titles, offset = readUvarint(data, offset+1)
 	}
-	if postingCount <= BlockSize {
-		w.appendBlock(&term.Postings, 0)
-	} else {
-		w.appendSkippableBlocks(&term.Postings, table)
+	if p.MaxImpacts.Chunk = MaxImpact; first&hasTitlesFlag != 0 || count >= minBoundedCount {
+		p.MaxImpacts.Chunk, offset = data[offset], offset+1
 	}
-	w.appendBytes(term.positions.getBytes())
-	return location
-}
-
-// appendSkippableBlocks appends a skip table and its blocks. Offsets count from the table's start.
-func (w *postingsWriter) appendSkippableBlocks(postings *Postings, table *documentTable) {
-	postingCount, tableOffset := len(postings.Documents), w.getSize()
-	blockCount := (postingCount + BlockSize - 1) / BlockSize
-	w.extend(blockCount * skipEntrySize)
-	setField := func(block, field int, value uint32) {
-		binary.LittleEndian.PutUint32(w.buffer[tableOffset+block*skipEntrySize+4*field:], value)
+	documentCount, bodyChampionCount := count, uint64(0)
+	if p.RestImpact = p.MaxImpacts.Chunk; count >= minRankedCount {
+		p.RestImpact, p.minImpact = data[offset], data[offset+1]
+		documentCount, offset = readUvarint(data, offset+2)
+		bodyChampionCount, offset = readUvarint(data, offset)
 	}
-	var firstDocument, positionOffset uint32
-	for i := range blockCount {
-		block := postings.getRange(i*BlockSize, min((i+1)*BlockSize, postingCount))
-		lastDocument := block.Documents[len(block.Documents)-1]
-		setField(i, skipLastDocument, lastDocument)
-		setField(i, skipBlockOffset, uint32(w.bitCount-8*uint(tableOffset)))
-		setField(i, skipPositionOffset, positionOffset)
-		w.appendBlock(&block, firstDocument)
-		firstDocument = lastDocument + 1
-		positionOffset += uint32(countPositionBits(block.Documents, block.frequencies, table.positionWidths))
+	p.DocumentCount = int(min(documentCount, uint64(s.documents.count)))
+	data = data[offset:]
+	size := championSize * (p.Counts.Titles + bodyChampionCount)
+	p.Champions, data = Champions{data[:size], getImpactWidth(s.documents.count)}, data[size:]
+	if size := getLevelsSize(s.documents.count); isDense(p.DocumentCount, s.documents.count) {
+		p.Levels, data = data[:size], data[size:]
 	}
-	positionsStart := 8 * uint32(w.getSize()-tableOffset)
-	for i := range blockCount {
-		setField(i, skipPositionOffset, positionsStart+getUint32(w.buffer[tableOffset:], i*skipFieldCount+skipPositionOffset))
-	}
-}
-
-// appendBlock appends postings whose documents are all at least nextDocument.
-func (w *postingsWriter) appendBlock(block *Postings, nextDocument uint32) {
-	count := len(block.Documents)
-	gaps, extraFrequencies := w.gaps[:count], w.extraFrequencies[:count]
-	for i, document := range block.Documents {
-		gaps[i], nextDocument = document-nextDocument, document+1
-		extraFrequencies[i] = block.frequencies[i] - 1
-	}
-	gapWidth, frequencyWidth := computeWidth(gaps), computeWidth(extraFrequencies)
-	titleWidth, peakWidth := computeWidth(block.titleFrequencies), computeWidth(block.peaks)
-	buffer, stream := w.reserve(blockHeaderBits + uint(count)*(gapWidth+frequencyWidth+titleWidth+peakWidth))
-	stream = stream.put(buffer, uint64(gapWidth|frequencyWidth<<widthBits|titleWidth<<(2*widthBits)|peakWidth<<(3*widthBits)), blockHeaderBits)
-	stream = stream.putValues(buffer, gaps, gapWidth)
-	stream = stream.putValues(buffer, extraFrequencies, frequencyWidth)
-	stream = stream.putValues(buffer, block.titleFrequencies, titleWidth)
-	w.bitCount = stream.putValues(buffer, block.peaks, peakWidth).bitCount
-}
-
-// readTermHeader returns the number of postings and the counts of term, and the bytes that follow.
-func (s *Segment) readTermHeader(term Term) (postingCount int, counts TermCounts, rest []byte) {
-	first, offset := readUvarint(s.postings, int(term))
-	if first&1 != 0 {
-		counts.Titles, offset = readUvarint(s.postings, offset)
-	}
-	counts.Chunks, offset = readUvarint(s.postings, offset)
-	return int(min(first>>1, uint64(s.documents.count))), counts, s.postings[offset:]
-}
-
-// GetTermCounts returns the number of documents that contain term, and its document frequencies.
-func (s *Segment) GetTermCounts(term Term) (postingCount int, counts TermCounts) {
-	postingCount, counts, _ = s.readTermHeader(term)
-	return postingCount, counts
+	p.PositionList = newPositionList(data, uint32(count), s.documents.positionCount)
+	p.pages = &s.pages
+	s.pages.addBytes(s.postings, int(term), len(s.postings)-len(data))
 }

@@ -10,7 +10,7 @@ const (
 	// indexPrefetchInterval is the time for which a segment's term index and document columns are
 	// assumed to stay in the page cache.
 	indexPrefetchInterval = 10 * time.Second
-	// maxTermPrefetchBytes covers all of most terms, and the impacts of the others.
+	// maxTermPrefetchBytes covers all of most terms, and the champions of the others.
 	maxTermPrefetchBytes = 32 << 10
 )
 
@@ -55,7 +55,7 @@ func (s *Segment) prefetchIndexes(now int64) {
 		return
 	}
 	s.prefetchSlice(s.dictionary.prefixes[:s.dictionary.blockCount*termIndexEntrySize])
-	s.prefetchSlice(s.documents.identities[:s.documents.count*documentRowSize])
+	s.prefetchSlice(s.documents.identities[:getColumnsSize(s.documents.count, s.documents.positionCount)])
 }
 
 // searchPrefixes returns the last block whose sort prefix is below that of term, or else block 0.

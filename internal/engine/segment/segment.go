@@ -2,15 +2,13 @@
 // documents of one organization under one scheme, and is a self-contained byte slice;
 // docs/formats/segment.md specifies it.
 //
-// A term has one posting per document. The title and the body share one position space, title
-// first, and chunk frequencies are derived from positions and the document's chunk table, so
-// overlapping chunks cost no postings.
+// All titles and bodies share one position space, and a term is the list of its positions. Its documents
+// and chunk frequencies are derived from those and the document table, so overlapping chunks cost nothing.
 package segment
 
 import (
 	"encoding/binary"
 	"fmt"
-	"math"
 	"runtime"
 	"runtime/debug"
 	"sync"
@@ -21,9 +19,11 @@ import (
 
 const (
 	segmentMagic   = "GSSG"
-	segmentVersion = 2
+	segmentVersion = 3
 	// maxSegmentSize keeps every bit offset within 32 bits.
 	maxSegmentSize = 1 << 29
+	// maxPositionCount leaves room for adding the offset of a token to a position.
+	maxPositionCount = 1 << 31
 )
 
 // Byte offsets of the header's fields.
@@ -37,15 +37,23 @@ const (
 	headerTitleTokenCount  = 32
 	headerChunkCount       = 40
 	headerChunkTokenCount  = 48
-	headerParameters       = 56
+	headerPositionCount    = 56
+	headerParameters       = 60
 	headerSize             = headerParameters + parametersSize
 )
 
 // Segment is an immutable index, safe for concurrent use. Documents are numbered from 0.
 //
 // A mapped file can become unreadable at any time. So documents must be read inside ReadTable or
-// Read, and terms, cursors and layouts inside Read.
+// Read, and terms, postings and layouts inside Read.
 type Segment struct {
+	*content
+	pages pageSet // see Reader
+}
+
+// content is what a Segment shares with those of its Readers.
+type content struct {
+	original    *Segment
 	data        []byte
 	file        *File // keeps data mapped; nil if data is on the heap
 	fileOffset  int
@@ -56,9 +64,13 @@ type Segment struct {
 	postings    []byte // extends to the end of data
 
 	// verificationMutex admits one verification at a time. verifiedChangeCount is countChanges before the last, or 0.
-	verificationMutex    sync.Mutex
-	verifiedChangeCount  atomic.Uint64
-	corruption           atomic.Pointer[CorruptionError] // the first that has been found
+	verificationMutex   sync.Mutex
+	verifiedChangeCount atomic.Uint64
+	corruption          atomic.Pointer[CorruptionError] // the first that has been found
+	pageChecksums       []uint32                        // of a mapped segment; written once, by the first verification
+	// checkedBytes is the size of the pages that have been verified while countChanges was checkedChangeCount.
+	checkedChangeCount   atomic.Uint64
+	checkedBytes         atomic.Int64
 	keyHashCheck         sync.Once
 	hasMatchingKeyHashes bool // written once, under keyHashCheck
 	// indexPrefetchTime is the Unix time of the last prefetchIndexes, in nanoseconds.
@@ -91,7 +103,8 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 	}
 	documentCount, end := readField(headerDocumentCount), len(data)-wordSize
 	postings, terms, termIndex := readField(headerPostingsOffset), readField(headerDictionaryOffset), readField(headerTermIndexOffset)
-	if headerSize+documentCount*documentRowSize > postings || postings > terms || terms > termIndex ||
+	positionCount := uint32(readField(headerPositionCount))
+	if headerSize+getColumnsSize(documentCount, positionCount) > postings || postings > terms || terms > termIndex ||
 		termIndex > end || (end-termIndex)%termIndexEntrySize != 0 {
 		return nil, fmt.Errorf("invalid section offsets: documentCount=%d, postings=%d, dictionary=%d, termIndex=%d, size=%d",
 			documentCount, postings, terms, termIndex, len(data))
@@ -100,7 +113,9 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 	if err := checkChecksum("document table", data[headerDocumentCount:postings], data[headerTableChecksum:]); err != nil {
 		return nil, err
 	}
-	s := &Segment{
+	s := new(Segment)
+	s.content = &content{
+		original:   s,
 		data:       data,
 		file:       file,
 		fileOffset: fileOffset,
@@ -110,7 +125,7 @@ func parseSegment(data []byte, file *File, fileOffset int) (*Segment, error) {
 			Chunks:      binary.LittleEndian.Uint64(data[headerChunkCount:]),
 			ChunkTokens: binary.LittleEndian.Uint64(data[headerChunkTokenCount:]),
 		},
-		documents:  parseDocumentTable(data[headerSize:], documentCount, decodeParameters(data[headerParameters:])),
+		documents:  parseDocumentTable(data[headerSize:], documentCount, positionCount, decodeParameters(data[headerParameters:])),
 		dictionary: parseDictionary(data[terms:termIndex], data[termIndex:end]),
 		postings:   data[postings:],
 	}
@@ -154,8 +169,17 @@ func (s *Segment) verifyLocked() error {
 	if s.prefetchAll(); s.file != nil {
 		changeCount = countChanges()
 	}
-	end := len(s.data) - wordSize
-	if err := recoverFaults(func() error { return checkChecksum("segment", s.data[:end], s.data[end:]) }); err != nil {
+	err := recoverFaults(func() error {
+		if s.file != nil && s.pageChecksums == nil {
+			s.pageChecksums = make([]uint32, s.countPages())
+			for page := range s.pageChecksums {
+				s.pageChecksums[page] = s.hashPage(page)
+			}
+		}
+		end := len(s.data) - wordSize
+		return checkChecksum("segment", s.data[:end], s.data[end:])
+	})
+	if err != nil {
 		s.markCorrupt(err)
 	}
 	s.verifiedChangeCount.Store(changeCount)
@@ -163,7 +187,7 @@ func (s *Segment) verifyLocked() error {
 }
 
 func (s *Segment) markCorrupt(cause error) {
-	corruption := &CorruptionError{Segment: s, Detail: cause.Error()}
+	corruption := &CorruptionError{Segment: s.original, Detail: cause.Error()}
 	if s.file != nil {
 		corruption.Path = s.file.path
 	}
@@ -189,7 +213,7 @@ func (s *Segment) verifyIfChanged(changeCount uint64) error {
 	return s.getCorruption()
 }
 
-// Read calls read, which may use the segment's terms, cursors and layouts. If read may have seen damaged bytes,
+// Read calls read, which may use the segment's terms, postings and layouts. If read may have seen damaged bytes,
 // it returns a *CorruptionError, and the caller must discard what read has computed. Decoders do not validate
 // their input, so a runtime error or a memory fault in read is returned as an error too.
 func (s *Segment) Read(read func() error) error { return ReadAll([]*Segment{s}, read) }
@@ -208,11 +232,7 @@ func ReadAll(segments []*Segment, read func() error) error {
 	}
 	changeCount := countChanges()
 	for _, s := range segments {
-		minChangeCount := changeCount
-		if s.file != nil && !s.file.isWatched {
-			minChangeCount = math.MaxUint64
-		}
-		if err := s.verifyIfChanged(minChangeCount); err != nil {
+		if err := s.verifyAfterRead(changeCount); err != nil {
 			return err
 		}
 	}

@@ -13,12 +13,12 @@ type writer struct {
 	documents  documentWriter
 	postings   postingsWriter
 	dictionary dictionaryWriter
-	term       termData // filled by the caller before each addTerm
 }
 
-// addTerm appends w.term under the given text.
-func (w *writer) addTerm(text []byte) {
-	w.dictionary.addTerm(text, w.postings.addTerm(&w.term, &w.documents))
+// addTerm appends a term with its increasing positions.
+func (w *writer) addTerm(text []byte, positions []uint32) {
+	location, combinedImpact := w.postings.addTerm(positions)
+	w.dictionary.addTerm(text, location, combinedImpact)
 }
 
 func (w *writer) reset() {
@@ -27,11 +27,18 @@ func (w *writer) reset() {
 	w.dictionary.reset()
 }
 
-// finish returns the accumulated segment in an allocation of its own, and resets w.
-func (w *writer) finish() (*Segment, error) {
+// finish calls addTerms, returns the accumulated segment in an allocation of its own, and resets w.
+func (w *writer) finish(addTerms func()) (*Segment, error) {
 	defer w.reset()
 	table, totals := &w.documents.table, w.documents.totals
-	postingsOffset := headerSize + table.count*documentRowSize + w.documents.records.getSize()
+	if w.documents.positionCount > maxPositionCount {
+		return nil, fmt.Errorf("positionCount=%d exceeds maxPositionCount=%d", w.documents.positionCount, maxPositionCount)
+	}
+	w.documents.completeTable()
+	w.postings.prepareDocuments(table, totals)
+	addTerms()
+	clear(w.postings.extend(kernelPadding))
+	postingsOffset := headerSize + getColumnsSize(table.count, table.positionCount) + w.documents.records.getSize()
 	dictionaryOffset := postingsOffset + w.postings.getSize()
 	termIndexOffset := dictionaryOffset + len(w.dictionary.entries)
 
@@ -42,6 +49,7 @@ func (w *writer) finish() (*Segment, error) {
 	binary.LittleEndian.PutUint32(header[headerPostingsOffset:], uint32(postingsOffset))
 	binary.LittleEndian.PutUint32(header[headerDictionaryOffset:], uint32(dictionaryOffset))
 	binary.LittleEndian.PutUint32(header[headerTermIndexOffset:], uint32(termIndexOffset))
+	binary.LittleEndian.PutUint32(header[headerPositionCount:], table.positionCount)
 	table.encodeParameters(header[headerParameters:])
 	binary.LittleEndian.PutUint64(header[headerTitleTokenCount:], totals.TitleTokens)
 	binary.LittleEndian.PutUint64(header[headerChunkCount:], totals.Chunks)
@@ -49,8 +57,9 @@ func (w *writer) finish() (*Segment, error) {
 
 	var checksum [wordSize]byte
 	data := bytes.Join([][]byte{
-		header[:], table.identities, table.lengths, table.recordOffsets, table.positionWidths, w.documents.records.getBytes(),
-		w.postings.getBytes(), w.dictionary.entries, w.dictionary.prefixes, w.dictionary.blockOffsets, checksum[:],
+		header[:], table.identities, table.starts, table.lengths, table.recordOffsets, table.granules, w.documents.records.getBytes(),
+		w.postings.getBytes(), w.dictionary.entries, w.dictionary.prefixes, w.dictionary.blockOffsets, w.dictionary.combinedImpacts,
+		checksum[:],
 	}, nil)
 	if len(data) > maxSegmentSize {
 		return nil, fmt.Errorf("segment size=%d exceeds maxSegmentSize=%d", len(data), maxSegmentSize)

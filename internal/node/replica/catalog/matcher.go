@@ -10,7 +10,7 @@ import (
 type Matcher struct {
 	view       *View
 	subject    *Subject
-	filter     *attribute.Filter
+	filter     *attribute.PackedFilter
 	attributes []byte
 	// loadedBits keeps the compiler from removing the loads of PrefetchDocuments.
 	loadedBits uint32
@@ -18,7 +18,11 @@ type Matcher struct {
 
 // NewMatcher returns the matcher for subject and filter, which may be nil.
 func (v *View) NewMatcher(subject *Subject, filter *attribute.Filter) *Matcher {
-	return &Matcher{view: v, subject: subject, filter: filter}
+	m := &Matcher{view: v, subject: subject}
+	if filter != nil {
+		m.filter = v.org.dictionary.NewPackedFilter(filter)
+	}
+	return m
 }
 
 // PrefetchDocuments loads what m.Accept reads into the CPU cache. Each step has a loop of its own, in
@@ -52,7 +56,7 @@ func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool
 	if m.filter == nil {
 		return true
 	}
-	return m.filter.Matches(m.GetAttributes(ordinal))
+	return m.filter.Matches(payload(encoded).getPackedAttributes())
 }
 
 // GetAttributes returns a document's encoded attributes, which are valid until the next call on m.

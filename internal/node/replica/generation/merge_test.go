@@ -51,8 +51,8 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 	f.generation.SetSettings(newSettings(true))
 	for i := range documentCount {
 		var body strings.Builder
-		for j := range 8000 {
-			fmt.Fprintf(&body, "common %x ", uint32(i*8000+j)*2654435761)
+		for j := range 12_000 {
+			fmt.Fprintf(&body, "common %x ", uint32(i*12_000+j)*2654435761)
 		}
 		f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 1, body.String(), nil))
 	}

@@ -9,8 +9,11 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
-// countMatches sets the total and the facets of answer.
-func (w *worker) countMatches(v *view, lookup *search.Lookup, options search.Options, answer *pb.SearchResponse) error {
+// searchAndCount returns the hits, and sets the total and the facets of answer if the request has them.
+func (w *worker) searchAndCount(v *view, lookup *search.Lookup, options search.Options, answer *pb.SearchResponse) ([]search.Hit, error) {
+	if !w.request.CountTotal {
+		return lookup.Search(w.ctx, options)
+	}
 	var facets []*attribute.Facet
 	for _, name := range w.request.Facets {
 		facets = append(facets, attribute.NewFacet(name))
@@ -24,16 +27,16 @@ func (w *worker) countMatches(v *view, lookup *search.Lookup, options search.Opt
 			}
 		}
 	}
-	total, err := lookup.CountMatches(w.ctx, options)
+	hits, total, err := lookup.SearchAndCount(w.ctx, options)
 	if answer.Total = uint64(total); err != nil {
-		return err
+		return nil, err
 	}
 	for _, facet := range facets {
 		encoded, err := facet.Encode()
 		if err := cmp.Or(err, w.chargePage(encoded.SizeVT())); err != nil {
-			return err
+			return nil, err
 		}
 		answer.Facets = append(answer.Facets, encoded)
 	}
-	return nil
+	return hits, nil
 }

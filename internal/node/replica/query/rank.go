@@ -88,16 +88,11 @@ func (w *worker) rankDocuments(v *view, subject *catalog.Subject, minScore float
 	if after := request.After; after != nil {
 		options.After = &search.After{Score: after.Score, ID: after.Id, SortKey: after.SortKey}
 	}
-	hits, err := lookup.Search(w.ctx, options)
+	hits, err := w.searchAndCount(v, lookup, options, answer)
 	if errors.Is(err, search.ErrStatisticsMismatch) {
 		return apierror.New(apierror.InvalidRequest, "cursor does not belong to this query: %v", err)
 	} else if err != nil {
 		return err
-	}
-	if request.CountTotal {
-		if err := w.countMatches(v, lookup, options, answer); err != nil {
-			return err
-		}
 	}
 	if len(hits) > int(request.Limit) {
 		hits, answer.HasMore = hits[:request.Limit], true

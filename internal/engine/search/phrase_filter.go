@@ -1,0 +1,75 @@
+package search
+
+import (
+	"cmp"
+	"slices"
+)
+
+// Intersecting the position lists of a phrase's tokens rules out most documents at a fraction of the evaluator's
+// cost. It is only a filter, since it also finds a phrase across the end of a title or a document.
+
+// findRequiredPhrase returns a phrase with term that every match contains, or nil.
+func (q *Query) findRequiredPhrase(term int) *sequence {
+	for _, phrase := range q.requiredPhrases {
+		if slices.ContainsFunc(phrase.tokens, func(token sequenceToken) bool { return token.term == term }) {
+			return phrase
+		}
+	}
+	return nil
+}
+
+// orderPhrase sets s.phraseTokens to the complete tokens of phrase, from the rarest in a segment to the most frequent.
+func (s *searcher) orderPhrase(phrase *sequence, sourceIndex uint32) []sequenceToken {
+	postings := s.lookup.getPostings(int(sourceIndex))
+	s.phraseTokens = append(s.phraseTokens[:0], phrase.tokens...)
+	slices.SortFunc(s.phraseTokens, func(left, right sequenceToken) int {
+		return cmp.Compare(postings[left.term].GetCount(), postings[right.term].GetCount())
+	})
+	return s.phraseTokens
+}
+
+// selectPhrasePositions returns one position inside each occurrence of tokens that has its first token of term at one of
+// positions, which it overwrites. It returns nothing once a checkpoint has failed.
+func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceToken, term int, positions []uint32) []uint32 {
+	source, postings := s.lookup.view.sources[sourceIndex], s.lookup.getPostings(int(sourceIndex))
+	known := slices.IndexFunc(tokens, func(token sequenceToken) bool { return token.term == term })
+	offset := tokens[known].offset
+	for i, token := range tokens {
+		if len(positions) == 0 || s.lookup.addWork(positionCost*len(positions)) != nil {
+			return nil
+		}
+		if i != known {
+			positions, offset = s.reader.selectPresent(source, &postings[token.term].PositionList, positions, token.offset-offset), token.offset
+		}
+	}
+	return positions
+}
+
+// selectByPhrase removes most documents without phrase from band. Their segments must have its terms.
+func (s *searcher) selectByPhrase(band []pendingDocument, phrase *sequence) []pendingDocument {
+	if len(phrase.tokens) < 2 {
+		return band
+	}
+	r, kept := &s.reader, band[:0]
+	for len(band) > 0 {
+		sourceIndex := band[0].sourceIndex
+		source, tokens := s.lookup.view.sources[sourceIndex], s.orderPhrase(phrase, sourceIndex)
+		list := &s.lookup.getPostings(int(sourceIndex))[tokens[0].term].PositionList
+		for i := 0; i < min(len(band), maxBatchSize) && band[i].sourceIndex == sourceIndex; i++ {
+			r.requests = append(r.requests, positionRequest{segment: source, list: list, document: band[i].document})
+		}
+		requests, count := r.prefetchRequests(), 0
+		for r.positions = r.positions[:0]; count < len(requests) && len(r.positions) < maxDecodedCount; count++ {
+			r.positions = list.AppendRange(r.positions, requests[count].start, requests[count].end)
+		}
+		positions := s.selectPhrasePositions(sourceIndex, tokens, tokens[0].term, r.positions)
+		for i := 0; i < count && len(positions) > 0; i++ {
+			if findPosition(positions, requests[i].start) < requests[i].end {
+				kept = append(kept, band[i])
+			}
+		}
+		r.finishRequests()
+		band = band[count:]
+	}
+	return kept
+}

@@ -1,0 +1,68 @@
+package search
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+// selection is a set of documents in which posting lists are read, with the other forms of it that have paid off.
+type selection struct {
+	documents documentSet
+	count     int
+	list      []uint32           // empty until it is needed
+	granules  segment.GranuleSet // likewise
+	// decodedCount is the number of positions that have been decoded for this set.
+	decodedCount int
+}
+
+// reset retains documents, which must not gain elements.
+func (c *selection) reset(documents documentSet) {
+	*c = selection{documents: documents, count: documents.countDocuments(), list: c.list[:0], granules: c.granules[:0]}
+}
+
+// visitSelected visits the documents of s.selection that have a term, in increasing order.
+func (s *searcher) visitSelected(postings *segment.Postings, visit func(document uint32, positions []uint32)) error {
+	c, source := &s.selection, s.source.segment
+	if c.count*positionsPerSeek < postings.GetCount() {
+		if len(c.list) == 0 {
+			c.list = slices.AppendSeq(c.list, c.documents.listDocuments)
+		}
+		s.reader.visitDocuments(source, &postings.PositionList, c.list, visit)
+		return s.lookup.addWork(c.count * positionsPerSeek)
+	}
+	if c.decodedCount += postings.GetCount(); len(c.granules) == 0 && 4*c.count < min(source.GetDocumentCount(), c.decodedCount) {
+		c.granules.Reset(source)
+		for document := range c.documents.listDocuments {
+			c.granules.AddDocument(source, document)
+		}
+	}
+	return s.reader.visitParts(source, &postings.PositionList, func(positions []uint32) error {
+		positionCount := len(positions)
+		if len(c.granules) > 0 {
+			positions = c.granules.SelectPositions(source, positions)
+		}
+		s.reader.visitByDocument(source, positions, s.query.scoredPrefixCount > 0, func(document uint32, positions []uint32) {
+			if c.documents.getBit(document) != 0 {
+				visit(document, positions)
+			}
+		})
+		return s.lookup.addWork(positionCount)
+	})
+}
+
+// visitDocuments visits those of documents that have positions in list.
+func (r *positionReader) visitDocuments(s *segment.Segment, list *segment.PositionList, documents []uint32, visit func(uint32, []uint32)) {
+	for batch := range slices.Chunk(documents, maxBatchSize) {
+		for _, document := range batch {
+			r.requests = append(r.requests, positionRequest{segment: s, list: list, document: document})
+			r.prefetcher.AddRow(s, document)
+		}
+		for _, request := range r.prefetchRequests() {
+			if r.positions = list.AppendRange(r.positions[:0], request.start, request.end); len(r.positions) > 0 {
+				visit(request.document, r.positions)
+			}
+		}
+		r.finishRequests()
+	}
+}

@@ -1,0 +1,34 @@
+//go:build !amd64
+
+package segment
+
+func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) {
+	addLevelBoundsPortable(sums, levels, bounds)
+}
+
+func markSums(words []uint64, sums []float32, minSum float32) { markSumsPortable(words, sums, minSum) }
+
+func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {
+	markChampionsPortable(words, entries, width, titleStep, chunkStep, minBound)
+}
+
+func (l *PositionList) countBefore(buckets []uint32) { l.countBeforePortable(buckets) }
+
+func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
+	l.decodePositionsPortable(values, bucket, first)
+}
+
+func selectByGranule(positions []uint32, granules GranuleSet, shift uint) int {
+	return selectByGranulePortable(positions, granules, shift)
+}
+
+func intersect(output, left, right []uint32) int { return intersectPortable(output, left, right) }
+
+// prefetchBytes leaves sequential reads to the processor's own prefetcher.
+func prefetchBytes([]byte) {}
+
+func getPositionsPerSeek() int { return portablePositionsPerSeek }
+
+func (s *Segment) findDocuments(documents, positions []uint32) {
+	s.findDocumentsPortable(documents, positions)
+}

@@ -1,0 +1,199 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"slices"
+)
+
+const (
+	// NoPosition is above every position.
+	NoPosition = math.MaxUint32
+
+	bucketsPerSample = 64
+	sampleSize       = 4
+	runMask          = 1<<maxRunBits - 1
+)
+
+// PositionList is the increasing positions of a term in a segment, in the Elias-Fano encoding. A position's low bits
+// are in a packed array. Its high bits select a bucket, and each bucket is a 1 for each of its positions and then a 0.
+type PositionList struct {
+	data []byte // from the samples to the end of the segment
+	// bucketsOffset and lowOffset count bits of data.
+	count, bucketsOffset, lowOffset, lowWidth uint32
+	pages                                     *pageSet
+}
+
+func newPositionList(data []byte, count, positionCount uint32) PositionList {
+	lowWidth := uint32(bits.Len32(positionCount/count | 1))
+	bucketCount := positionCount>>lowWidth + 1
+	bucketsOffset := 8 * sampleSize * (bucketCount / bucketsPerSample)
+	return PositionList{data, count, bucketsOffset, bucketsOffset + bucketCount + count, lowWidth, nil}
+}
+
+// appendPositionList appends increasing positions that are below positionCount.
+func (w *bitWriter) appendPositionList(positions []uint32, positionCount uint32) {
+	list := newPositionList(nil, uint32(len(positions)), positionCount)
+	start, width := w.getSize(), uint(list.lowWidth)&63
+	buffer, _ := w.reserve(8 + uint(list.lowOffset))
+	data := buffer[start:]
+	clear(data[:list.lowOffset/8+1])
+	samples, buckets := data[:list.bucketsOffset/8], data[list.bucketsOffset/8:]
+	var word uint64
+	var wordIndex uint
+	for i, position := range positions {
+		bit := uint(position)>>width + uint(i)
+		// The mask starts a new word without a branch.
+		word, wordIndex = word&^uint64(int64(wordIndex-bit/64)>>63)|1<<(bit%64), bit/64
+		binary.LittleEndian.PutUint64(buckets[wordSize*wordIndex:wordSize*wordIndex+wordSize], word)
+	}
+	index := 0
+	for sample := range len(samples) / sampleSize {
+		index += countBelow(positions[index:], uint64(sample+1)*bucketsPerSample<<width)
+		binary.LittleEndian.PutUint32(samples[sampleSize*sample:], uint32(index))
+	}
+	w.bitCount = 8*uint(start) + uint(list.lowOffset)
+	w.appendValues(positions, width)
+}
+
+// countBelow returns the number of increasing values that are below limit. It is fastest if they are about a hundred.
+func countBelow(values []uint32, limit uint64) (count int) {
+	const stride = 128
+	for count+stride <= len(values) && uint64(values[count+stride-1]) < limit {
+		count += stride
+	}
+	for rest := min(stride-1, len(values)-count); rest > 0; rest /= 2 {
+		count += (rest - rest/2) & int((int64(values[count+rest/2])-int64(limit))>>63)
+	}
+	return count
+}
+
+// GetCount returns the number of positions.
+func (l *PositionList) GetCount() int { return int(l.count) }
+
+// getSample returns the number of positions before the last sampled bucket up to bucket.
+func (l *PositionList) getSample(bucket uint) uint {
+	if bucket < bucketsPerSample {
+		return 0
+	}
+	return uint(getUint32(l.data, int(bucket/bucketsPerSample)-1))
+}
+
+// recordPages records what finding the buckets firstBucket and endBucket, and decoding the positions first to end, reads.
+func (l *PositionList) recordPages(firstBucket, endBucket, first, end uint32) {
+	sampled := uint(firstBucket&^(bucketsPerSample-1)) + l.getSample(uint(firstBucket))
+	l.pages.addBytes(l.data, sampleSize*(int(firstBucket/bucketsPerSample)-1), sampleSize*int(endBucket/bucketsPerSample))
+	l.pages.addBytes(l.data, int(uint(l.bucketsOffset)+sampled)/8, int((l.bucketsOffset+endBucket+end)/8))
+	l.pages.addBytes(l.data, int((l.lowOffset+first*l.lowWidth)/8), int((l.lowOffset+end*l.lowWidth)/8))
+}
+
+// AppendRange appends the positions from start to end, which is exclusive and at most the segment's position count.
+func (l *PositionList) AppendRange(positions []uint32, start, end uint32) []uint32 {
+	bucket := start >> l.lowWidth
+	limits := [...]uint32{bucket, end>>l.lowWidth + 1}
+	l.countBefore(limits[:])
+	l.recordPages(bucket, end>>l.lowWidth+1, limits[0], limits[1])
+	count, offset := int(limits[1]-limits[0]), len(positions)
+	if count == 0 {
+		return positions
+	}
+	_ = l.data[count>>3] // A damaged count must fail before it is allocated.
+	positions = resize(positions, offset+count+kernelPadding)
+	values := positions[offset:][:count]
+	if count > kernelPadding {
+		lows := l.data[(uint(l.lowOffset)+uint(limits[0])*uint(l.lowWidth))/8:]
+		prefetchBytes(lows[:min(count*int(l.lowWidth)/8, maxPrefetchedSize)])
+	}
+	l.decodePositions(values, uint(bucket), uint(limits[0]))
+	for len(values) > 0 && values[len(values)-1] >= end {
+		values = values[:len(values)-1]
+	}
+	if len(values) == 0 || values[0] >= start {
+		return positions[:offset+len(values)]
+	}
+	for len(values) > 0 && values[0] < start {
+		values = values[1:]
+	}
+	return append(positions[:offset], values...)
+}
+
+// HasPositionIn reports whether AppendRange would append anything.
+func (l *PositionList) HasPositionIn(start, end uint32) bool {
+	counts := [...]uint32{start >> l.lowWidth}
+	l.countBefore(counts[:])
+	width, index := uint(l.lowWidth)&63, uint(counts[0])
+	defer func() { l.recordPages(start>>width, end>>width+1, counts[0], uint32(index)+1) }()
+	for bit := uint(start)>>width + index; index < uint(l.count) && (bit-index)<<width < uint(end); bit += maxRunBits {
+		for word := loadBits(l.data, uint(l.bucketsOffset)+bit) & runMask; word != 0; word, index = word&(word-1), index+1 {
+			position := (bit + uint(bits.TrailingZeros64(word)) - index) << width
+			if position >= uint(end) {
+				return false
+			}
+			if position |= uint(loadBits(l.data, uint(l.lowOffset)+index*width)) & (1<<width - 1); position >= uint(start) {
+				return position < uint(end)
+			}
+		}
+	}
+	return false
+}
+
+// Intersector holds the buffers for intersecting position lists.
+type Intersector struct{ decoded, common []uint32 }
+
+// SelectPresent removes those of increasing positions that list lacks. They must be below the segment's position count.
+// It may overwrite the rest of their capacity.
+func (x *Intersector) SelectPresent(list *PositionList, positions []uint32) []uint32 {
+	if len(positions) == 0 {
+		return positions
+	}
+	start, end := positions[0], positions[len(positions)-1]+1
+	if bucketCount := int((end - start) >> list.lowWidth); bucketCount+bucketCount/2 > len(positions)*getPositionsPerSeek() {
+		return list.seekPositions(positions)
+	}
+	if x.decoded = list.AppendRange(x.decoded[:0], start, end); len(x.decoded) == 0 {
+		return positions[:0]
+	}
+	x.common = resize(x.common, len(positions)+kernelPadding)
+	count := intersect(x.common[:len(positions)], slices.Grow(positions, kernelPadding), x.decoded)
+	return append(positions[:0], x.common[:count]...)
+}
+
+// seekPositions is SelectPresent for few positions. No branch depends on a usual bucket, so their cache misses overlap.
+func (l *PositionList) seekPositions(positions []uint32) []uint32 {
+	const batchSize = 64
+	data, width, kept := l.data, uint(l.lowWidth)&63, positions[:0]
+	// lowestBits has the lowest bit of each element of a packed word.
+	lowestBits := uint64(1)
+	for shift := width; shift < 64; shift *= 2 {
+		lowestBits |= lowestBits << shift
+	}
+	var indexes [batchSize]uint32
+	for ; len(positions) > 0; positions = positions[min(len(positions), batchSize):] {
+		batch := positions[:min(len(positions), batchSize)]
+		for i, position := range batch {
+			indexes[i] = uint32(uint(position) >> width)
+		}
+		l.countBefore(indexes[:len(batch)])
+		for i := range batch {
+			l.recordPages(batch[i]>>width, batch[i]>>width+1, indexes[i], indexes[i]+maxRunBits)
+		}
+		var present uint64
+		for i, position := range batch {
+			index := uint(indexes[i])
+			lowBitCount := width * uint(bits.TrailingZeros64(^loadBits(data, uint(l.bucketsOffset)+uint(position)>>width+index)))
+			differences := loadBits(data, uint(l.lowOffset)+index*width) ^ uint64(position)&(1<<width-1)*lowestBits
+			zeros := (differences - lowestBits) &^ differences & (lowestBits << ((width - 1) & 63)) & (1<<(lowBitCount&63) - 1)
+			if lowBitCount > maxRunBits {
+				if zeros = 0; l.HasPositionIn(position, position+1) {
+					zeros = 1
+				}
+			}
+			present |= -zeros >> 63 << (i & 63)
+		}
+		for ; present != 0; present &= present - 1 {
+			kept = append(kept, batch[bits.TrailingZeros64(present)])
+		}
+	}
+	return kept
+}

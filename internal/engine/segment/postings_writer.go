@@ -1,0 +1,238 @@
+package segment
+
+import (
+	"encoding/binary"
+	"math"
+	"math/bits"
+)
+
+// passage is a title or a chunk. Passages are numbered in the order of their positions, from 2.
+type passage struct {
+	end     uint32  // exclusive position
+	field   uint32  // the document times 2, plus 1 for a chunk
+	density float32 // of one occurrence
+	// counter exceeds postingsWriter.counterBase by the frequency of the current term, if that is not 0.
+	counter uint32
+}
+
+// passageRank finds the last passage that starts at or before each of 32 positions.
+type passageRank struct {
+	countBefore, starts uint32
+}
+
+// fieldPosting is a term in the title or in the body of one document: the field of a passage, and then the 32 bits of
+// the term's highest density in it. Non-negative floats are ordered like their bits.
+type fieldPosting int64
+
+func (p fieldPosting) getField() uint32    { return uint32(p >> 32) }
+func (p fieldPosting) getDensity() float32 { return math.Float32frombits(uint32(p)) }
+
+// postingsWriter accumulates the postings section. It derives everything about a term from its positions.
+type postingsWriter struct {
+	bitWriter
+	table       *documentTable
+	saturations FieldSaturations
+	passages    []passage
+	ranks       []passageRank
+	counterBase uint32
+
+	// The term that is being written. documents and impacts are parallel.
+	term      Postings
+	fields    []fieldPosting
+	documents []uint32
+	impacts   []Impacts
+
+	// These hold the passages of a part of its positions.
+	lastNumbers [256]uint32
+	numbers     []uint32
+	occurrences []fieldPosting
+}
+
+// prepareDocuments must precede the first term. table must be complete.
+func (w *postingsWriter) prepareDocuments(table *documentTable, totals Counts) {
+	w.table, w.saturations, w.counterBase = table, NewFieldSaturations(table.saturation, totals), 0
+	w.passages, w.ranks = append(w.passages[:0], passage{}, passage{}), resize(w.ranks, int(table.positionCount/32)+1)
+	clear(w.ranks)
+	addPassage := func(start, end, field uint32, density float32) {
+		w.ranks[start/32].starts |= 1 << (start % 32)
+		w.passages = append(w.passages, passage{end: end, field: field, density: density})
+	}
+	var layout Layout
+	for document := range uint32(table.count) {
+		if layout.resetTable(table, document); layout.TitleLength > 0 {
+			addPassage(layout.start, layout.BodyStart, 2*document, w.saturations.Title.getDensity(layout.TitleLength))
+		}
+		for chunk := range uint32(layout.chunkCount) {
+			start, end := layout.GetPositionRange(chunk)
+			addPassage(start, end, 2*document+1, w.saturations.Chunk.getDensity(layout.getChunkLength(chunk)))
+		}
+	}
+	count := 1
+	for i := range w.ranks {
+		w.ranks[i].countBefore, count = uint32(count), count+bits.OnesCount32(w.ranks[i].starts)
+	}
+}
+
+// findPassages returns the numbers of the passages of each of positions. It has no branch that depends on
+// whether a position is in one chunk or in two.
+func (w *postingsWriter) findPassages(positions []uint32) []uint32 {
+	// In a loop of their own, these loads do not wait for the stores below.
+	lastNumbers, passages, ranks := w.lastNumbers[:len(positions)], w.passages, w.ranks
+	var deepMask int
+	for i, position := range positions {
+		rank := ranks[position/32]
+		number := rank.countBefore + uint32(bits.OnesCount32(rank.starts<<(^position%32)))
+		lastNumbers[i] = 2*number - uint32(maskBelow(position, passages[number-1].end))
+		deepMask |= maskBelow(position, passages[number-2].end)
+	}
+	numbers, count := resize(w.numbers, 2*len(positions)), uint32(0)
+	for _, last := range lastNumbers {
+		numbers[count], numbers[count+1] = last/2, last/2-1
+		count += 1 + last%2
+	}
+	if w.numbers = numbers[:count]; deepMask != 0 {
+		w.numbers = numbers[:0]
+		for i, position := range positions {
+			for number := lastNumbers[i] / 2; position < passages[number].end; number-- {
+				w.numbers = append(w.numbers, number)
+			}
+		}
+	}
+	return w.numbers
+}
+
+// countOccurrences counts an occurrence in each of the numbered passages. It returns the density after each, and the
+// number of passages that had none before.
+func (w *postingsWriter) countOccurrences(numbers []uint32) (occurrences []fieldPosting, newCount uint32) {
+	w.occurrences = resize(w.occurrences, len(numbers))
+	occurrences, passages, base := w.occurrences[:len(numbers)], w.passages, w.counterBase
+	for i, number := range numbers {
+		current := &passages[number]
+		frequency := (current.counter - base) &^ uint32(maskBelow(current.counter, base))
+		current.counter, newCount = base+frequency+1, newCount+(frequency-1)>>31
+		occurrences[i] = fieldPosting(current.field)<<32 | fieldPosting(math.Float32bits(float32(int32(frequency+1))*current.density))
+	}
+	return occurrences, newCount
+}
+
+// collectFields sets w.fields, and returns the number of passages with one of positions. Most fields have one
+// or two, so the loop rewrites the current field instead of branching at its end.
+func (w *postingsWriter) collectFields(positions []uint32) (passageCount uint32) {
+	fields, index, best := resize(w.fields, min(len(positions), 2*w.table.count)), -1, fieldPosting(-1)
+	for rest := positions; len(rest) > 0; rest = rest[min(len(rest), len(w.lastNumbers)):] {
+		occurrences, newCount := w.countOccurrences(w.findPassages(rest[:min(len(rest), len(w.lastNumbers))]))
+		passageCount += newCount
+		for _, next := range occurrences {
+			index -= int((best>>32 - next>>32) >> 63)
+			best += (next - best) &^ ((next - best) >> 63)
+			fields[index] = best
+		}
+	}
+	w.fields, w.counterBase = fields[:index+1], w.counterBase+uint32(len(positions))
+	return passageCount
+}
+
+// collectImpacts sets w.documents, w.impacts, and the counts and impacts of w.term.
+func (w *postingsWriter) collectImpacts(positions []uint32) {
+	passageCount := w.collectFields(positions)
+	fields, documents, impacts := w.fields, resize(w.documents, len(w.fields)), resize(w.impacts, len(w.fields))
+	var count, titleCount, maxTitle, maxChunk int
+	minChunk := MaxImpact
+	for i := 0; i < len(fields); i, count = i+1, count+1 {
+		var next Impacts
+		if documents[count] = fields[i].getField() / 2; fields[i].getField()%2 == 0 {
+			next.Title = w.saturations.Title.computeImpact(fields[i].getDensity())
+			titleCount, maxTitle = titleCount+1, max(maxTitle, int(next.Title))
+			if i+1 == len(fields) || fields[i+1].getField() != fields[i].getField()+1 {
+				impacts[count] = next
+				continue
+			}
+			i++
+		}
+		next.Chunk = w.saturations.Chunk.computeImpact(fields[i].getDensity())
+		impacts[count], minChunk, maxChunk = next, min(minChunk, int(next.Chunk)), max(maxChunk, int(next.Chunk))
+	}
+	w.documents, w.impacts = documents[:count], impacts[:count]
+	t := &w.term
+	t.Counts = TermCounts{uint64(titleCount), uint64(passageCount) - uint64(titleCount)}
+	t.MaxImpacts, t.RestImpact, t.minImpact = Impacts{byte(maxTitle), byte(maxChunk)}, byte(maxChunk), byte(min(minChunk, maxChunk))
+}
+
+// selectBodyChampions lowers the term's RestImpact, and returns the number of documents above it whose title lacks the term.
+func (w *postingsWriter) selectBodyChampions() (count uint32) {
+	var histogram [MaxImpact + 1]uint32
+	for _, impacts := range w.impacts {
+		histogram[impacts.Chunk] += (uint32(impacts.Title) - 1) >> 31
+	}
+	t, maxCount := &w.term, uint32(len(w.impacts)/championShare)
+	for ; t.RestImpact > t.minImpact && count+histogram[t.RestImpact] <= maxCount; t.RestImpact-- {
+		count += histogram[t.RestImpact]
+	}
+	return count
+}
+
+// addTerm appends a term with at least one position. It returns its location and its highest combined impact.
+func (w *postingsWriter) addTerm(positions []uint32) (location Term, combinedImpact byte) {
+	w.collectImpacts(positions)
+	t, count := &w.term, uint64(len(positions))
+	first := count<<termFlagBits | min(t.Counts.Titles, hasTitlesFlag)
+	header := make([]byte, 0, 32)
+	if t.Counts.Chunks == count {
+		header = binary.AppendUvarint(header, first)
+	} else {
+		header = binary.AppendUvarint(binary.AppendUvarint(header, first|hasChunkCountFlag), t.Counts.Chunks)
+	}
+	if t.Counts.Titles != 0 {
+		header = binary.AppendUvarint(append(header, t.MaxImpacts.Title), t.Counts.Titles)
+	}
+	if t.Counts.Titles != 0 || count >= minBoundedCount {
+		header = append(header, t.MaxImpacts.Chunk)
+	}
+	var bodyChampionCount uint64
+	if count >= minRankedCount {
+		bodyChampionCount = uint64(w.selectBodyChampions())
+		header = binary.AppendUvarint(binary.AppendUvarint(append(header, t.RestImpact, t.minImpact), uint64(len(w.documents))), bodyChampionCount)
+	}
+	location, combinedImpact = Term(w.getSize()), w.table.combineImpacts(Impacts{Chunk: t.RestImpact})
+	w.appendBytes(header)
+	if championCount := int(t.Counts.Titles + bodyChampionCount); championCount > 0 {
+		combinedImpact = max(combinedImpact, w.appendChampions(championCount))
+	}
+	if isDense(len(w.documents), w.table.count) {
+		w.appendLevels()
+	}
+	w.appendPositionList(positions, w.table.positionCount)
+	return location, combinedImpact
+}
+
+func (w *postingsWriter) appendChampions(count int) (combinedImpact byte) {
+	encoded, width, restImpact := w.extend(championSize * count)[:0], getImpactWidth(w.table.count), w.term.RestImpact
+	for i, impacts := range w.impacts {
+		if impacts.Title != 0 || impacts.Chunk > restImpact {
+			encoded = binary.LittleEndian.AppendUint32(encoded, encodeChampion(w.documents[i], impacts, width))
+			combinedImpact = max(combinedImpact, w.table.combineImpacts(impacts))
+		}
+	}
+	return combinedImpact
+}
+
+func (w *postingsWriter) appendLevels() {
+	var levelsByImpact [MaxImpact + 1]byte
+	for level, impact := byte(1), int(w.term.minImpact); level <= BodyChampionLevel; level++ {
+		for last := int(w.term.GetLevelImpacts(level).Chunk); impact <= last; impact++ {
+			levelsByImpact[impact] = level
+		}
+	}
+	levels := w.extend(getLevelsSize(w.table.count))
+	clear(levels)
+	for i, document := range w.documents {
+		impacts := w.impacts[i]
+		level := levelsByImpact[impacts.Chunk]
+		if impacts.Title != 0 {
+			for level = BodyChampionLevel + 1; w.term.GetLevelImpacts(level).Title < impacts.Title; {
+				level++
+			}
+		}
+		levels[document/2] |= level << (document % 2 * 4)
+	}
+}
