@@ -53,6 +53,7 @@ commit and machine that an entry names.
 | [Failover](failover.md) | What do queries see when a node is killed, paused, slowed or restarted? |
 | [Overload](overload.md) | What is refused, so that revocations are not? |
 | [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
+| [The router's CPU time](router-cpu.md) | What does a request cost besides its work? |
 | [Mistakes of clients and operators](client-mistakes.md) | Which inputs left access in place, and how does a client leave a paused router? |
 | [API types and the PostgreSQL example](integration.md) | Where is a field declared, and which version is safe for a database? |
 | [Access](access.md) | How is a token revoked on stateless routers? |

@@ -58,7 +58,7 @@ type Config struct {
 	Metrics prometheus.Registerer
 }
 
-// Run serves the API until ctx ends, and then gives running requests a few seconds to finish.
+// Run serves the API until ctx ends, and then gives running requests a few seconds to finish. Meanwhile it sets GOMAXPROCS.
 func Run(ctx context.Context, config Config) error {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
@@ -69,6 +69,10 @@ func Run(ctx context.Context, config Config) error {
 	}
 	handler := newServer(config)
 	defer handler.close()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	// The limits of handler depend on the usual GOMAXPROCS, so this starts after newServer.
+	handler.background.Go(func() { scaleProcessors(ctx, handler.largeRequests) })
 	httpServer := &http.Server{
 		Handler:                      console.Mount(handler),
 		ReadHeaderTimeout:            headerTimeout,
@@ -112,8 +116,9 @@ type server struct {
 	parseLimiter *admission.Limiter
 	positions    coordinator.Positions
 
-	stopWatcher context.CancelFunc
-	background  sync.WaitGroup
+	largeRequests chan struct{}
+	stopWatcher   context.CancelFunc
+	background    sync.WaitGroup
 }
 
 func newServer(config Config) *server {
@@ -135,6 +140,7 @@ func newServer(config Config) *server {
 	s.lease = access.NewLease(s.confirmRegistry)
 	ctx, cancel := context.WithCancel(context.Background())
 	s.stopWatcher = cancel
+	s.largeRequests = make(chan struct{}, 1)
 	s.background.Go(func() { s.watcher.Run(ctx) })
 	s.background.Go(func() { s.runMirror(ctx) })
 	s.background.Go(func() { s.lease.Run(ctx) })
@@ -197,6 +203,9 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 	}
 	if err := x.receiveBody(endpoint.getMaxBodyBytes()); err != nil {
 		return response{}, err
+	}
+	if len(x.body) > largeRequestBytes || x.class == classExport {
+		s.announceLargeRequest()
 	}
 	if endpoint.maxBodyBytes == 0 {
 		if err := decodeOptionalJSON(x.body, &struct{}{}); err != nil {

@@ -29,23 +29,30 @@ const (
 
 var errMalformedText = errors.New("stored text has a malformed title length")
 
-var getEncoder = sync.OnceValue(func() *zstd.Encoder {
+// A shared zstd.Encoder or Decoder would rotate through a fixed number of states, each of them out of the CPU caches.
+var encoders = sync.Pool{New: func() any {
 	// The log and the store have their own checksums.
 	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderCRC(false),
-		zstd.WithSingleSegment(true), zstd.WithWindowSize(256<<10))
+		zstd.WithSingleSegment(true), zstd.WithWindowSize(256<<10), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		panic(err)
 	}
 	return encoder
-})
+}}
 
-var getDecoder = sync.OnceValue(func() *zstd.Decoder {
-	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecoderMaxMemory(2*MaxTextBytes))
+var decoders = sync.Pool{New: func() any {
+	decoder, err := zstd.NewReader(nil, zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(2*MaxTextBytes))
 	if err != nil {
 		panic(err)
 	}
 	return decoder
-})
+}}
+
+func decompressFrames(frames, output []byte) ([]byte, error) {
+	decoder := decoders.Get().(*zstd.Decoder)
+	defer decoders.Put(decoder)
+	return decoder.DecodeAll(frames, output)
+}
 
 // EncodeContent builds a content register value. The title stays uncompressed, so that a hit
 // without a snippet needs no decompression:
@@ -62,9 +69,11 @@ func EncodeContent(title, body, attributes []byte) *pb.Content {
 	case len(body) <= maxRawBodyBytes:
 		text = appendRawFrame(text, body)
 	default:
+		encoder := encoders.Get().(*zstd.Encoder)
+		defer encoders.Put(encoder)
 		frameCount := (len(body) + maxFrameBytes - 1) / maxFrameBytes
 		for part := range slices.Chunk(body, (len(body)+frameCount-1)/frameCount) {
-			text = getEncoder().EncodeAll(part, text)
+			text = encoder.EncodeAll(part, text)
 		}
 	}
 	return &pb.Content{
@@ -100,7 +109,7 @@ func DecodeText(text, bodyBuffer []byte) (title, body []byte, err error) {
 	if err != nil || len(compressedBody) == 0 {
 		return title, bodyBuffer, err
 	}
-	if body, err = getDecoder().DecodeAll(compressedBody, bodyBuffer); err != nil {
+	if body, err = decompressFrames(compressedBody, bodyBuffer); err != nil {
 		return nil, nil, fmt.Errorf("decompress stored body: %w", err)
 	}
 	return title, body, nil
@@ -125,7 +134,7 @@ func DecodeExcerpt(compressedBody []byte, start, end int, buffer []byte) (excerp
 		limit = min(limit+header.HeaderSize+blockHeaderBytes+header.FirstBlock.CompressedSize, len(compressedBody))
 		offset += int(header.FrameContentSize)
 	}
-	if excerpt, err = getDecoder().DecodeAll(compressedBody[first:limit], buffer); err != nil {
+	if excerpt, err = decompressFrames(compressedBody[first:limit], buffer); err != nil {
 		return nil, 0, fmt.Errorf("decompress stored body: %w", err)
 	}
 	return excerpt, excerptStart, nil

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"testing"
+
+	"github.com/klauspost/compress/zstd"
 )
 
 func TestTextRoundTrips(t *testing.T) {
@@ -42,7 +44,7 @@ func TestExcerptCoversItsRange(t *testing.T) {
 		_, framed, _ := DecodeTitle(EncodeContent(nil, body, nil).Text)
 		start := random.IntN(len(body) + 1)
 		end := start + 1 + random.IntN(2000)
-		for i, compressed := range [][]byte{framed, getEncoder().EncodeAll(body, nil)} {
+		for i, compressed := range [][]byte{framed, encoders.Get().(*zstd.Encoder).EncodeAll(body, nil)} {
 			excerpt, offset, err := DecodeExcerpt(compressed, start, end, nil)
 			if err != nil || offset > start || offset+len(excerpt) < min(end, len(body)) || !bytes.HasPrefix(body[offset:], excerpt) ||
 				i == 0 && len(excerpt) > 2*maxFrameBytes {
