@@ -87,3 +87,18 @@ Partitions were loaded one after another. They are now loaded in parallel, unles
 million short documents on the node, `GOMAXPROCS=8` and the files in the page cache, it was healthy 3.26 s after SIGKILL (target: 10 s;
 one run on an otherwise idle machine). With 2.5 million and `GOMAXPROCS=2` it took 6.5 s, so two cores would
 miss the target. I did not measure the sequential version, or a cold disk.
+
+### A faster load
+
+CPU seconds to load the catalogs of one stopped node: 2 million short documents in 1,600 organizations, `GOMAXPROCS=2`, four alternating runs at a load average near 100. Each row includes those above it.
+
+| Change | Runs | Mean |
+| --- | --- | --- |
+| Before | 4.97, 5.32, 5.89, 5.97 | 5.54 |
+| Registers are decoded in place | 5.37, 5.22, 5.58, 5.36 | 5.38 |
+| A new page starts at the size of the last | 5.16, 5.02, 5.51, 5.03 | 5.18 |
+| **The index of ordinals is built once, at the end** | 4.15, 4.58, 4.50, 4.29 | **4.38** |
+| Not kept: compare each principal with that of the previous ACL first | 4.65, 5.06, 4.40, 4.08 | 4.55 |
+
+Only the third change is beyond the noise by itself. Attaching two generations takes another 1.3 s, so 5 million documents extrapolate to 14 CPU seconds, or 7 s on two idle cores. I did not repeat the run under traffic.
+After the load, the heap had 57 bytes a document for the catalog and 11 for the two indexes, before any edit or search. A stored image of the catalog would be several times faster, but is a second format that must agree with the store.

@@ -70,3 +70,19 @@ starve on a saturated node. So I kept nice +5.
 In the quietest run (`SCHED_IDLE`, load average 43) p99 was 37 ms. Its events over 8 ms were 45 late wake-ups in the nodes,
 20 applies of bulk records and 18 syncs of the log on the shared disk. The candidates are merges, which still run in the
 node, and records smaller than 1 MiB. I did not measure OpenSearch here.
+
+## The store's cost of an edit
+
+Half of the store's CPU time under edits was compaction. An edit deletes three keys: its old position, its old text and that text's garbage entry. So every flushed table passed Pebble's threshold
+for tombstone density, and was compacted down to the last level at once: 15 of 34 compactions. `BenchmarkStore/short` with 600,000 documents, on a busy machine:
+
+| Each by itself | µs of CPU for an edit | Bytes written for a byte of text |
+| --- | --- | --- |
+| Before | 109, 110, 107 | 15.5, 16.0, 16.3 |
+| **No compactions for tombstone density** | **76, 78** | **7.3, 7.8** |
+| `SingleDelete` for garbage entries | 103, 100 | 13.9, 13.6 |
+| Twice the memtable | 103 | 13.3 |
+| Twice the threshold of level 0 | 106 | 15.1 |
+
+I had expected the memtable's size to matter most. The second row also had read-triggered compactions off, of which no run had any. Its cost is that tombstones stay until an ordinary compaction, and a scan steps over them.
+The disk's size and the time of a read varied more between runs than between rows. On nine machines under the live load, apply was 6% of a node's CPU time, and the read of the register 2.3 of those points. That read is unchanged.

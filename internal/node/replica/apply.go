@@ -42,9 +42,11 @@ func (r *replica) Apply(entries []changelog.Entry) ([]any, error) {
 
 func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err error) {
 	record := &pb.Record{}
-	if err := record.UnmarshalVT(entry.Data); err != nil {
+	if err := record.UnmarshalVTUnsafe(entry.Data); err != nil {
 		return nil, errors.Join(store.ErrCorrupt, err)
 	}
+	// The record points into entry.Data, which whatever outlives this call would retain.
+	record.Configuration = record.Configuration.CloneVT()
 	if record.FormatVersion > recordFormatVersion {
 		return nil, fmt.Errorf("record format version is %d, expected at most %d", record.FormatVersion, recordFormatVersion)
 	}

@@ -5,6 +5,7 @@ package catalog
 import (
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -47,10 +48,26 @@ func Load(reader store.Reader, partition *pb.StoredPartition) (*Catalog, error) 
 	if err := reader.ScanMemberships(keys, applyMembership); err != nil {
 		return nil, err
 	}
-	return c, reader.ScanDocuments(keys, func(document store.Document) error {
-		c.ApplyUpdate(store.Update{Document: document, Timestamp: document.GetLastTimestamp()})
+	return c, c.loadDocuments(reader, keys)
+}
+
+// loadDocuments builds each index of ordinals once, at its final size. Growing it would read the documents at random.
+func (c *Catalog) loadDocuments(reader store.Reader, keys keyspace.Range) error {
+	var org *Org
+	err := reader.ScanDocumentsInPlace(keys, func(document store.Document) error {
+		if org == nil || org.Name != document.Org {
+			org = c.getOrCreateOrg(document.Org)
+			org.isLoading = true
+		}
+		org.setDocument(store.Update{Document: document, Timestamp: document.GetLastTimestamp()})
 		return nil
 	})
+	for _, org := range c.orgs {
+		org.isLoading = false
+		org.rebuildOrdinalsLocked()
+		c.size.Add(org.size)
+	}
+	return err
 }
 
 // GetOrg returns nil if the partition holds no register and no erasure of the organization.
@@ -95,14 +112,14 @@ func (c *Catalog) getOrCreateOrg(name string) *Org {
 	if org := c.GetOrg(name); org != nil {
 		return org
 	}
-	org := newOrg(name, c)
+	org := newOrg(strings.Clone(name), c)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.orgs[name] = org
+	c.orgs[org.Name] = org
 	return org
 }
 
-// ApplyUpdate mirrors one change of the store. It returns the organization if a text changed.
+// ApplyUpdate mirrors one change of the store, and retains none of its memory. It returns the organization if a text changed.
 func (c *Catalog) ApplyUpdate(update store.Update) (changedText *Org) {
 	if update.ErasedOrg != "" {
 		// The organization stays, empty, so that its subscribers remove its documents from their indexes.

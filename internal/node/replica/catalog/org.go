@@ -25,7 +25,8 @@ type Org struct {
 	// mutex guards the fields below. It is never held for longer than one update.
 	mutex     sync.Mutex
 	documents table[identity]
-	// ordinals indexes the live documents by text timestamp.
+	// ordinals indexes the live documents by text timestamp. It is empty while isLoading is set.
+	isLoading    bool
 	ordinals     hashIndex
 	freeOrdinals []Ordinal
 	// lastFoundOrdinal is the last result of FindDocument.
@@ -117,7 +118,9 @@ func (o *Org) replaceDocumentLocked(ordinal Ordinal, id identity, encoded payloa
 	}
 	o.setSlotLocked(ordinal, id, encoded)
 	if hasNewText && next.TextTimestamp != 0 {
-		o.ordinals.insertEntry(uint32(ordinal), o.hashDocumentLocked)
+		if !o.isLoading {
+			o.ordinals.insertEntry(uint32(ordinal), o.hashDocumentLocked)
+		}
 		added.DocumentCount++
 	} else if hasNewText {
 		o.freeOrdinals = append(o.freeOrdinals, ordinal)

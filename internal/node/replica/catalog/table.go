@@ -9,6 +9,8 @@ const (
 	pageBits   = 6
 	branchBits = 6
 	pageSlots  = 1 << pageBits
+	// From this index on, a new page starts at the size of the previous one. The slack would show in a smaller table.
+	minPreallocatedIndex = 8 * pageSlots
 )
 
 // table is a dense array of fixed-size values, each with a variable-size payload. A snapshot takes
@@ -158,7 +160,11 @@ func (t *table[T]) getWritablePage(index uint32) *page[T] {
 		t.branches[branchIndex] = parent
 	}
 	if pageIndex == len(parent.pages) {
-		parent.pages = append(parent.pages, &page[T]{epoch: t.epoch})
+		added := &page[T]{epoch: t.epoch}
+		if index >= minPreallocatedIndex {
+			added.slots, added.payloads = make([]slot[T], 0, pageSlots), make([]byte, 0, len(t.getPage(index-1).payloads)*17/16)
+		}
+		parent.pages = append(parent.pages, added)
 	}
 	current := parent.pages[pageIndex]
 	if current.epoch != t.epoch {

@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -126,7 +127,7 @@ func writeErasure(batch *pebble.Batch, erasure *pb.Erasure) error {
 // addErasure gives only the home partition's erasure a position. It is applied last, so the feed has exactly one.
 func (b *Batch) addErasure(org string, keys *pb.KeyRange, timestamp keyspace.Timestamp) error {
 	erasure := &pb.Erasure{
-		Org: org, Timestamp: uint64(timestamp), Range: keys,
+		Org: strings.Clone(org), Timestamp: uint64(timestamp), Range: keys,
 		Writers: append(slices.Clone(b.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: uint64(timestamp)}),
 	}
 	b.erasures = append(b.erasures, erasure)

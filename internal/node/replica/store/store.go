@@ -169,6 +169,8 @@ func buildOptions(config Config, texts *textfile.Set, failure failure) *pebble.O
 			},
 		},
 	}
+	// Every edit deletes three keys, so each flush would be compacted to the last level at once. See journal/write-path.md.
+	options.Experimental.TombstoneDenseCompactionThreshold = -1
 	options.TargetFileSizes[0] = 16 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Registers repeat their names and ACLs. journal/document-bodies.md has the gain and the cost.
