@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 )
@@ -16,25 +17,17 @@ const (
 	maxCachedPieceBytes = 40
 	// maxExpansionCount bounds Analyzer.expansions to 8 MiB.
 	maxExpansionCount = 1 << 20
-	// expansionFlag marks a value of Analyzer.pieces that is an index in Analyzer.expansions.
+)
+
+// A value of Analyzer.pieces without a flag is the term of a piece that is exactly one token.
+const (
+	// unstemmedFlag marks the term of such a token's only variant, whose stem is the token's term.
+	unstemmedFlag = 1 << 30
+	// expansionFlag marks an index in Analyzer.expansions.
 	expansionFlag = 1 << 31
 )
 
-var windowPadding = slices.Repeat([]byte{' '}, blockBytes+1)
-
-// Field is an analyzed text. Terms, Positions, Starts and Ends have one element per token, as in Token.
-type Field struct {
-	Terms                   []TermID
-	Positions, Starts, Ends []uint32
-	Chunks                  []Chunk
-	Variants                []FieldVariant // In the order of their tokens.
-}
-
-// FieldVariant is a Variant of the token at TokenIndex of a Field.
-type FieldVariant struct {
-	Term                   TermID
-	TokenIndex, Start, End uint32
-}
+var windowPadding = slices.Repeat([]byte{' '}, 2*blockBytes)
 
 // Analyzer analyzes many texts with one scheme, with the same result as Scheme.Analyze and Scheme.SplitChunks.
 // It cuts text into pieces, runs the tokenizer and the filters once per distinct piece, and caches the tokens.
@@ -46,7 +39,9 @@ type Analyzer struct {
 	filters    []filter // Without the final stemmers, which vocabulary runs.
 	vocabulary vocabulary
 
-	// pieces maps a piece that is exactly one token to its TermID, and any other to an expansion.
+	runMode        runMode
+	keepsUnstemmed bool
+
 	pieces     keyTable
 	expansions []expansionEntry
 
@@ -54,12 +49,11 @@ type Analyzer struct {
 	visible VisibleText
 }
 
-// expansionEntry is an element of an expansion, the cached analysis of a piece: an entry for each token, then a
-// terminator whose position is the number of positions that the piece occupies. All numbers are relative to the piece.
+// expansionEntry is an element of an expansion, the cached analysis of a piece. Offsets are relative to the piece.
 type expansionEntry struct {
-	term                 TermID
-	start, end, position uint8
-	kind                 entryKind
+	term       TermID
+	start, end uint8
+	kind       entryKind
 }
 
 type entryKind uint8
@@ -67,14 +61,36 @@ type entryKind uint8
 const (
 	entryToken entryKind = iota
 	entryVariant
+	entryGap
 	entryTerminator
 )
 
+// window is a part of a text, followed by padding, and its pieces.
+type window struct {
+	text []byte
+	// offset is that of text in the whole text, from whose start starts and ends count too.
+	offset       uint32
+	starts, ends []uint32
+	values       []TermID
+
+	masks      []blockMasks
+	boundaries []uint64
+	keys       []slot
+}
+
+func (w *window) getPiece(index int) []byte {
+	return w.text[w.starts[index]-w.offset : w.ends[index]-w.offset]
+}
+
+// probeTable sets w.values to the values of the pieces in t. It may give absentValue for a key that is present.
+func (w *window) probeTable(t *keyTable) {
+	w.values, w.keys = resizeSlice(w.values, len(w.starts)), resizeSlice(w.keys, len(w.starts))
+	t.probeBuckets(w.text, w.offset, w.starts, w.ends, w.values, w.keys)
+}
+
 type scratchBuffers struct {
-	window               []byte
-	starts, ends, values []uint32
-	keys                 []slot
-	pipeline             pipeline
+	window, run window
+	pipeline    pipeline
 }
 
 // NewAnalyzer returns an Analyzer that occupies about 16 KiB. Its caches grow on demand.
@@ -85,12 +101,14 @@ func NewAnalyzer(scheme *Scheme) *Analyzer {
 		firstStemmer--
 	}
 	return &Analyzer{
-		scheme:     scheme,
-		cutter:     newPieceCutter(scheme.Analyzer),
-		tokenize:   tokenizers[scheme.Analyzer.Tokenizer],
-		filters:    chain[:firstStemmer],
-		vocabulary: newVocabulary(chain[firstStemmer:]),
-		pieces:     newKeyTable(),
+		scheme:         scheme,
+		cutter:         newPieceCutter(scheme.Analyzer),
+		tokenize:       tokenizers[scheme.Analyzer.Tokenizer],
+		filters:        chain[:firstStemmer],
+		vocabulary:     newVocabulary(scheme.Analyzer.Filters[firstStemmer:]),
+		runMode:        getRunMode(scheme.Analyzer),
+		keepsUnstemmed: firstStemmer > 0 && scheme.Analyzer.Filters[firstStemmer-1] == filterKeepUnstemmed,
+		pieces:         newKeyTable(),
 	}
 }
 
@@ -98,6 +116,13 @@ func NewAnalyzer(scheme *Scheme) *Analyzer {
 func (a *Analyzer) GetTerm(id TermID) []byte {
 	start, end := a.vocabulary.termOffsets[id], a.vocabulary.termOffsets[id+1]
 	return a.vocabulary.termBytes[start:end:end]
+}
+
+// GetTermDigit returns the 4 bytes from offset on of the term of id, padded with zeros, as a big-endian number.
+func (a *Analyzer) GetTermDigit(id TermID, offset int) uint32 {
+	end := int(a.vocabulary.termOffsets[id+1])
+	start := min(int(a.vocabulary.termOffsets[id])+offset, end)
+	return binary.BigEndian.Uint32(a.vocabulary.termBytes[start:start+4]) &^ (math.MaxUint32 >> uint(8*(end-start)))
 }
 
 // GetTermCount returns the number of assigned term IDs.
@@ -138,159 +163,163 @@ func (a *Analyzer) GetTokens(field *Field) []Token {
 
 func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
 	field.setTokenCount(0)
-	field.Variants = field.Variants[:0]
-	position := uint32(0)
+	field.Variants, field.gaps = field.Variants[:0], field.gaps[:0]
+	w := &a.scratch.window
 	for start := 0; start < len(text); {
-		end := a.cutter.findSeparator(text, start+windowBytes)
-		position = a.analyzeWindow(text[start:end], uint32(start), position, field)
-		start = end
+		start = a.cutter.loadWindow(w, text, start)
+		a.analyzeWindow(w, field)
 	}
+	field.computePositions()
 	field.Chunks = a.scheme.Chunker.appendChunks(field.Chunks[:0], text, field.Starts)
-	if cap(a.scratch.window) > maxRetainedWindowBytes {
+	if cap(w.text) > maxRetainedWindowBytes {
 		a.scratch = scratchBuffers{}
 	}
 }
 
-// analyzeWindow appends the tokens of text, which begins at the given offset and position of the field,
-// and returns the next position.
-func (a *Analyzer) analyzeWindow(text []byte, offset, position uint32, field *Field) uint32 {
-	window := append(append(a.scratch.window[:0], text...), windowPadding...)
-	starts, ends := a.cutter.appendPieces(a.scratch.starts[:0], a.scratch.ends[:0], window, len(text))
-	values := resizeSlice(a.scratch.values, len(starts))
-	a.scratch.window, a.scratch.starts, a.scratch.ends, a.scratch.values = window, starts, ends, values
-	a.scratch.keys = resizeSlice(a.scratch.keys, len(values))
-
+func (a *Analyzer) analyzeWindow(w *window, field *Field) {
 	if a.pieces.isFull() || len(a.expansions) >= maxExpansionCount {
 		// Eviction must precede the probe, whose results are indexes in a.expansions.
 		a.pieces.removeAllKeys()
 		a.expansions = a.expansions[:0]
 	}
-	a.pieces.probeHomeSlots(window, starts, ends, values, a.scratch.keys)
-	for {
-		count := field.appendWholePieces(values, starts, ends, offset, position)
-		position += uint32(count)
-		if count == len(values) {
-			return position
+	w.probeTable(&a.pieces)
+	first := 0
+	for next := countWholePieces(w.values); next < len(w.values); next = first + countWholePieces(w.values[first:]) {
+		a.appendWholePieces(w, first, next, field)
+		switch piece := w.getPiece(next); {
+		case w.values[next] != absentValue:
+			a.appendExpansion(w.values[next], w.starts[next], field)
+		case a.runMode != runsAsPieces && mayHaveNonASCII(piece):
+			a.appendPieceWithRuns(piece, w.starts[next], field)
+		default:
+			a.appendPiece(piece, w.starts[next], field)
 		}
-		start, end := starts[count], ends[count]
-		position += a.appendPiece(window[start:end], values[count], offset+start, position, field)
-		values, starts, ends = values[count+1:], starts[count+1:], ends[count+1:]
+		first = next + 1
+	}
+	a.appendWholePieces(w, first, len(w.values), field)
+}
+
+// mayHaveNonASCII reports whether piece, a part of a window, or the bytes just after it have a byte outside ASCII.
+func mayHaveNonASCII(piece []byte) bool {
+	var union uint64
+	for i := 0; i < len(piece); i += 8 {
+		union |= binary.LittleEndian.Uint64(piece[i : i+8])
+	}
+	return union&0x8080808080808080 != 0
+}
+
+// countWholePieces returns the number of leading values without expansionFlag.
+func countWholePieces(values []TermID) int {
+	rest := values
+	for len(rest) > 8 && rest[0]|rest[1]|rest[2]|rest[3]|rest[4]|rest[5]|rest[6]|rest[7] < expansionFlag {
+		rest = rest[8:]
+	}
+	for len(rest) > 0 && rest[0] < expansionFlag {
+		rest = rest[1:]
+	}
+	return len(values) - len(rest)
+}
+
+// appendWholePieces appends the pieces of w from first to end, each of which is one token.
+func (a *Analyzer) appendWholePieces(w *window, first, end int, field *Field) {
+	firstToken := len(field.Terms)
+	field.setTokenCount(firstToken + end - first)
+	copy(field.Terms[firstToken:], w.values[first:end])
+	copy(field.Starts[firstToken:], w.starts[first:end])
+	copy(field.Ends[firstToken:], w.ends[first:end])
+	if a.keepsUnstemmed {
+		a.resolveUnstemmed(field, firstToken)
 	}
 }
 
-// appendPiece appends the tokens of piece and returns the number of positions that it occupies.
-// value is the result of probeHomeSlots.
-func (a *Analyzer) appendPiece(piece []byte, value, offset, position uint32, field *Field) uint32 {
-	if value == absentValue && len(piece) <= maxCachedPieceBytes {
-		value = a.pieces.getValue(piece)
+// resolveUnstemmed replaces each term with unstemmedFlag, from firstToken on, by its stem and a variant.
+func (a *Analyzer) resolveUnstemmed(field *Field, firstToken int) {
+	terms, firstVariant := field.Terms, len(field.Variants)
+	variants, count := resizeSlice(field.Variants, firstVariant+len(terms)-firstToken), firstVariant
+	for i := firstToken; i < len(terms); i++ {
+		variants[count].TokenIndex = uint32(i)
+		count += int(terms[i] / unstemmedFlag) // A branch would be mispredicted for a quarter of the tokens.
 	}
-	switch {
+	for i := firstVariant; i < count; i++ {
+		token := variants[i].TokenIndex
+		term := terms[token] - unstemmedFlag
+		terms[token], variants[i] = a.vocabulary.stems[term], FieldVariant{term, token, field.Starts[token], field.Ends[token]}
+	}
+	field.Variants = variants[:count]
+}
+
+func (a *Analyzer) appendExpansion(value TermID, offset uint32, field *Field) {
+	for _, entry := range a.expansions[value-expansionFlag:] {
+		if entry.kind == entryTerminator {
+			return
+		}
+		field.appendEntry(entry.kind, entry.term, offset+uint32(entry.start), offset+uint32(entry.end))
+	}
+}
+
+// appendPiece appends the tokens of piece, which is at offset in the text, from the cache if possible.
+func (a *Analyzer) appendPiece(piece []byte, offset uint32, field *Field) {
+	if len(piece) > maxCachedPieceBytes || isHexadecimalNumber(piece) || len(a.expansions) >= maxExpansionCount {
+		a.analyzePiece(piece, offset, field, false)
+		return
+	}
+	key := a.pieces.encodeKey(piece)
+	switch value, empty := a.pieces.getValue(piece, key); {
 	case value == absentValue:
-		return a.analyzePiece(piece, offset, position, field)
-	case value < expansionFlag:
-		field.appendToken(TermID(value), position, offset, offset+uint32(len(piece)))
-		return 1
-	}
-	for index := value - expansionFlag; ; index++ {
-		switch entry := a.expansions[index]; entry.kind {
-		case entryToken:
-			field.appendToken(entry.term, position+uint32(entry.position), offset+uint32(entry.start), offset+uint32(entry.end))
-		case entryVariant:
-			field.appendVariant(entry.term, offset+uint32(entry.start), offset+uint32(entry.end))
-		case entryTerminator:
-			return uint32(entry.position)
+		a.pieces.addKey(piece, key, empty, a.learnPiece(piece, offset, field))
+	case value >= expansionFlag:
+		a.appendExpansion(value, offset, field)
+	default:
+		if field.appendEntry(entryToken, value, offset, offset+uint32(len(piece))); value >= unstemmedFlag {
+			a.resolveUnstemmed(field, len(field.Terms)-1)
 		}
 	}
 }
 
-// analyzePiece is appendPiece for a piece that is not cached.
-func (a *Analyzer) analyzePiece(piece []byte, offset, position uint32, field *Field) (positionCount uint32) {
+// learnPiece appends the tokens of a piece that is not cached, and returns its value for a.pieces.
+func (a *Analyzer) learnPiece(piece []byte, offset uint32, field *Field) TermID {
+	firstEntry := len(a.expansions)
+	a.analyzePiece(piece, offset, field, true)
+	entries, tokens := a.expansions[firstEntry:], a.scratch.pipeline.tokens
+	switch isWhole := len(entries) > 0 && entries[0].kind == entryToken && int(entries[0].end-entries[0].start) == len(piece); {
+	case isWhole && len(entries) == 1:
+		a.expansions = a.expansions[:firstEntry]
+		return entries[0].term
+	case isWhole && a.keepsUnstemmed && len(tokens) == 2 && tokens[1].kind == kindUnstemmed && tokens[1].termRange == tokens[0].termRange:
+		a.expansions, a.vocabulary.stems = a.expansions[:firstEntry], resizeSlice(a.vocabulary.stems, a.GetTermCount())
+		a.vocabulary.stems[entries[1].term] = entries[0].term
+		return entries[1].term + unstemmedFlag
+	default:
+		a.expansions = append(a.expansions, expansionEntry{kind: entryTerminator})
+		return TermID(firstEntry) + expansionFlag
+	}
+}
+
+// analyzePiece runs the pipeline, and appends the result to field and, if isCached, to a.expansions.
+func (a *Analyzer) analyzePiece(piece []byte, offset uint32, field *Field, isCached bool) {
 	p := &a.scratch.pipeline
 	p.tokenizeText(a.tokenize, piece)
 	p.applyFilters(a.filters)
-	firstToken, firstVariant := len(field.Terms), len(field.Variants)
-	isRemoved, variantStart := false, 0
-	for i, t := range p.tokens {
-		if i%prefetchCount == 0 && len(p.tokens)-i > 2 {
-			a.vocabulary.prefetchTerms(p, p.tokens[i:min(i+prefetchCount, len(p.tokens))])
-		}
-		term := p.getTerm(t)
+	isRemoved, firstVariant := false, 0
+	for _, t := range p.tokens {
+		term, kind, id := p.getTerm(t), entryVariant, TermID(0)
 		if t.kind == kindToken {
-			positionCount, isRemoved, variantStart = positionCount+1, len(term) == 0, len(field.Variants)
+			kind, isRemoved, firstVariant = entryToken, len(term) == 0, len(field.Variants)
 		}
-		if isRemoved || len(term) == 0 {
+		switch {
+		case !isRemoved && len(term) > 0:
+			id = a.vocabulary.resolveTerm(term, t)
+		case kind == entryToken:
+			kind = entryGap
+		default:
 			continue
 		}
-		id := a.vocabulary.resolveTerm(term, t)
-		if t.kind == kindToken {
-			field.appendToken(id, position+positionCount-1, offset+t.start, offset+t.end)
-		} else if id != field.Terms[len(field.Terms)-1] &&
-			!slices.ContainsFunc(field.Variants[variantStart:], func(v FieldVariant) bool { return v.Term == id }) {
-			field.appendVariant(id, offset+t.start, offset+t.end)
+		if kind == entryVariant && (id == field.Terms[len(field.Terms)-1] ||
+			slices.ContainsFunc(field.Variants[firstVariant:], func(v FieldVariant) bool { return v.Term == id })) {
+			continue
+		}
+		if field.appendEntry(kind, id, offset+t.start, offset+t.end); isCached {
+			a.expansions = append(a.expansions, expansionEntry{id, uint8(t.start), uint8(t.end), kind})
 		}
 	}
-	if len(piece) > maxCachedPieceBytes || positionCount > math.MaxUint8 || len(a.expansions) >= maxExpansionCount {
-		return positionCount
-	}
-	variants := field.Variants[firstVariant:]
-	if positionCount == 1 && !isRemoved && len(variants) == 0 && int(field.Ends[firstToken]-field.Starts[firstToken]) == len(piece) {
-		a.pieces.addKey(piece, uint32(field.Terms[firstToken]))
-		return 1
-	}
-	a.pieces.addKey(piece, expansionFlag+uint32(len(a.expansions)))
-	for i := firstToken; i < len(field.Terms); i++ {
-		start, end := uint8(field.Starts[i]-offset), uint8(field.Ends[i]-offset)
-		a.expansions = append(a.expansions, expansionEntry{field.Terms[i], start, end, uint8(field.Positions[i] - position), entryToken})
-		for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
-			start, end := uint8(variants[0].Start-offset), uint8(variants[0].End-offset)
-			a.expansions = append(a.expansions, expansionEntry{variants[0].Term, start, end, 0, entryVariant})
-		}
-	}
-	a.expansions = append(a.expansions, expansionEntry{position: uint8(positionCount), kind: entryTerminator})
-	return positionCount
-}
-
-// appendWholePieces appends a token for each leading element of values that is a TermID, and returns their number.
-func (f *Field) appendWholePieces(values, pieceStarts, pieceEnds []uint32, offset, position uint32) int {
-	first := len(f.Terms)
-	f.setTokenCount(first + len(values))
-	terms, positions := f.Terms[first:][:len(values)], f.Positions[first:][:len(values)]
-	starts, ends := f.Starts[first:][:len(values)], f.Ends[first:][:len(values)]
-	pieceStarts, pieceEnds = pieceStarts[:len(values)], pieceEnds[:len(values)]
-	for i, value := range values {
-		if value >= expansionFlag {
-			f.setTokenCount(first + i)
-			return i
-		}
-		terms[i], positions[i] = TermID(value), position+uint32(i)
-		starts[i], ends[i] = offset+pieceStarts[i], offset+pieceEnds[i]
-	}
-	return len(values)
-}
-
-func (f *Field) appendToken(term TermID, position, start, end uint32) {
-	f.Terms = append(f.Terms, term)
-	f.Positions = append(f.Positions, position)
-	f.Starts = append(f.Starts, start)
-	f.Ends = append(f.Ends, end)
-}
-
-// appendVariant adds a variant to the last token.
-func (f *Field) appendVariant(term TermID, start, end uint32) {
-	f.Variants = append(f.Variants, FieldVariant{term, uint32(len(f.Terms) - 1), start, end})
-}
-
-func (f *Field) setTokenCount(count int) {
-	f.Terms = resizeSlice(f.Terms, count)
-	f.Positions = resizeSlice(f.Positions, count)
-	f.Starts = resizeSlice(f.Starts, count)
-	f.Ends = resizeSlice(f.Ends, count)
-}
-
-// resizeSlice returns values with the given length. Added elements are unspecified.
-func resizeSlice[T any](values []T, length int) []T {
-	if length > cap(values) {
-		values = append(values, make([]T, length-len(values))...)
-	}
-	return values[:length]
 }

@@ -7,6 +7,8 @@ import (
 
 const (
 	filterSplitIdentifiers    = "split_identifiers"
+	filterCJKBigrams          = "cjk_bigrams"
+	filterKeepUnstemmed       = "keep_unstemmed"
 	filterStopEnglish         = "stop_english"
 	filterOptionalStopEnglish = "optional_stop_english"
 	filterIdentifierParts     = "identifier_parts"
@@ -26,11 +28,11 @@ func buildFilterTable() map[string]filter {
 		"lowercase":               {apply: lowercaseTokens},
 		"fold_accents":            {apply: foldAccents},
 		filterSplitIdentifiers:    {apply: splitIdentifiers},
-		"cjk_bigrams":             {apply: formBigrams},
+		filterCJKBigrams:          {apply: formBigrams},
 		filterStopEnglish:         {apply: removeEnglishStopWords},
 		"fold_unicode":            {apply: foldUnicode},
 		filterIdentifierParts:     {apply: addIdentifierParts},
-		"keep_unstemmed":          {apply: keepUnstemmed},
+		filterKeepUnstemmed:       {apply: keepUnstemmed},
 		filterOptionalStopEnglish: {apply: func(*pipeline) {}}, // AnalyzeQuery implements it.
 	}
 	for language, stem := range stemmers {
@@ -52,6 +54,10 @@ func lowercaseTokens(p *pipeline) {
 		if t.combinedClasses&classLowercaseChanges == 0 {
 			continue
 		}
+		if t.combinedClasses&classNonASCII == 0 {
+			p.lowercaseASCII(&p.tokens[i])
+			continue
+		}
 		termStart := len(p.termBytes)
 		for index, r := range string(p.getTerm(t)) {
 			p.termBytes = utf8.AppendRune(p.termBytes, lowercaseRune(r))
@@ -59,6 +65,21 @@ func lowercaseTokens(p *pipeline) {
 		}
 		p.replaceTerm(&p.tokens[i], termStart)
 	}
+}
+
+// lowercaseASCII replaces the term of t, which is ASCII, by its lower case.
+func (p *pipeline) lowercaseASCII(t *pendingToken) {
+	termStart := len(p.termBytes)
+	p.copyTermPrefix(*t, int(t.termEnd-t.termStart))
+	term := p.termBytes[termStart:]
+	for i, character := range term {
+		if character-'A' <= 'Z'-'A' {
+			character |= 0x20
+		}
+		term[i] = character
+	}
+	t.termStart, t.termEnd = uint32(termStart), uint32(len(p.termBytes))
+	t.combinedClasses = t.combinedClasses&^(classUpper|classLowercaseChanges|classUnicodeFoldChanges) | classLower
 }
 
 // lowercaseRune also maps the Greek final sigma to the medial one, since both have the same upper case.

@@ -30,6 +30,10 @@ func foldUnicode(p *pipeline) {
 		if t.combinedClasses&classUnicodeFoldChanges == 0 {
 			continue
 		}
+		if t.combinedClasses&classNonASCII == 0 {
+			p.lowercaseASCII(&p.tokens[i])
+			continue
+		}
 		term, termStart := p.getTerm(t), len(p.termBytes)
 		for start := 0; start < len(term); {
 			size, _ := measureCharacter(term[start:])

@@ -1,7 +1,9 @@
 package analysis
 
 import (
-	"bytes"
+	"math"
+	"slices"
+	"strings"
 	"unicode/utf8"
 )
 
@@ -20,7 +22,7 @@ func splitIdentifiers(p *pipeline) {
 			continue
 		}
 		tokenCount := len(p.tokens)
-		if p.appendParts(t); len(p.tokens) == tokenCount {
+		if p.appendParts(t, math.MaxInt); len(p.tokens) == tokenCount {
 			p.tokens = append(p.tokens, p.sliceToken(t, 0, 0, 0))
 		}
 	}
@@ -34,10 +36,9 @@ func addIdentifierParts(p *pipeline) {
 		}
 		first := len(p.tokens)
 		t.kind = kindPart
-		p.appendParts(t)
-		parts, term := p.tokens[first:], p.getTerm(t)
-		isHash := len(parts) > maxHexadecimalPartCount && len(term) >= minHashBytes && len(bytes.TrimLeft(term, "0123456789abcdefABCDEF")) == 0
-		if len(parts) < 2 || len(parts) > maxPartCount || isHash {
+		p.appendParts(t, maxPartCount+1)
+		parts := p.tokens[first:]
+		if len(parts) < 2 || len(parts) > maxPartCount || len(parts) > maxHexadecimalPartCount && isHexadecimalNumber(p.getTerm(t)) {
 			p.tokens = p.tokens[:first]
 			continue
 		}
@@ -50,19 +51,25 @@ func addIdentifierParts(p *pipeline) {
 	}
 }
 
+// isHexadecimalNumber reports whether text may be a hash or a random ID, which seldom repeats.
+func isHexadecimalNumber(text []byte) bool {
+	isOther := func(character byte) bool { return strings.IndexByte("0123456789abcdefABCDEF", character) < 0 }
+	return len(text) >= minHashBytes && !slices.ContainsFunc(text, isOther)
+}
+
 func hasOnePart(combinedClasses runeClass) bool {
 	category := combinedClasses & classCategories
 	return category == classLower || category == classCaseless || category == classDigit
 }
 
-// appendParts appends the identifier parts of t to p.tokens.
-func (p *pipeline) appendParts(t pendingToken) {
-	term := p.getTerm(t)
-	for start := 0; start < len(term); {
+// appendParts appends up to maxCount identifier parts of t to p.tokens.
+func (p *pipeline) appendParts(t pendingToken, maxCount int) {
+	term, first := p.getTerm(t), len(p.tokens)
+	for start := 0; start < len(term) && len(p.tokens)-first < maxCount; {
 		class, size := decodeRuneClass(term[start:])
 		if class&classAlphanumeric != 0 {
 			size, class = measurePart(term[start:], class, size)
-			p.tokens = append(p.tokens, p.sliceToken(t, start, start+size, class))
+			p.tokens = append(reserveSlice(p.tokens, 1), p.sliceToken(t, start, start+size, class))
 		}
 		start += size
 	}

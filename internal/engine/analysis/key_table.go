@@ -10,6 +10,7 @@ import (
 
 const (
 	inlineKeyBytes   = 12
+	bucketSlotCount  = 4 // One cache line.
 	initialSlotCount = 256
 	// maxCachedKeyCount is a little under the count at which the slots would grow from 16 to 32 MiB.
 	maxCachedKeyCount     = 750_000
@@ -21,14 +22,15 @@ const (
 // A slot holds a key of up to inlineKeyBytes in head and tail. Each byte is XORed with a space, which no key
 // contains, so the zero padding is unambiguous and the low byte of head is not 0.
 // For a longer key, head is hash<<16 | length<<8 and tail is its offset in keyTable.longKeys.
-// In an empty slot, head is 0.
+// The value is stored complemented, so an empty slot, which is all 0, has absentValue.
 type slot struct {
 	head        uint64
 	tail, value uint32
 }
 
-// keyTable maps keys of 1 to 255 bytes, without spaces, to values. It uses linear probing, holds no pointers
-// per key, and always compares whole keys. Its hash functions are randomly seeded, since the keys are untrusted.
+// keyTable maps keys of 1 to 255 bytes, without spaces, to values. It probes linearly from the start of a bucket,
+// holds no pointers per key, and always compares whole keys.
+// Its hash functions are randomly seeded, since the keys are untrusted.
 type keyTable struct {
 	slots              []slot // A power of two, at most three quarters occupied.
 	hashShift          uint   // Reduces a hash to a slot index.
@@ -44,9 +46,9 @@ func newKeyTable() keyTable {
 	return t
 }
 
-// inlineKeyMasks[n] selects the first n bytes of a key.
-var inlineKeyMasks = func() (masks [inlineKeyBytes + 1]slot) {
-	for n := range masks {
+// inlineKeyMasks[n] selects the first n bytes of a key. The last element, for longer keys, selects none.
+var inlineKeyMasks = func() (masks [inlineKeyBytes + 2]slot) {
+	for n := range inlineKeyBytes + 1 {
 		masks[n] = slot{head: 1<<(8*min(n, 8)) - 1, tail: 1<<(8*max(n-8, 0)) - 1}
 	}
 	return masks
@@ -64,6 +66,11 @@ func (t *keyTable) hashInlineKey(head uint64, tail uint32) uint64 {
 	return (high ^ low) * 0x9e3779b97f4a7c15
 }
 
+// getHomeIndex returns the index of the first slot of the bucket for hash.
+func (t *keyTable) getHomeIndex(hash uint64) uint32 {
+	return uint32(hash>>(t.hashShift&63)) &^ (bucketSlotCount - 1)
+}
+
 // encodeKey returns the slot contents for key, except the tail of a long key. Its value is the index of the
 // home slot, at which probing starts.
 // It may read key up to its capacity.
@@ -71,50 +78,48 @@ func (t *keyTable) encodeKey(key []byte) (encoded slot) {
 	switch {
 	case len(key) > inlineKeyBytes:
 		head := maphash.Bytes(t.longKeySeed, key)<<16 | uint64(len(key))<<8
-		return slot{head: head, value: uint32(head >> t.hashShift)}
+		return slot{head: head, value: t.getHomeIndex(head)}
 	case cap(key) >= inlineKeyBytes:
 		encoded.head, encoded.tail = encodeInlineKey((*[inlineKeyBytes]byte)(key[:inlineKeyBytes]), len(key))
 	default:
 		var padded [inlineKeyBytes]byte
 		encoded.head, encoded.tail = encodeInlineKey(&padded, copy(padded[:], key))
 	}
-	encoded.value = uint32(t.hashInlineKey(encoded.head, encoded.tail) >> t.hashShift)
+	encoded.value = t.getHomeIndex(t.hashInlineKey(encoded.head, encoded.tail))
 	return encoded
 }
 
-// findSlot returns the slot that holds key, or else the empty slot for it. encoded is the result of encodeKey.
-func (t *keyTable) findSlot(key []byte, encoded slot) *slot {
-	for index := encoded.value; ; index++ {
-		s := &t.slots[index&uint32(len(t.slots)-1)]
+// findSlot returns the index of the slot that holds key, or else of the empty slot for it.
+func (t *keyTable) findSlot(key []byte, encoded slot) uint32 {
+	for index := encoded.value; ; index = (index + 1) & uint32(len(t.slots)-1) {
+		s := &t.slots[index]
 		switch {
 		case s.head == 0:
-			return s
+			return index
 		case s.head != encoded.head:
 		case len(key) <= inlineKeyBytes && s.tail == encoded.tail,
 			len(key) > inlineKeyBytes && string(t.longKeys[s.tail:][:len(key)]) == string(key):
-			return s
+			return index
 		}
 	}
 }
 
-// getValue returns the value of key, or absentValue.
-// It swaps the key into its home slot, so that probeHomeSlots finds frequent keys there. The displaced key stays
+// getValue returns the value of key, or absentValue and the slot for addKey. encoded is the result of encodeKey.
+// It swaps the key into its bucket, so that probeBuckets finds frequent keys there. The displaced key stays
 // reachable, because all slots between the two are occupied.
-func (t *keyTable) getValue(key []byte) uint32 {
-	encoded := t.encodeKey(key)
-	found, home := t.findSlot(key, encoded), &t.slots[encoded.value]
-	if found.head == 0 {
-		return absentValue
+func (t *keyTable) getValue(key []byte, encoded slot) (value TermID, empty *slot) {
+	index := t.findSlot(key, encoded)
+	found := &t.slots[index]
+	if value = TermID(^found.value); index-encoded.value >= bucketSlotCount && value != absentValue {
+		last := &t.slots[encoded.value+bucketSlotCount-1]
+		*last, *found = *found, *last
 	}
-	*home, *found = *found, *home
-	return home.value
+	return value, found
 }
 
-// addKey inserts key, which must be absent.
-func (t *keyTable) addKey(key []byte, value uint32) {
-	encoded := t.encodeKey(key)
-	s := t.findSlot(key, encoded)
-	*s = slot{encoded.head, encoded.tail, value}
+// addKey inserts key at the slot s that getValue has returned since the last change of t.
+func (t *keyTable) addKey(key []byte, encoded slot, s *slot, value TermID) {
+	*s = slot{encoded.head, encoded.tail, ^uint32(value)}
 	if len(key) > inlineKeyBytes {
 		s.tail = uint32(len(t.longKeys))
 		t.longKeys = append(t.longKeys, key...)
@@ -124,28 +129,35 @@ func (t *keyTable) addKey(key []byte, value uint32) {
 	}
 }
 
-// probeHomeSlots sets values[i] to the value of the key text[starts[i]:ends[i]] if that key is inline and in its
-// home slot, and to absentValue otherwise. text must extend inlineKeyBytes past the last key.
+// probeBucketsPortable sets values[i] to the value of the key text[starts[i]-base:ends[i]-base] if that key is inline
+// and in its bucket, and to absentValue otherwise. text must extend inlineKeyBytes past the start of each key.
 // keys is scratch space of the same length as values.
-func (t *keyTable) probeHomeSlots(text []byte, starts, ends, values []uint32, keys []slot) {
-	starts, ends, keys = starts[:len(values)], ends[:len(values)], keys[:len(values)]
-	for i := range keys {
-		start, end := starts[i], ends[i]
-		if length := int(end - start); length <= inlineKeyBytes {
-			// This is encodeKey, inlined.
-			head, tail := encodeInlineKey((*[inlineKeyBytes]byte)(text[start:][:inlineKeyBytes]), length)
-			keys[i] = slot{head, tail, uint32(t.hashInlineKey(head, tail) >> (t.hashShift & 63))}
-		} else {
-			keys[i] = slot{value: t.encodeKey(text[start:end]).value}
-		}
+func (t *keyTable) probeBucketsPortable(text []byte, base uint32, starts, ends []uint32, values []TermID, keys []slot) {
+	starts, ends, values = starts[:len(keys)], ends[:len(keys)], values[:len(keys)]
+	for i, start := range starts {
+		padded := (*[inlineKeyBytes]byte)(text[int(start-base) : int(start-base)+inlineKeyBytes])
+		head, tail := encodeInlineKey(padded, int(min(ends[i]-start, inlineKeyBytes+1)))
+		keys[i] = slot{head, tail, t.getHomeIndex(t.hashInlineKey(head, tail))}
 	}
 	t.prefetchSlots(keys)
 	for i, key := range keys {
-		s := &t.slots[key.value]
-		// Without a branch: the last operand is 1 for a long key, and any difference sets all bits of the value.
-		difference := s.head ^ key.head | uint64(s.tail^key.tail) | (key.head&0xff-1)>>63
-		values[i] = s.value | uint32(int64(difference|-difference)>>63)
+		bucket := (*[bucketSlotCount]slot)(t.slots[int(key.value) : int(key.value)+bucketSlotCount])
+		// Frequent keys arrive early, so most are first in their bucket.
+		if bucket[0].head == key.head && bucket[0].tail == key.tail {
+			values[i] = ^TermID(bucket[0].value)
+			continue
+		}
+		values[i] = ^TermID(bucket[1].selectValue(key) | bucket[2].selectValue(key) | bucket[3].selectValue(key))
 	}
+}
+
+// selectValue returns s.value if s holds the inline key, and otherwise 0.
+func (s *slot) selectValue(key slot) uint32 {
+	value := s.value
+	if s.head^key.head|uint64(s.tail^key.tail) != 0 {
+		value = 0
+	}
+	return value
 }
 
 // prefetchSlots loads the home slot of each encoded key into the CPU cache. The loop is so short that dozens of
@@ -171,9 +183,9 @@ func (t *keyTable) resizeSlots(slotCount int) {
 		if isInline := s.head&0xff != 0; isInline {
 			hash = t.hashInlineKey(s.head, s.tail)
 		}
-		index := hash >> t.hashShift
+		index := t.getHomeIndex(hash)
 		for t.slots[index].head != 0 {
-			index = (index + 1) & uint64(slotCount-1)
+			index = (index + 1) & uint32(slotCount-1)
 		}
 		t.slots[index] = s
 	}

@@ -3,7 +3,6 @@ package analysis
 import (
 	"math"
 	"math/bits"
-	"slices"
 	"strings"
 	"unicode/utf8"
 )
@@ -21,12 +20,19 @@ const (
 	letterJoinerLane // Part of a piece only between two letters.
 	digitJoinerLane  // Part of a piece only between two digits.
 
+	laneCount  = 4
 	blockBytes = 64
 )
+
+// blockMasks has the mask of each lane, in which bit i describes byte i of a block. A byte outside ASCII is always
+// part of a piece, so its joiner bits are unspecified.
+type blockMasks struct{ letters, digits, letterJoiners, digitJoiners uint64 }
 
 // pieceCutter finds the pieces of a text.
 type pieceCutter struct {
 	classes [256]byteClass // A byte outside ASCII is both a letter and a digit.
+	// bitmaps has the ASCII part of classes by lane: byte b is bit b/16 of element b%16.
+	bitmaps [laneCount][16]byte
 	// digitCutMask is all ones if a piece also ends between an ASCII letter and an ASCII digit, and otherwise 0.
 	digitCutMask uint64
 }
@@ -68,42 +74,66 @@ func newPieceCutter(config AnalyzerConfig) *pieceCutter {
 		if strings.ContainsRune(digitJoiners, r) {
 			classes[i] |= 1 << digitJoinerLane
 		}
+		for lane := range c.bitmaps {
+			c.bitmaps[lane][i%16] |= byte(classes[i]>>(16*lane)&1) << (i / 16)
+		}
 	}
 	return c
 }
 
-// findSeparator returns the offset of the first separator at or after offset, or len(text).
-func (c *pieceCutter) findSeparator(text []byte, offset int) int {
-	for offset < len(text) && c.classes[text[offset]] != 0 {
-		offset++
+// loadWindow makes w about windowBytes of text from start on, with its pieces, and returns the start of the next window.
+func (c *pieceCutter) loadWindow(w *window, text []byte, start int) int {
+	for byteCount := windowBytes; ; byteCount *= 2 {
+		end := min(start+byteCount, len(text))
+		w.text, w.offset = reserveSlice(w.text[:0], end-start+len(windowPadding)), uint32(start)
+		w.text = append(append(w.text, text[start:end]...), windowPadding...)
+		c.findPieces(w)
+		last := len(w.starts) - 1
+		if end == len(text) || last < 0 {
+			return end
+		}
+		// The last piece may continue after the window.
+		if lastStart := int(w.starts[last]); lastStart > start {
+			w.starts, w.ends = w.starts[:last], w.ends[:last]
+			return lastStart
+		}
 	}
-	return min(offset, len(text))
 }
 
-// appendPieces appends the start and end offset of each piece in text[:byteCount].
-// text must continue with at least blockBytes+1 separators.
-func (c *pieceCutter) appendPieces(starts, ends []uint32, text []byte, byteCount int) ([]uint32, []uint32) {
+// findPieces sets w.starts and w.ends to the pieces of w.
+func (c *pieceCutter) findPieces(w *window) {
+	// The last block is padding.
+	blockCount := len(w.text)/blockBytes - 1
+	w.masks, w.boundaries = resizeSlice(w.masks, blockCount+1), resizeSlice(w.boundaries, 2*blockCount)
+	masks, starts, ends := w.masks, w.boundaries[:blockCount], w.boundaries[blockCount:]
+	c.classifyBlocks(w.text, masks)
+	capacity := blockBytes
 	var lettersBefore, digitsBefore, membersBefore uint64
-	for offset := 0; offset <= byteCount; offset += blockBytes {
-		block := (*[blockBytes + 1]byte)(text[offset:])
-		letters, digits, letterJoiners, digitJoiners := c.classifyBlock(block)
-		next := uint64(c.classes[block[blockBytes]])
-		afterLetter, beforeLetter := letters<<1|lettersBefore>>63, letters>>1|next>>letterLane<<63
-		afterDigit, beforeDigit := digits<<1|digitsBefore>>63, digits>>1|next>>digitLane<<63
+	for i := range starts {
+		letters, digits, letterJoiners, digitJoiners := masks[i].letters, masks[i].digits, masks[i].letterJoiners, masks[i].digitJoiners
+		afterLetter, beforeLetter := letters<<1|lettersBefore>>63, letters>>1|masks[i+1].letters<<63
+		afterDigit, beforeDigit := digits<<1|digitsBefore>>63, digits>>1|masks[i+1].digits<<63
 		// A letter joiner after a byte outside ASCII is always kept: a Hebrew word may end in an apostrophe (WB7a).
 		members := letters | digits | letterJoiners&afterLetter&(beforeLetter|afterDigit) | digitJoiners&afterDigit&beforeDigit
 		afterMember := members<<1 | membersBefore>>63
 		// Both bytes are exactly one of letter and digit, and they differ.
 		digitCuts := (letters ^ digits) & (afterLetter ^ afterDigit) & (letters ^ afterLetter) & c.digitCutMask
-		starts = appendBitIndexes(starts, members&^afterMember|digitCuts, uint32(offset))
-		ends = appendBitIndexes(ends, afterMember&^members|digitCuts, uint32(offset))
+		starts[i], ends[i] = members&^afterMember|digitCuts, afterMember&^members|digitCuts
+		capacity += int((starts[i]|-starts[i])>>63) * blockBytes
 		lettersBefore, digitsBefore, membersBefore = letters, digits, members
 	}
-	return starts, ends
+	w.starts, w.ends = resizeSlice(w.starts[:0], capacity), resizeSlice(w.ends[:0], capacity)
+	w.starts, w.ends = w.starts[:listBitIndexes(starts, w.starts, w.offset)], w.ends[:listBitIndexes(ends, w.ends, w.offset)]
 }
 
-// classifyBlock returns the mask of each lane, in which bit i describes block[i].
-func (c *pieceCutter) classifyBlock(block *[blockBytes + 1]byte) (letters, digits, letterJoiners, digitJoiners uint64) {
+func (c *pieceCutter) classifyBlocksPortable(text []byte, masks []blockMasks) {
+	for i := range masks {
+		masks[i] = c.classifyBlock((*[blockBytes]byte)(text[i*blockBytes:]))
+	}
+}
+
+func (c *pieceCutter) classifyBlock(block *[blockBytes]byte) blockMasks {
+	var letters, digits, letterJoiners, digitJoiners uint64
 	for offset := 0; offset < blockBytes; offset += 16 {
 		b := (*[16]byte)(block[offset:])
 		lanes := uint64(c.classifyFourBytes(b[0:4]) | c.classifyFourBytes(b[4:8])<<4 |
@@ -113,28 +143,30 @@ func (c *pieceCutter) classifyBlock(block *[blockBytes + 1]byte) (letters, digit
 		letterJoiners = letterJoiners>>16 | lanes>>letterJoinerLane<<48
 		digitJoiners = digitJoiners>>16 | lanes>>digitJoinerLane<<48
 	}
-	return letters, digits, letterJoiners, digitJoiners
+	return blockMasks{letters, digits, letterJoiners, digitJoiners}
 }
 
 func (c *pieceCutter) classifyFourBytes(b []byte) byteClass {
 	return c.classes[b[0]] + 2*c.classes[b[1]] + 4*(c.classes[b[2]]+2*c.classes[b[3]])
 }
 
-// appendBitIndexes appends base plus the index of each set bit. It writes groups of 8 and discards the excess,
-// which makes the loop count predictable.
-func appendBitIndexes(indexes []uint32, mask uint64, base uint32) []uint32 {
-	start, end := len(indexes), len(indexes)+bits.OnesCount64(mask)
-	indexes = slices.Grow(indexes, 64)[:start+64]
-	for ; start < end; start += 8 {
-		group := (*[8]uint32)(indexes[start:])
-		group[0], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		group[1], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		group[2], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		group[3], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		group[4], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		group[5], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		group[6], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
-		group[7], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+// listBitIndexesPortable writes base plus the index of each set bit of masks to indexes, which has room for blockBytes more.
+// It writes groups of 8 and discards the excess, which makes the loop count predictable.
+func listBitIndexesPortable(masks []uint64, indexes []uint32, base uint32) (count int) {
+	for _, mask := range masks {
+		start := count
+		for count += bits.OnesCount64(mask); start < count; start += 8 {
+			group := (*[8]uint32)(indexes[start:])
+			group[0], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+			group[1], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+			group[2], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+			group[3], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+			group[4], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+			group[5], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+			group[6], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+			group[7], mask = base+uint32(bits.TrailingZeros64(mask)), mask&(mask-1)
+		}
+		base += blockBytes
 	}
-	return indexes[:end]
+	return count
 }

@@ -128,6 +128,10 @@ func (p *pipeline) loadText(text []byte) {
 // tokenizeText replaces the content of p with the unfiltered tokens of text.
 func (p *pipeline) tokenizeText(tokenize tokenizer, text []byte) {
 	p.loadText(text)
+	if classes := combineClasses(text); classes != 0 && classes&(classCategories&^classAlphanumeric|classNonASCII) == 0 {
+		p.addToken(0, len(text), classes) // ASCII letters and digits are one token to every tokenizer.
+		return
+	}
 	if utf8.Valid(text) {
 		tokenize(p, 0, len(text))
 		return
@@ -157,7 +161,8 @@ func (p *pipeline) addToken(start, end int, classes runeClass) {
 
 // addVariant appends the bytes from start to end of the text as a variant of the last token.
 func (p *pipeline) addVariant(start, end int, classes runeClass, kind tokenKind) {
-	p.tokens = append(p.tokens, pendingToken{termRange{uint32(start), uint32(end)}, textRange{uint32(start), uint32(end)}, classes, kind})
+	t := pendingToken{termRange{uint32(start), uint32(end)}, textRange{uint32(start), uint32(end)}, classes, kind}
+	p.tokens = append(reserveSlice(p.tokens, 1), t)
 }
 
 // iteratePositions yields each position, and its token followed by its variants.
@@ -174,7 +179,7 @@ func (p *pipeline) iteratePositions(yield func(position int, group []pendingToke
 
 // takeTokens empties p.tokens and returns its previous content, which is valid until the next call.
 func (p *pipeline) takeTokens() []pendingToken {
-	p.tokens, p.spareTokens = p.spareTokens[:0], p.tokens
+	p.tokens, p.spareTokens = reserveSlice(p.spareTokens[:0], len(p.tokens)), p.tokens
 	return p.spareTokens
 }
 
@@ -221,7 +226,7 @@ func (p *pipeline) attributeBytes(t pendingToken, index int) {
 // copyTermPrefix appends the first byteCount bytes of the term of t to termBytes.
 func (p *pipeline) copyTermPrefix(t pendingToken, byteCount int) {
 	p.termBytes = append(p.termBytes, p.getTerm(t)[:byteCount]...)
-	p.sourceOffsets = slices.Grow(p.sourceOffsets, byteCount)
+	p.sourceOffsets = reserveSlice(p.sourceOffsets, byteCount)
 	for i := range byteCount {
 		p.sourceOffsets = append(p.sourceOffsets, p.getSourceOffset(t, i))
 	}

@@ -20,6 +20,7 @@ const (
 	classConnector
 	classSpace
 	classOther
+	classNonASCII
 	classCJK
 	classUnspaced           // A letter of a script whose words are not delimited by spaces, or of Hangul, which attaches particles.
 	classLowercaseChanges   // The lowercase filter changes the rune.
@@ -37,7 +38,7 @@ var unspacedScripts = []*unicode.RangeTable{
 	unicode.Bopomofo, unicode.Yi,
 }
 
-const classPageSize = 128
+const classPageSize = utf8.RuneSelf
 
 // classPages caches computeRuneClass. A page is computed on first use and is immutable afterwards.
 var classPages [(unicode.MaxRune + 1) / classPageSize]atomic.Pointer[[classPageSize]runeClass]
@@ -60,6 +61,9 @@ func computeClassPage(pageIndex rune) *[classPageSize]runeClass {
 	page := new([classPageSize]runeClass)
 	for i := range page {
 		page[i] = computeRuneClass(pageIndex*classPageSize + rune(i))
+		if pageIndex > 0 {
+			page[i] |= classNonASCII
+		}
 	}
 	classPages[pageIndex].Store(page)
 	return page

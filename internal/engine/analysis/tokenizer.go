@@ -68,7 +68,7 @@ func tokenizeUnicode(p *pipeline, start, end int) {
 		if start < offset {
 			tokenizeSegments(p, start, offset)
 		}
-		p.addToken(offset, next, classCaseless|classCJK|classUnspaced)
+		p.addToken(offset, next, classCaseless|classNonASCII|classCJK|classUnspaced)
 		start, offset = next, next
 	}
 	if start < end {

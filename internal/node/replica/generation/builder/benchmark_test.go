@@ -2,9 +2,10 @@ package builder
 
 import (
 	"flag"
-	"syscall"
+	"slices"
 	"testing"
-	"time"
+
+	"github.com/prometheus/procfs"
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -14,62 +15,77 @@ import (
 var corpusPath = flag.String("corpus", "", "NDJSON file for the real-text case of BenchmarkWorker")
 
 const (
-	benchmarkBytes = 128 << 20
-	segmentBytes   = 32 << 20
+	benchmarkUnitCount = 16
+	unitBytes          = 16 << 20
 )
 
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+type orgText struct {
+	org  string
+	text Text
 }
 
-// BenchmarkWorker measures what a new worker does with its first 128 MiB, per CPU-second.
+// BenchmarkWorker measures the CPU time of a new worker process for its first 256 MiB, including its start.
 func BenchmarkWorker(b *testing.B) {
-	scheme, err := analysis.ParseScheme([]byte(analysis.BenchmarkSchemeJSON))
-	if err != nil {
-		b.Fatal(err)
-	}
-	for _, style := range append(corpus.GetStyles(), "real", "short") {
-		b.Run(string(style), func(b *testing.B) {
-			config := corpus.Config{Seed: 1, DocumentCount: 1 << 20, Style: style}
-			if style == "short" {
-				config.Style, config.MeanBytes = "", 200
-			}
-			source := corpus.NewSynthetic(config)
-			if style == "real" {
+	for _, kind := range []struct {
+		name   string
+		config corpus.Config
+	}{
+		{"prose", corpus.Config{DocumentCount: 50_000, OrgCount: 12}},
+		{"logs", corpus.Config{DocumentCount: 50_000, OrgCount: 12, Style: "logs"}},
+		{"cjk", corpus.Config{DocumentCount: 50_000, OrgCount: 12, Style: "cjk"}},
+		{"short", corpus.Config{DocumentCount: 1_500_000, OrgCount: 12, MeanBytes: 200}},
+		{"small-orgs", corpus.Config{OrgDocumentCounts: slices.Repeat([]int{7}, 7000)}},
+		{"real", corpus.Config{}},
+	} {
+		b.Run(kind.name, func(b *testing.B) {
+			source, err := corpus.NewSynthetic(kind.config), error(nil)
+			if kind.name == "real" {
 				if source, err = corpus.OpenFile(*corpusPath); err != nil {
 					b.Skip("requires -corpus")
 				}
 			}
-			var texts []Text
-			var sizes []int
-			for total := 0; total < benchmarkBytes; {
-				generated := source.GetDocument(len(texts), 0)
-				content := document.EncodeContent([]byte(generated.Title), []byte(generated.Body), nil)
-				texts, sizes = append(texts, Text{generated.ID, 1, 1, content.Text}), append(sizes, int(content.TextBytes))
-				total += int(content.TextBytes)
+			units, textBytes := encodeUnits(source)
+			for _, preset := range append([]analysis.Preset{{Name: "benchmark", SchemeJSON: analysis.BenchmarkSchemeJSON}}, analysis.Presets...) {
+				b.Run(preset.Name, func(b *testing.B) { measureWorker(b, preset.SchemeJSON, units, textBytes) })
 			}
-			requestHugePages()
-			start, outputBytes := getCPUTime(), 0
-			for b.Loop() {
-				outputBytes = buildTexts(b, New(scheme), texts, sizes)
-			}
-			b.ReportMetric(float64(b.N)*benchmarkBytes/1e6/(getCPUTime()-start).Seconds(), "MB/CPU-s")
-			b.ReportMetric(float64(outputBytes)/benchmarkBytes, "index/text")
 		})
 	}
 }
 
-func buildTexts(b *testing.B, builder *Builder, texts []Text, sizes []int) (outputBytes int) {
-	batchBytes := 0
-	for i, text := range texts {
-		if err := builder.AddText(text); err != nil {
-			b.Fatal(err)
-		}
-		if batchBytes += sizes[i]; batchBytes >= segmentBytes || i == len(texts)-1 {
-			outputBytes, batchBytes = outputBytes+builder.Finish().GetSize(), 0
-		}
+func encodeUnits(source corpus.Source) (units [][]orgText, textBytes int) {
+	units = make([][]orgText, benchmarkUnitCount)
+	for i := 0; textBytes < benchmarkUnitCount*unitBytes; i++ {
+		generated, unit := source.GetDocument(i, 0), &units[textBytes/unitBytes]
+		content := document.EncodeContent([]byte(generated.Title), []byte(generated.Body), nil)
+		*unit = append(*unit, orgText{generated.Org, Text{ID: generated.ID, KeyHash: 1, Timestamp: 1, Encoded: content.Text}})
+		textBytes += int(content.TextBytes)
 	}
-	return outputBytes
+	return units, textBytes
+}
+
+func measureWorker(b *testing.B, scheme string, units [][]orgText, textBytes int) {
+	cpuSeconds, indexBytes := 0.0, 0
+	for b.Loop() {
+		worker := startTestWorker(b)
+		for _, unit := range units {
+			entries, err := worker.BuildSegments(b.Context(), []byte(scheme), func(addText func(string, Text) error) (err error) {
+				for i := 0; i < len(unit) && err == nil; i++ {
+					err = addText(unit[i].org, unit[i].text)
+				}
+				return err
+			})
+			requireNoError(b, err)
+			for _, entry := range entries {
+				indexBytes += entry.Segment.GetSize()
+			}
+		}
+		process, err := procfs.NewProc(worker.process.Process.Pid)
+		requireNoError(b, err)
+		status, err := process.Stat()
+		requireNoError(b, err)
+		cpuSeconds += status.CPUTime()
+		worker.Stop()
+	}
+	b.ReportMetric(cpuSeconds*1e9/float64(b.N*textBytes), "CPU-ns/B")
+	b.ReportMetric(float64(indexBytes)/float64(b.N*textBytes), "index/text")
 }

@@ -55,7 +55,7 @@ func RunIfWorker() {
 		}
 	}
 	// The heap is mostly reused buffers, which the default of 100 would double.
-	debug.SetGCPercent(50)
+	debug.SetGCPercent(20)
 	requestHugePages()
 	if err := Serve(os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "build worker failed:", err)

@@ -1,0 +1,42 @@
+package analysis
+
+import "golang.org/x/sys/cpu"
+
+// usesAVX2 selects the kernels of kernel_amd64.s. GODEBUG=cpu.avx2=off selects the portable ones.
+var usesAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT
+
+//go:noescape
+func classifyBlocksAVX2(bitmaps *[laneCount][16]byte, text []byte, masks []blockMasks)
+
+//go:noescape
+func listBitIndexesAVX2(masks []uint64, indexes []uint32, base uint32) (count int)
+
+//go:noescape
+func encodeKeysAVX2(t *keyTable, text []byte, starts, ends []uint32, keys []slot, base uint32)
+
+//go:noescape
+func matchKeysAVX2(slots, keys []slot, values []TermID)
+
+func (c *pieceCutter) classifyBlocks(text []byte, masks []blockMasks) {
+	if usesAVX2 {
+		classifyBlocksAVX2(&c.bitmaps, text[:len(masks)*blockBytes], masks)
+	} else {
+		c.classifyBlocksPortable(text, masks)
+	}
+}
+
+func listBitIndexes(masks []uint64, indexes []uint32, base uint32) int {
+	if usesAVX2 {
+		return listBitIndexesAVX2(masks, indexes, base)
+	}
+	return listBitIndexesPortable(masks, indexes, base)
+}
+
+func (t *keyTable) probeBuckets(text []byte, base uint32, starts, ends []uint32, values []TermID, keys []slot) {
+	if usesAVX2 {
+		encodeKeysAVX2(t, text, starts[:len(keys)], ends[:len(keys)], keys, base)
+		matchKeysAVX2(t.slots, keys, values[:len(keys)])
+	} else {
+		t.probeBucketsPortable(text, base, starts, ends, values, keys)
+	}
+}
