@@ -1,11 +1,17 @@
 package segment
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+const (
+	// maxRetainedTextBytes is the longest document whose tokens keep their buffers for the next one.
+	maxRetainedTextBytes = 2 << 20
+	// fullTermCount exceeds the bound of the analyzer's cache by more than a batch of prose adds to it.
+	fullTermCount = 900_000
 )
 
 // Document is the input of a Builder.
@@ -13,12 +19,6 @@ type Document struct {
 	ID                     string
 	KeyHash, TextTimestamp uint64
 	Title, Body            []byte
-}
-
-// occurrence is one token or variant of a batch.
-type occurrence struct {
-	term     analysis.TermID
-	position uint32
 }
 
 // Builder turns batches of documents into segments. It is not safe for concurrent use. Keep it for
@@ -29,21 +29,9 @@ type occurrence struct {
 type Builder struct {
 	analyzer    *analysis.Analyzer
 	title, body analysis.Field
-	writer      writer
+	inverter    inverter
 	sorter      termSorter
-
-	// counts has the occurrences of each TermID, and during Finish its next index in inverted. It is zero between batches.
-	counts      []uint32
-	sortKeys    []sortKey         // by TermID
-	batchTerms  []analysis.TermID // distinct terms of the batch
-	occurrences []occurrence      // in text order
-	inverted    []uint32          // positions in term order
-	// previousCounts has, for each of some occurrences, its term's count before it.
-	previousCounts [1024]uint32
-
-	// The terms of the batch in sorted order, during Finish.
-	termEnds  []uint32 // in inverted
-	termTexts []byte   // concatenated
+	writer      writer
 }
 
 // NewBuilder returns a Builder that analyzes text with scheme.
@@ -53,124 +41,52 @@ func NewBuilder(scheme *analysis.Scheme) *Builder {
 	return b
 }
 
+// IsFull reports whether the batch should end to bound the memory of its terms, which is about 150 bytes for each.
+// Finish then discards them.
+func (b *Builder) IsFull() bool { return b.analyzer.GetTermCount() >= fullTermCount }
+
 // Add appends document to the batch. It retains none of document's memory.
 func (b *Builder) Add(document Document) {
 	b.analyzer.AnalyzeField(document.Title, &b.title)
 	b.analyzer.AnalyzeField(document.Body, &b.body)
-	b.addNewTerms()
 	titleStart, bodyStart := b.writer.documents.addDocument(&document, &b.title, &b.body)
-	b.addField(&b.title, titleStart)
-	b.addField(&b.body, bodyStart)
-}
-
-// addNewTerms extends the tables by TermID while the text of the new terms is in the CPU cache.
-func (b *Builder) addNewTerms() {
-	oldCount, termCount := len(b.counts), b.analyzer.GetTermCount()
-	b.counts, b.sortKeys = resize(b.counts, termCount), resize(b.sortKeys, termCount)
-	for term := analysis.TermID(oldCount); int(term) < termCount; term++ {
-		text := b.analyzer.GetTerm(term)
-		b.counts[term], b.sortKeys[term] = 0, sortKey{getSortPrefix(text), term, uint8(len(text))}
+	b.inverter.addField(&b.title, titleStart)
+	b.inverter.addField(&b.body, bodyStart)
+	if len(document.Title)+len(document.Body) > maxRetainedTextBytes {
+		b.title, b.body = analysis.Field{}, analysis.Field{}
 	}
-}
-
-// addField appends the tokens of field, each followed by its variants.
-func (b *Builder) addField(field *analysis.Field, start uint32) {
-	offset, token := len(b.occurrences), 0
-	b.occurrences = resize(b.occurrences, offset+len(field.Terms)+len(field.Variants))
-	addTokens := func(end int) {
-		occurrences, positions := b.occurrences[offset+token:offset+end], field.Positions[token:end]
-		for i, term := range field.Terms[token:end] {
-			occurrences[i] = occurrence{term, start + positions[i]}
-		}
-		token = end
-	}
-	for _, variant := range field.Variants {
-		addTokens(int(variant.TokenIndex) + 1)
-		b.occurrences[offset+token] = occurrence{variant.Term, start + field.Positions[variant.TokenIndex]}
-		offset++
-	}
-	addTokens(len(field.Terms))
 }
 
 // Finish returns the batch as a heap-backed segment, with documents numbered in the order of Add,
 // and starts an empty batch.
 func (b *Builder) Finish() *Segment {
+	if termCount := b.analyzer.GetTermCount(); termCount >= maxTermCount {
+		panic(fmt.Sprintf("segment: batch is too large: termCount=%d", termCount))
+	}
 	s, err := b.writer.finish(b.writeTerms)
 	if err != nil {
 		panic(fmt.Sprintf("segment: batch is too large: %v", err))
 	}
-	b.batchTerms, b.occurrences = b.batchTerms[:0], b.occurrences[:0]
 	b.analyzer.TrimCache()
-	b.counts = b.counts[:b.analyzer.GetTermCount()]
 	return s
 }
 
 func (b *Builder) writeTerms() {
-	b.countTerms()
-	keys := b.sorter.sortTerms(b.batchTerms, b.sortKeys, b.analyzer)
-	b.invertOccurrences(keys)
-	b.gatherTerms(keys)
-	var start uint32
-	texts := b.termTexts
-	for i, key := range keys {
-		b.writer.addTerm(texts[:key.length], b.inverted[start:b.termEnds[i]])
-		start, texts = b.termEnds[i], texts[key.length:]
-	}
-}
-
-// incrementCounts returns the count of each occurrence's term before it. In this loop no store address
-// depends on a count, so the cache misses overlap.
-func (b *Builder) incrementCounts(occurrences []occurrence) []uint32 {
-	counts, previousCounts := b.counts, b.previousCounts[:len(occurrences)]
-	for i, current := range occurrences {
-		previousCounts[i] = counts[current.term]
-		counts[current.term]++
-	}
-	return previousCounts
-}
-
-// countTerms fills b.counts and b.batchTerms.
-func (b *Builder) countTerms() {
-	for part := range slices.Chunk(b.occurrences, len(b.previousCounts)) {
-		termCount := len(b.batchTerms)
-		batchTerms := resize(b.batchTerms, termCount+len(part))
-		for i, previousCount := range b.incrementCounts(part) {
-			batchTerms[termCount] = part[i].term
-			termCount += int((previousCount - 1) >> 31) // keeps the term if it is new, without a branch
+	terms := b.inverter.countTerms(b.analyzer.GetTermCount())
+	b.sorter.sortTerms(terms, b.analyzer)
+	positions := b.inverter.groupPositions(terms)
+	var texts [64][]byte
+	var ends [len(texts)]uint32
+	start := uint32(0)
+	for part := range slices.Chunk(terms, len(texts)) {
+		// In this short loop the cache misses overlap, which they do not between the encodings of two terms.
+		for i, term := range part {
+			texts[i], ends[i] = b.analyzer.GetTerm(term), b.inverter.takeEnd(term)
 		}
-		b.batchTerms = batchTerms[:termCount]
-	}
-}
-
-// invertOccurrences fills b.inverted by a counting sort, after which each term's count is its end index.
-func (b *Builder) invertOccurrences(keys []sortKey) {
-	var offset uint32
-	for _, key := range keys {
-		b.counts[key.term], offset = offset, offset+b.counts[key.term]
-	}
-	b.inverted = resize(b.inverted[:0], len(b.occurrences))
-	inverted := b.inverted
-	for part := range slices.Chunk(b.occurrences, len(b.previousCounts)) {
-		for i, index := range b.incrementCounts(part) {
-			inverted[index] = part[i].position
+		b.sorter.loadTexts(texts[:len(part)])
+		for i, end := range ends[:len(part)] {
+			b.writer.addTerm(texts[i], positions[start:end])
+			start = end
 		}
 	}
-}
-
-// gatherTerms moves the counts of the sorted terms to b.termEnds and copies their text. In
-// these short loops the cache misses overlap, which they do not between the encodings of two terms.
-func (b *Builder) gatherTerms(keys []sortKey) {
-	b.termEnds = resize(b.termEnds, len(keys))
-	for i, key := range keys {
-		b.termEnds[i], b.counts[key.term] = b.counts[key.term], 0
-	}
-	texts := b.termTexts[:0]
-	for _, key := range keys {
-		if key.length <= wordSize {
-			texts = binary.BigEndian.AppendUint64(texts, key.prefix)[:len(texts)+int(key.length)]
-		} else {
-			texts = append(texts, b.analyzer.GetTerm(key.term)...)
-		}
-	}
-	b.termTexts = texts
 }

@@ -35,6 +35,8 @@ type postingsWriter struct {
 	passages    []passage
 	ranks       []passageRank
 	counterBase uint32
+	// hasDeepOverlap means that some position is in more than two passages.
+	hasDeepOverlap bool
 
 	// The term that is being written. documents and impacts are parallel.
 	term      Postings
@@ -53,7 +55,9 @@ func (w *postingsWriter) prepareDocuments(table *documentTable, totals Counts) {
 	w.table, w.saturations, w.counterBase = table, NewFieldSaturations(table.saturation, totals), 0
 	w.passages, w.ranks = append(w.passages[:0], passage{}, passage{}), resize(w.ranks, int(table.positionCount/32)+1)
 	clear(w.ranks)
+	w.hasDeepOverlap = false
 	addPassage := func(start, end, field uint32, density float32) {
+		w.hasDeepOverlap = w.hasDeepOverlap || start < w.passages[len(w.passages)-2].end
 		w.ranks[start/32].starts |= 1 << (start % 32)
 		w.passages = append(w.passages, passage{end: end, field: field, density: density})
 	}
@@ -115,9 +119,9 @@ func (w *postingsWriter) countOccurrences(numbers []uint32) (occurrences []field
 	return occurrences, newCount
 }
 
-// collectFields sets w.fields, and returns the number of passages with one of positions. Most fields have one
+// collectFieldsPortable sets w.fields, and returns the number of passages with one of positions. Most fields have one
 // or two, so the loop rewrites the current field instead of branching at its end.
-func (w *postingsWriter) collectFields(positions []uint32) (passageCount uint32) {
+func (w *postingsWriter) collectFieldsPortable(positions []uint32) (passageCount uint32) {
 	fields, index, best := resize(w.fields, min(len(positions), 2*w.table.count)), -1, fieldPosting(-1)
 	for rest := positions; len(rest) > 0; rest = rest[min(len(rest), len(w.lastNumbers)):] {
 		occurrences, newCount := w.countOccurrences(w.findPassages(rest[:min(len(rest), len(w.lastNumbers))]))

@@ -23,7 +23,7 @@ const (
 	// maxSegmentSize keeps every bit offset within 32 bits.
 	maxSegmentSize = 1 << 29
 	// maxPositionCount leaves room for adding the offset of a token to a position.
-	maxPositionCount = 1 << 31
+	maxPositionCount = 1<<31 - 1
 )
 
 // Byte offsets of the header's fields.

@@ -1,0 +1,52 @@
+package segment
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
+
+func TestCollectFieldsEqualsPortable(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 3))
+	generateWords := func(maxCount int) (text []byte) {
+		for range random.IntN(maxCount) {
+			text = append(text, []string{"x ", "x ", "x ", "y ", "z ", "the ", "\n\n"}[random.IntN(7)]...)
+		}
+		return text
+	}
+	for range 300 {
+		size := 1 + random.IntN(12)
+		scheme := analysis.Scheme{
+			Analyzer: analysis.AnalyzerConfig{Tokenizer: "simple", Filters: []string{"stop_english"}[:random.IntN(2)]},
+			Chunker:  analysis.ChunkerConfig{Type: analysis.ChunkerWindow, Size: size, Overlap: random.IntN(size)},
+			Scorer:   analysis.ScorerConfig{Type: analysis.ScorerBM25, K1: 1.2, B: 0.75, TitleBoost: 2},
+		}
+		if random.IntN(4) == 0 {
+			scheme.Chunker = analysis.ChunkerConfig{Type: analysis.ChunkerParagraph}
+		}
+		b := NewBuilder(&scheme)
+		for range 1 + random.IntN(20) {
+			b.Add(Document{Title: generateWords(3), Body: generateWords(100)})
+		}
+		w := &b.writer.postings
+		_, err := b.writer.finish(func() {
+			terms := b.inverter.countTerms(b.analyzer.GetTermCount())
+			positions, start := b.inverter.groupPositions(terms), uint32(0)
+			for _, term := range terms {
+				end := b.inverter.takeEnd(term)
+				expectedCount := w.collectFieldsPortable(positions[start:end])
+				expected := slices.Clone(w.fields)
+				clear(w.fields)
+				if count := w.collectFields(positions[start:end]); count != expectedCount || !slices.Equal(w.fields, expected) {
+					t.Fatalf("%+v: passageCount=%d, fields=%x, expected %d and %x", scheme, count, w.fields, expectedCount, expected)
+				}
+				start = end
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -1,0 +1,138 @@
+package segment
+
+import "github.com/genswitch/genswitch/internal/engine/analysis"
+
+// An occurrence is a token or variant, as its TermID plus a signed skip in the bits from termBits on. The skip is the
+// number of positions between the previous occurrence and this one, so it is 0 for most tokens and -1 for a variant.
+type occurrence = analysis.TermID
+
+const (
+	termBits     = 26
+	termMask     = 1<<termBits - 1
+	maxTermCount = termMask
+	maxSkip      = 1<<(31-termBits) - 1
+	variantSkip  = ^occurrence(termMask)
+	// fillerOccurrence has no term. It bridges maxSkip+1 positions of a longer skip.
+	fillerOccurrence = occurrence(maxSkip<<termBits | termMask)
+)
+
+// getCountIndex returns the index of an occurrence's term in inverter.counts, which is 0 for fillerOccurrence.
+func getCountIndex(o occurrence) int { return int((o + 1) & termMask) }
+
+// inverter groups the positions of a batch by term, with a counting sort.
+type inverter struct {
+	occurrences  []occurrence // in text order
+	nextPosition uint32       // after the last occurrence
+	// counts has the occurrences of each term, and later its next index in positions. It is zero between batches.
+	counts    []uint32
+	terms     []analysis.TermID
+	positions []uint32
+}
+
+// addField appends the tokens of field, each followed by its variants. start is added to their positions.
+func (v *inverter) addField(field *analysis.Field, start uint32) {
+	tokenCount := len(field.Terms)
+	if tokenCount == 0 {
+		return
+	}
+	if int(field.Positions[tokenCount-1]) != tokenCount-1 {
+		v.addFieldWithGaps(field, start)
+		return
+	}
+	skip := v.skipTo(start)
+	offset := len(v.occurrences)
+	v.occurrences = resize(v.occurrences, offset+tokenCount+len(field.Variants))
+	if added := v.occurrences[offset:]; len(field.Variants) == 0 {
+		copy(added, field.Terms)
+	} else {
+		interleaveVariants(added, field.Terms, field.Variants)
+	}
+	v.occurrences[offset] |= skip
+	v.nextPosition = start + uint32(tokenCount)
+}
+
+func (v *inverter) addFieldWithGaps(field *analysis.Field, start uint32) {
+	variants := field.Variants
+	for i, term := range field.Terms {
+		skip := v.skipTo(start + field.Positions[i])
+		v.occurrences, v.nextPosition = append(v.occurrences, term|skip), start+field.Positions[i]+1
+		for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
+			v.occurrences = append(v.occurrences, variants[0].Term|variantSkip)
+		}
+	}
+}
+
+// skipTo returns the skip bits of the next occurrence, which is at position.
+func (v *inverter) skipTo(position uint32) occurrence {
+	for ; position-v.nextPosition > maxSkip; v.nextPosition += maxSkip + 1 {
+		v.occurrences = append(v.occurrences, fillerOccurrence)
+	}
+	return occurrence(position-v.nextPosition) << termBits
+}
+
+// interleaveVariants writes the variants to their indexes in output, and then terms to the others without a branch.
+func interleaveVariants(output []occurrence, terms []analysis.TermID, variants []analysis.FieldVariant) {
+	clear(output)
+	for i, variant := range variants {
+		output[int(variant.TokenIndex)+1+i] = variant.Term | variantSkip
+	}
+	for i, token := 0, 0; token < len(terms); i++ {
+		isVariant := output[i] >> 31
+		output[i] |= terms[token] & (isVariant - 1)
+		token += 1 - int(isVariant)
+	}
+}
+
+// countTerms returns the distinct terms of the batch, which are less than termCount.
+func (v *inverter) countTerms(termCount int) []analysis.TermID {
+	v.counts = resize(v.counts, termCount+1)
+	counts, distinctCount := v.counts, 0
+	if len(v.occurrences) >= termCount {
+		for _, current := range v.occurrences {
+			counts[getCountIndex(current)]++
+		}
+		v.terms = resize(v.terms[:0], termCount)
+		for term, count := range counts[1:] {
+			v.terms[distinctCount] = analysis.TermID(term)
+			distinctCount += int(-count >> 31)
+		}
+		return v.terms[:distinctCount]
+	}
+	v.terms, counts[0] = resize(v.terms[:0], len(v.occurrences)), 1
+	for _, current := range v.occurrences {
+		count := &counts[getCountIndex(current)]
+		v.terms[distinctCount] = current & termMask
+		distinctCount += int((*count - 1) >> 31) // keeps the term if it is new, without a branch
+		*count++
+	}
+	return v.terms[:distinctCount]
+}
+
+// groupPositions returns the increasing positions of each of terms in turn, and empties the batch. terms is a
+// permutation of the result of countTerms. The caller must then call takeEnd for each.
+func (v *inverter) groupPositions(terms []analysis.TermID) []uint32 {
+	counts, offset := v.counts, uint32(0)
+	for _, term := range terms {
+		count := &counts[getCountIndex(term)]
+		*count, offset = offset, offset+*count
+	}
+	counts[0] = offset
+	if len(v.occurrences) > len(v.positions) {
+		v.positions = make([]uint32, len(v.occurrences)+len(v.occurrences)/8)
+	}
+	position, positions := ^uint32(0), v.positions
+	for _, current := range v.occurrences {
+		position += uint32(int32(current)>>termBits + 1)
+		index := &counts[getCountIndex(current)]
+		positions[*index], *index = position, *index+1
+	}
+	counts[0], v.occurrences, v.nextPosition = 0, v.occurrences[:0], 0
+	return v.positions
+}
+
+// takeEnd returns the index after the last position of term in the result of groupPositions.
+func (v *inverter) takeEnd(term analysis.TermID) (end uint32) {
+	count := &v.counts[getCountIndex(term)]
+	end, *count = *count, 0
+	return end
+}
