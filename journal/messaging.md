@@ -61,12 +61,47 @@ expected 2% is below the noise. Large batches are not padded, so a bulk load wri
 **Revocations during a bulk load** were suspected of having become slower. With 677 MB, the worst of about 55 revocations in three alternating runs took 65, 82 and 66 ms before links and 58, 60 and 51 ms
 with them; on a later commit, 65, 86 and 68 ms without the slack and 63, 49 and 74 ms with it.
 
+## Making messages coincide
+
+With 6 nodes and 2 routers at 1,800 queries and 840 writes a second, socket writes were still 8% of the nodes' CPU, reads 6%, the scheduler 15% and the log 8%. A link carries about 220 messages a
+second, so waiting for its own next message joins little. Instead every process delays its output to the wall clock's next multiple of an interval: a receiver then wakes once for all its links.
+
+    genswitch bench rebuild --profile standard --documents 20000 --nodes 6 --routers 2 --seed 7 --warm-up 8s --serve 1s
+
+Single runs of 6 s, in this order, on a 32-core machine that other work held at a load of 33 to 48. The two baselines show the noise.
+
+| Delayed | Cores: nodes, routers | Nodes' context switches and writes a second | Query p50, ms |
+| --- | --- | --- | --- |
+| Nothing | 4.68, 1.62 | 37,900; 25,100 | 2.8 |
+| Routers' calls and commit-only appends, 2 ms | 4.19, 1.37 | 30,800; 23,500 | 6.2 |
+| Calls, replies, Raft messages and syncs, 2 ms | 3.79, 1.23 | 27,600; 16,000 | 9.3 |
+| Commit-only appends, until the link's next frame; no padding | 4.40, 1.56 | 38,700; 22,800 | 2.5 |
+| As the third row, with the runtime's timer in place of a timerfd | 4.13, 1.47 | 32,600; 17,200 | 7.8 |
+| Routers' calls, 4 ms; nodes yield once before a flush | 4.63, 1.67 | 28,500; 20,900 | 5.0 |
+| Nothing, and gRPC for all calls | 5.41, 2.15 | 45,200; 25,100 | 2.1 |
+| Nothing | 4.46, 1.48 | 29,200; 23,800 | 5.5 |
+
+I had expected that aligning the routers' calls would align all that follows. It does not: each handler flushes by itself. Nineteen further runs at a load of 60 to 160 decided nothing,
+because a starved process batches by itself.
+
+**Chosen:** the third row at 1 ms, as `router --batch-interval`. A query crosses four delays and an edit five, and I judged 6 ms too much for a default. Clients that wait for each response would lose
+throughput by that factor, so a router batches only from one call per interval on, and stops for 2 s if its rate then falls. Nodes follow the flag in its calls, so there is one decision.
+
+**Without any delay,** small appends share the link of barriers, and an append that only carries the commit index waits for the next frame or tick. The objection had been that a follower would apply an
+edit only when a query asks. On a shared link, the next frame is about 2 ms away under load.
+
+**Links stay beside gRPC,** which costs about a quarter more CPU in all. gRPC keeps streams and large requests, which need its flow control.
+
+**The log's bytes were mostly not written.** The nodes' `write_bytes` was 100 MB/s, or 120 KB for each edit, and 22 without padding. One write of 128 KiB of zeros gets a large folio, and each later batch
+is charged for all of it. In a loop of 2,000 syncs of 2.9 KB on ext4, the counter said 97 MB and the block layer's tracepoint 21 MB. Padding page by page makes both 20 MB, at about the same CPU time
+(83 to 101 µs a sync, against 76 to 87, and 174 to 196 without padding). That corrects the accounting, and saves no device writes.
+
 ## Not built
 
 These are estimates from the profile and the counts.
 
 | Option | Gain | Why not |
 | --- | --- | --- |
-| No append that only carries the commit index | 2 of an edit's 8 messages, about 2% of the CPU | A follower would apply and index an edit only when a query asks, in that query's time. |
 | Index the standby generation in batches | About 2% with two generations, and nothing during a build | Only the busiest organizations have several edits in 200 ms, and analysis, which is 60% of a round, is the same. |
 | Apply on the reading goroutine | One wake-up for each edit and replica | A stalled store would stop all barriers on that link. |
+| Send an append at once only to the fastest follower | 2 of an edit's messages, about 1.5% | A revocation would no longer get the faster of two disks. |

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -46,6 +47,11 @@ func (p *process) runMember(parent context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	batchClock, err := batching.NewClock()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, batchClock.Close()) }()
 	ctx, stop := context.WithCancelCause(parent)
 	defer stop(nil)
 	m := &member{process: p, id: clustermap.NodeID(identity.NodeId), pressure: pressure.New(p.directory.filesystem, p.directory.root)}
@@ -70,7 +76,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
-		SalvagedLog:          p.directory.loadSalvagedLog(),
+		SalvagedLog: p.directory.loadSalvagedLog(), BatchClock: batchClock,
 		PreloadStateMachines: replicas.PreloadStateMachines,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
@@ -97,6 +103,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	var requests requestTracker
 	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)
+	server.EnableBatching(batchClock)
 	server.EnableForwarding(func(id uint64, traffic transport.Traffic) (grpc.ClientConnInterface, error) {
 		return p.dialNode(changelog.NodeID(id), traffic)
 	})

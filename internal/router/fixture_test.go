@@ -145,7 +145,7 @@ func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *
 	for id, count := uint32(1), cmp.Or(node.partitionCount, partitionCount); id <= count; id++ {
 		encoded.Partitions = append(encoded.Partitions, &pb.PartitionInfo{Id: id, Range: getRangeAmong(id, count), Placement: placement})
 	}
-	f := &fixture{t: t, token: credentials.AdminToken, server: newServer(Config{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)})}
+	f := &fixture{t: t, token: credentials.AdminToken, server: newServer(Config{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, nil)}
 	t.Cleanup(f.server.close)
 	requireNoError(t, f.server.watcher.OfferMap(encoded))
 	httpServer := httptest.NewServer(f.server)

@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
@@ -50,6 +51,8 @@ type Config struct {
 	// Join lists the addresses of some data nodes.
 	Join        []string
 	Credentials *transport.Credentials
+	// BatchInterval is how long calls, and then the nodes' messages and syncs, may wait under load. 0 disables that.
+	BatchInterval time.Duration
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 	// AuditLogger receives admin actions. It defaults to Logger.
@@ -63,11 +66,16 @@ func Run(ctx context.Context, config Config) error {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
+	batchClock, err := batching.NewClock()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = batchClock.Close() }() // It holds no data.
 	listener, err := openListener(config)
 	if err != nil {
 		return err
 	}
-	handler := newServer(config)
+	handler := newServer(config, batchClock)
 	defer handler.close()
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
@@ -121,7 +129,7 @@ type server struct {
 	background    sync.WaitGroup
 }
 
-func newServer(config Config) *server {
+func newServer(config Config, batchClock *batching.Clock) *server {
 	s := &server{
 		logger:       config.Logger,
 		tokenDigest:  sha256.Sum256([]byte(config.Credentials.AdminToken)),
@@ -135,6 +143,7 @@ func newServer(config Config) *server {
 		limiters:     newLimiters(),
 		parseLimiter: newParseLimiter(),
 	}
+	s.pool.EnableBatching(batchClock, config.BatchInterval)
 	s.watcher = clustermap.NewWatcher(s.pool, config.Join, config.Logger)
 	s.dispatcher = dispatch.New(s.pool, s.getMap)
 	s.lease = access.NewLease(s.confirmRegistry)

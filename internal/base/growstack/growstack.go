@@ -5,7 +5,7 @@ package growstack
 // frameBytes makes the runtime choose 16 KiB, the largest stack that it keeps in a cache for each core.
 const frameBytes = 10 << 10
 
-// GrowStack should be the first call of a goroutine that makes or serves one RPC.
+// GrowStack should be the first call of a goroutine that does one short task, such as an RPC.
 //
 //go:noinline
 func GrowStack() {

@@ -34,8 +34,10 @@ type MultiplexedCall struct {
 	// If not 0, the server passes the call on to this node, on its connection for this transport.Traffic.
 	ForwardNodeId  uint64 `protobuf:"fixed64,5,opt,name=forward_node_id,json=forwardNodeId,proto3" json:"forward_node_id,omitempty"`
 	ForwardTraffic int32  `protobuf:"varint,6,opt,name=forward_traffic,json=forwardTraffic,proto3" json:"forward_traffic,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not 0, the caller batches at this interval, and asks the server to do the same.
+	BatchIntervalMicroseconds uint32 `protobuf:"varint,7,opt,name=batch_interval_microseconds,json=batchIntervalMicroseconds,proto3" json:"batch_interval_microseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *MultiplexedCall) Reset() {
@@ -106,6 +108,13 @@ func (x *MultiplexedCall) GetForwardNodeId() uint64 {
 func (x *MultiplexedCall) GetForwardTraffic() int32 {
 	if x != nil {
 		return x.ForwardTraffic
+	}
+	return 0
+}
+
+func (x *MultiplexedCall) GetBatchIntervalMicroseconds() uint32 {
+	if x != nil {
+		return x.BatchIntervalMicroseconds
 	}
 	return 0
 }
@@ -183,14 +192,15 @@ var File_multiplexer_proto protoreflect.FileDescriptor
 
 const file_multiplexer_proto_rawDesc = "" +
 	"\n" +
-	"\x11multiplexer.proto\x12\fgenswitch.v1\x1a\verror.proto\"\xd5\x01\n" +
+	"\x11multiplexer.proto\x12\fgenswitch.v1\x1a\verror.proto\"\x95\x02\n" +
 	"\x0fMultiplexedCall\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06method\x18\x02 \x01(\tR\x06method\x12/\n" +
 	"\x13timeout_nanoseconds\x18\x03 \x01(\x03R\x12timeoutNanoseconds\x12\x18\n" +
 	"\arequest\x18\x04 \x01(\fR\arequest\x12&\n" +
 	"\x0fforward_node_id\x18\x05 \x01(\x06R\rforwardNodeId\x12'\n" +
-	"\x0fforward_traffic\x18\x06 \x01(\x05R\x0eforwardTraffic\"\x94\x01\n" +
+	"\x0fforward_traffic\x18\x06 \x01(\x05R\x0eforwardTraffic\x12>\n" +
+	"\x1bbatch_interval_microseconds\x18\a \x01(\rR\x19batchIntervalMicroseconds\"\x94\x01\n" +
 	"\x10MultiplexedReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1a\n" +
 	"\bresponse\x18\x02 \x01(\fR\bresponse\x12/\n" +

@@ -30,6 +30,7 @@ func (m *MultiplexedCall) CloneVT() *MultiplexedCall {
 	r.TimeoutNanoseconds = m.TimeoutNanoseconds
 	r.ForwardNodeId = m.ForwardNodeId
 	r.ForwardTraffic = m.ForwardTraffic
+	r.BatchIntervalMicroseconds = m.BatchIntervalMicroseconds
 	if rhs := m.Request; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -92,6 +93,9 @@ func (this *MultiplexedCall) EqualVT(that *MultiplexedCall) bool {
 		return false
 	}
 	if this.ForwardTraffic != that.ForwardTraffic {
+		return false
+	}
+	if this.BatchIntervalMicroseconds != that.BatchIntervalMicroseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -161,6 +165,11 @@ func (m *MultiplexedCall) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.BatchIntervalMicroseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BatchIntervalMicroseconds))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ForwardTraffic != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ForwardTraffic))
@@ -287,6 +296,9 @@ func (m *MultiplexedCall) SizeVT() (n int) {
 	}
 	if m.ForwardTraffic != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ForwardTraffic))
+	}
+	if m.BatchIntervalMicroseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BatchIntervalMicroseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -475,6 +487,25 @@ func (m *MultiplexedCall) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ForwardTraffic |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BatchIntervalMicroseconds", wireType)
+			}
+			m.BatchIntervalMicroseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BatchIntervalMicroseconds |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -59,13 +59,16 @@ func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.Multiplex
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		call.TimeoutNanoseconds = int64(max(time.Until(deadline), 1))
 	}
+	interval := c.pool.batchPolicy.RecordCall()
+	c.pool.batchClock.RequestInterval(interval)
+	call.BatchIntervalMicroseconds = uint32(interval.Microseconds())
 	link := c.getLink()
 	replies := link.registerCall(call)
 	if replies == nil || !link.QueueMessage(call) {
 		link.takeWaiter(call.Id)
 		return c.describeFailure(link)
 	}
-	link.Flush()
+	c.pool.batchClock.ScheduleTask(link.Flush)
 	select {
 	case reply, isOpen := <-replies:
 		switch {

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -30,6 +31,7 @@ type multiplexer struct {
 	methods     map[string]unaryMethod
 	interceptor grpc.UnaryServerInterceptor
 	dialNode    NodeDialer
+	batchClock  *batching.Clock
 }
 
 // runningCall is a call that has been received and not answered.
@@ -70,6 +72,7 @@ func (e *exchange) startCalls(messages [][]byte) error {
 			e.cancelCall(call.Id)
 			continue
 		}
+		e.batchClock.RequestInterval(time.Duration(call.BatchIntervalMicroseconds) * time.Microsecond)
 		running := e.registerCall(e.link.ctx, call)
 		select {
 		case e.calls <- running:
@@ -124,7 +127,7 @@ func (e *exchange) answerCall(call runningCall) {
 	if !e.link.QueueMessage(reply) {
 		e.link.Close() // The client does not read, and must not wait for this reply.
 	}
-	e.link.Flush()
+	e.batchClock.ScheduleTask(e.link.Flush)
 }
 
 func (m *multiplexer) runHandler(call runningCall) ([]byte, error) {

@@ -12,6 +12,7 @@ import (
 	grpccredentials "google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/keepalive"
 
+	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/fault"
 )
 
@@ -39,6 +40,8 @@ type Pool struct {
 	dial             DialFunc
 	options          []grpc.DialOption
 	keepaliveTimeout time.Duration
+	batchClock       *batching.Clock
+	batchPolicy      batching.Policy
 	// ctx ends at Close, and with it the links of multiplexed calls.
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
@@ -74,6 +77,11 @@ func NewPoolWithDialer(credentials *Credentials, dial DialFunc) *Pool {
 			}),
 		},
 	}
+}
+
+// EnableBatching lets frequent multiplexed calls wait for up to interval. Call it before the first of them.
+func (p *Pool) EnableBatching(clock *batching.Clock, interval time.Duration) {
+	p.batchClock, p.batchPolicy.Interval = clock, interval
 }
 
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {

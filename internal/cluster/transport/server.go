@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/batching"
 )
 
 // MaxMessageBytes bounds one request or reply.
@@ -57,6 +58,9 @@ type Server struct {
 func (s *Server) RegisterLinkService(protocol string, serve func(*Link)) {
 	s.links.services[protocol] = newLinkService(serve)
 }
+
+// EnableBatching lets callers set the interval of clock, which then batches the replies. Call it before Serve.
+func (s *Server) EnableBatching(clock *batching.Clock) { s.multiplexer.batchClock = clock }
 
 // Stop closes all connections and waits for running handlers.
 func (s *Server) Stop() {

@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/growstack"
 )
 
 // applyTask is either committed entries, with the responses that report them applied, or a snapshot.
@@ -29,6 +31,7 @@ func (g *Group) queueApplyTask(task applyTask) {
 }
 
 func (g *Group) runApplyTasks() {
+	growstack.GrowStack()
 	for {
 		task, isPresent := g.takeApplyTask()
 		if !isPresent {

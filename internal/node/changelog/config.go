@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/grpc"
 
+	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	PreloadStateMachines func([]GroupID) error
 	// OnFatalError is called at most once, after the host has stopped all groups.
 	OnFatalError func(error)
+	// BatchClock batches messages and syncs. It may be nil.
+	BatchClock *batching.Clock
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 

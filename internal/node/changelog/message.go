@@ -8,12 +8,10 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// largeAppendBytes is the size from which repeating an append is costly.
-const largeAppendBytes = 64 << 10
-
 // peerState is what a replica knows about another member, beyond Raft's own progress tracking.
 type peerState struct {
 	fitness
+	appendFlow
 	contactTick int64
 	// healthySinceTick starts the period in which the peer has been responsive and caught up.
 	healthySinceTick int64
@@ -23,10 +21,6 @@ type peerState struct {
 	// absentCount is the number of consecutive reports that the peer's node does not have it.
 	absentCount       int
 	isSendingSnapshot bool
-	// While Raft probes a follower, it repeats the append at every heartbeat response, and every read
-	// barrier causes one. So after a repeated large append, these are ignored until throttleEndTick.
-	largeAppendIndex uint64
-	throttleEndTick  int64
 	// The last acknowledgement that was sent to the peer.
 	acknowledged        entryID
 	acknowledgementTick int64
@@ -82,16 +76,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		g.host.messenger.queueMessage(recipient.getNodeID(), controlLane, outgoing)
 		return
 	}
-	if body.SizeVT() >= largeAppendBytes {
-		peer := g.getPeer(recipient)
-		if peer.largeAppendIndex == body.Index {
-			peer.throttleEndTick = g.tick + heartbeatTicks
-		}
-		peer.largeAppendIndex = body.Index
-	}
-	if body.IsReplicationSuspended || !g.host.messenger.queueMessage(recipient.getNodeID(), appendLane, outgoing) {
-		g.node.ReportUnreachable(uint64(recipient))
-	}
+	g.sendAppend(recipient, outgoing)
 }
 
 // receiveMessage routes a message from another node.
@@ -167,7 +152,9 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 			return
 		}
 	case raftpb.MsgAppResp:
-		peer.throttleEndTick = 0
+		if peer.throttleEndTick = 0; !body.Reject {
+			peer.acknowledgedIndex = body.Index
+		}
 		if g.isLeader() && body.Term > g.state.Term {
 			// Usually a member has proven its disk. A new term resets its Match, so get one quickly.
 			defer func() { _ = g.node.Campaign() }()

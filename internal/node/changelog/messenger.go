@@ -25,7 +25,7 @@ type Link interface {
 }
 
 // lane selects one of the two links to a node, so that heartbeats, votes, acknowledgements and read
-// barriers never queue behind entries.
+// barriers never queue behind large entries.
 type lane int
 
 const (
@@ -64,20 +64,32 @@ type messenger struct {
 	mutex     sync.Mutex
 	links     map[linkKey]*outgoingLink
 	unflushed []*outgoingLink
+	deferred  map[*outgoingLink]struct{}
 	addresses map[NodeID]nodeAddress
 }
 
 func newMessenger(host *Host) *messenger {
-	return &messenger{host: host, links: map[linkKey]*outgoingLink{}, addresses: map[NodeID]nodeAddress{}}
+	return &messenger{
+		host: host, deferred: map[*outgoingLink]struct{}{},
+		links: map[linkKey]*outgoingLink{}, addresses: map[NodeID]nodeAddress{},
+	}
 }
 
 // queueMessage keeps message for the next flushMessages. It returns false if the link is down or full.
 func (m *messenger) queueMessage(nodeID NodeID, lane lane, message *pb.RaftMessage) bool {
+	return m.addMessage(linkKey{nodeID, lane}, message, true)
+}
+
+// queueUntilNextFrame keeps message until another one is flushed on controlLane, or until the next tick.
+func (m *messenger) queueUntilNextFrame(nodeID NodeID, message *pb.RaftMessage) bool {
+	return m.addMessage(linkKey{nodeID, controlLane}, message, false)
+}
+
+func (m *messenger) addMessage(key linkKey, message *pb.RaftMessage, needsFlush bool) bool {
 	// A membership can tell this copy both that it is fenced and of a new voter that does not know it yet.
 	if m.host.isFenced.Load() {
 		return false
 	}
-	key := linkKey{nodeID, lane}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	outgoing := m.links[key]
@@ -87,23 +99,47 @@ func (m *messenger) queueMessage(nodeID NodeID, lane lane, message *pb.RaftMessa
 	if outgoing.link == nil || !outgoing.link.QueueMessage(message) {
 		return false
 	}
+	if needsFlush {
+		m.requestFlushLocked(outgoing)
+	} else {
+		if len(m.deferred) == 0 {
+			m.host.schedule.addWork(func() {})
+		}
+		m.deferred[outgoing] = struct{}{}
+	}
+	return true
+}
+
+func (m *messenger) requestFlushLocked(outgoing *outgoingLink) {
 	if !outgoing.isUnflushed {
 		outgoing.isUnflushed, m.unflushed = true, append(m.unflushed, outgoing)
 		m.hasUnflushed.Store(true)
 	}
-	return true
+}
+
+// flushAllMessages is flushMessages, and includes those of queueUntilNextFrame.
+func (m *messenger) flushAllMessages() {
+	m.mutex.Lock()
+	for outgoing := range m.deferred {
+		m.requestFlushLocked(outgoing)
+	}
+	clear(m.deferred)
+	m.mutex.Unlock()
+	m.flushMessages()
 }
 
 // flushMessages sends all queued messages without blocking, with one system call for each link. The
 // caller should hold no Group.mutex.
 func (m *messenger) flushMessages() {
-	if !m.hasUnflushed.Load() {
-		return
+	if m.hasUnflushed.Load() && m.hasUnflushed.Swap(false) {
+		m.host.config.BatchClock.ScheduleTask(m.flushLinks)
 	}
+}
+
+func (m *messenger) flushLinks() {
 	m.mutex.Lock()
 	unflushed := m.unflushed
 	m.unflushed = nil
-	m.hasUnflushed.Store(false)
 	for _, outgoing := range unflushed {
 		outgoing.isUnflushed = false
 	}

@@ -93,7 +93,7 @@ func (h *Host) runTicks() {
 				}
 			})
 		}
-		h.messenger.flushMessages()
+		h.messenger.flushAllMessages()
 		if len(suspectedNodes) > 0 {
 			h.wakeGroups(func(g *Group) bool {
 				return suspectedNodes[g.leader.getNodeID()] || g.isLeader() &&

@@ -27,6 +27,7 @@ const (
 	// 1/paddingDivisor of its own size.
 	maxPaddingBytes = 128 << 10
 	paddingDivisor  = 8
+	pageBytes       = 4 << 10
 )
 
 // segmentWriter appends to the last segment.
@@ -98,10 +99,14 @@ func (w *segmentWriter) padFile() {
 	length := w.position.Length
 	paddingBytes := min(length/paddingDivisor, maxPaddingBytes)
 	if length > w.paddedLength && length-w.syncedLength < paddingBytes/paddingDivisor {
-		zeros := append(w.buffer[:0], make([]byte, paddingBytes)...)
-		// Padding is optional. The fsync reports any failure that concerns the records.
-		_, _ = w.file.WriteAt(zeros, length)
-		w.paddedLength = length + paddingBytes
+		// One large write would get a large folio, all of which each later batch would dirty.
+		w.paddedLength = length
+		for w.paddedLength < length+paddingBytes {
+			count := min(pageBytes-w.paddedLength%pageBytes, length+paddingBytes-w.paddedLength)
+			// Padding is optional. The fsync reports any failure that concerns the records.
+			_, _ = w.file.WriteAt(append(w.buffer[:0], make([]byte, count)...), w.paddedLength)
+			w.paddedLength += count
+		}
 	}
 }
 
