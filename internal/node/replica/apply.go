@@ -52,7 +52,7 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	}
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
-	batch := r.service.store.NewBatch(r.id)
+	batch := r.registry.store.NewBatch(r.id)
 	defer func() { err = errors.Join(err, batch.Close()) }()
 	r.stored.AppliedIndex, batch.Ancestors, batch.IsLegacyRecord = entry.Index, r.stored.Ancestors, record.FormatVersion == 0
 	r.extendDigest(batch, xxh3.HashSeed(entry.Data, entry.Index))

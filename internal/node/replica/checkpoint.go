@@ -29,7 +29,7 @@ type checkpoint struct {
 }
 
 func (r *replica) captureCheckpoint(id uint64, current *state) *checkpoint {
-	captured := &checkpoint{id: id, state: current, snapshot: r.service.store.NewSnapshot(r.id), views: map[string]*catalog.View{}}
+	captured := &checkpoint{id: id, state: current, snapshot: r.registry.store.NewSnapshot(r.id), views: map[string]*catalog.View{}}
 	for _, org := range current.catalog.GetOrgs() {
 		captured.views[org.Name] = org.GetView()
 	}

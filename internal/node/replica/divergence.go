@@ -127,7 +127,7 @@ func (l *digestLog) evaluateComparisons(self changelog.NodeID, voters []changelo
 
 // updateDivergence stores the evaluation durably, so that a restart does not make a diverged replica answer.
 func (r *replica) updateDivergence(voters []changelog.NodeID) error {
-	config := &r.service.config
+	config := &r.registry.config
 	hasDifference, hasMajority := r.digests.evaluateComparisons(config.NodeID, voters)
 	isDiverged := !hasMajority && (hasDifference || r.isDiverged.Load())
 	if isDiverged == r.isDiverged.Load() {
@@ -145,8 +145,8 @@ func (r *replica) updateDivergence(voters []changelog.NodeID) error {
 	}
 	r.stored.IsDiverged = isDiverged
 	r.isDiverged.Store(isDiverged)
-	batch := r.service.store.NewBatch(r.id)
-	return errors.Join(batch.Commit(r.stored), batch.Close(), r.service.store.Sync())
+	batch := r.registry.store.NewBatch(r.id)
+	return errors.Join(batch.Commit(r.stored), batch.Close(), r.registry.store.Sync())
 }
 
 func (s *Service) getVoters(id keyspace.PartitionID) []changelog.NodeID {

@@ -38,7 +38,7 @@ func (r *replica) readDocument(request *pb.GetDocumentRequest) (document store.D
 	if err := current.checkKey(keyspace.GetDocumentKey(request.Org, request.Id)); err != nil {
 		return document, false, err
 	}
-	if document, err = r.service.store.GetDocument(request.Org, request.Id); err != nil || !document.IsLive() {
+	if document, err = r.registry.store.GetDocument(request.Org, request.Id); err != nil || !document.IsLive() {
 		return document, false, err
 	}
 	if request.User == "" && request.Principals == nil {

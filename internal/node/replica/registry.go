@@ -39,7 +39,7 @@ func (s *registry) OpenStateMachine(group changelog.GroupID) (changelog.StateMac
 	defer s.rangeMutex.Unlock()
 	r := s.getReplica(keyspace.PartitionID(group))
 	if r == nil {
-		r = &replica{service: s, id: keyspace.PartitionID(group)}
+		r = &replica{registry: s, id: keyspace.PartitionID(group)}
 		if err := r.loadState(); err != nil {
 			return nil, err
 		}
@@ -60,7 +60,7 @@ func (s *registry) PreloadStateMachines(groups []changelog.GroupID) error {
 			continue
 		}
 		loads.Go(func() error {
-			r := &replica{service: s, id: keyspace.PartitionID(group)}
+			r := &replica{registry: s, id: keyspace.PartitionID(group)}
 			if err := r.loadState(); err != nil {
 				return err
 			}

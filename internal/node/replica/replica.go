@@ -19,8 +19,8 @@ import (
 
 // replica is the state machine of one partition.
 type replica struct {
-	service *registry
-	id      keyspace.PartitionID
+	registry *registry
+	id       keyspace.PartitionID
 
 	// applyMutex is held while a record is applied or the state is replaced. A reader that holds it
 	// sees the store and the catalog at the same record. Searches do not take it.
@@ -81,7 +81,7 @@ func (s *state) checkKey(key keyspace.Key) error {
 
 // loadState builds the catalog and the generations from the store.
 func (r *replica) loadState() error {
-	stored, configuration, err := r.service.store.GetPartition(r.id)
+	stored, configuration, err := r.registry.store.GetPartition(r.id)
 	if err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
@@ -92,7 +92,7 @@ func (r *replica) loadState() error {
 		return nil
 	}
 	loaded := &state{appliedIndex: stored.AppliedIndex, keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
-	if loaded.catalog, err = catalog.Load(r.service.store.Reader, stored); err != nil {
+	if loaded.catalog, err = catalog.Load(r.registry.store.Reader, stored); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
 	if err := r.configureGenerations(loaded, configuration); err != nil {
@@ -134,7 +134,7 @@ func (r *replica) configureGenerations(next *state, configuration *pb.Configurat
 		g := previous[id]
 		if g != nil {
 			g.SetSettings(settings)
-		} else if g, err = r.service.indexer.Open(r.id, r, next.catalog, next.clock, settings); err != nil {
+		} else if g, err = r.registry.indexer.Open(r.id, r, next.catalog, next.clock, settings); err != nil {
 			return fmt.Errorf("partition %d: %w", r.id, err)
 		}
 		next.generations[id] = g
@@ -157,13 +157,13 @@ func (r *replica) deleteGenerations(dropped []*generation.Generation, configurat
 		g.Close()
 	}
 	if err := r.deleteFiles(dropped, func(id generation.ID) bool { return isDropped(configuration, id) }); err != nil {
-		r.service.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
+		r.registry.config.Logger.Error("cannot delete a dropped generation", "partition", r.id, "error", err)
 	}
 }
 
 // deleteFiles deletes the generations that isDeleted selects, and unmaps closed, which frees their disk blocks.
 func (r *replica) deleteFiles(closed []*generation.Generation, isDeleted func(generation.ID) bool) error {
-	err := r.service.indexer.DeleteFiles(r.id, isDeleted)
+	err := r.registry.indexer.DeleteFiles(r.id, isDeleted)
 	for _, g := range closed {
 		g.ReleaseFiles()
 	}
@@ -179,11 +179,11 @@ func isDropped(configuration *pb.Configuration, id generation.ID) bool {
 func (r *replica) GetAppliedIndex() uint64 { return r.stored.AppliedIndex }
 
 // Sync implements changelog.StateMachine.
-func (r *replica) Sync() error { return r.service.store.Sync() }
+func (r *replica) Sync() error { return r.registry.store.Sync() }
 
 // CreateSnapshot implements changelog.StateMachine.
 func (r *replica) CreateSnapshot() (changelog.Snapshot, error) {
-	return r.service.store.NewSnapshot(r.id), nil
+	return r.registry.store.NewSnapshot(r.id), nil
 }
 
 // Restore implements changelog.StateMachine. Segment files are kept: those of their documents that
@@ -192,7 +192,7 @@ func (r *replica) Restore(index uint64, input io.Reader) error {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	r.unloadState()
-	if err := r.service.store.RestorePartition(r.id, index, input); err != nil {
+	if err := r.registry.store.RestorePartition(r.id, index, input); err != nil {
 		return fmt.Errorf("restore partition %d at index %d: %w", r.id, index, err)
 	}
 	defer r.publishRange()
@@ -201,7 +201,7 @@ func (r *replica) Restore(index uint64, input io.Reader) error {
 
 // Destroy implements changelog.StateMachine.
 func (r *replica) Destroy() error {
-	defer r.service.removeReplica(r.id)
+	defer r.registry.removeReplica(r.id)
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	var generations []*generation.Generation
@@ -212,5 +212,5 @@ func (r *replica) Destroy() error {
 	if err := r.deleteFiles(generations, func(generation.ID) bool { return true }); err != nil {
 		return err
 	}
-	return r.service.store.DeletePartition(r.id)
+	return r.registry.store.DeletePartition(r.id)
 }

@@ -15,19 +15,19 @@ import (
 
 // GetNodes implements generation.Peers.
 func (r *replica) GetNodes() (self, leader generation.NodeID, voters []generation.NodeID) {
-	if group := r.service.config.GetGroup(changelog.GroupID(r.id)); group != nil {
+	if group := r.registry.config.GetGroup(changelog.GroupID(r.id)); group != nil {
 		status := group.GetStatus()
 		leader = generation.NodeID(status.Leader)
 		for _, voter := range status.Voters {
 			voters = append(voters, generation.NodeID(voter))
 		}
 	}
-	return generation.NodeID(r.service.config.NodeID), leader, voters
+	return generation.NodeID(r.registry.config.NodeID), leader, voters
 }
 
 // DialNode implements generation.Peers.
 func (r *replica) DialNode(node generation.NodeID) (pb.SegmentsClient, error) {
-	connection, err := r.service.config.DialNode(changelog.NodeID(node), transport.InteractiveTraffic)
+	connection, err := r.registry.config.DialNode(changelog.NodeID(node), transport.InteractiveTraffic)
 	return pb.NewSegmentsClient(connection), err
 }
 
@@ -38,11 +38,11 @@ const SegmentProtocol = "genswitch-segments/1"
 func (r *replica) Download(ctx context.Context, node generation.NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration,
 	consume func(io.Reader) error,
 ) error {
-	address, found := r.service.config.ResolveAddress(changelog.NodeID(node))
+	address, found := r.registry.config.ResolveAddress(changelog.NodeID(node))
 	if !found {
 		return fmt.Errorf("node %d is not in the cluster map", node)
 	}
-	return r.service.config.Pool.Download(ctx, address, SegmentProtocol, request, readTimeout, consume)
+	return r.registry.config.Pool.Download(ctx, address, SegmentProtocol, request, readTimeout, consume)
 }
 
 // serveGeneration runs handle on a generation of a local replica, without a read barrier.

@@ -58,7 +58,7 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 		return nil, err
 	}
 	var tasks errgroup.Group
-	tasks.Go(r.service.store.Sync)
+	tasks.Go(r.registry.store.Sync)
 	var forked *state
 	if child != nil {
 		defer child.applyMutex.Unlock()
@@ -85,7 +85,7 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 		return nil, err
 	}
 	r.publishRange()
-	r.service.config.Logger.Info("applied a split", "partition", r.id, "child", split.ChildId,
+	r.registry.config.Logger.Info("applied a split", "partition", r.id, "child", split.ChildId,
 		"kept_documents", next.catalog.GetSize().DocumentCount, "duration", time.Since(start))
 	return &applyResult{state: &next}, nil
 }
@@ -93,7 +93,7 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 // commitSplit changes the store, and returns the child with its applyMutex held. It returns nil if
 // the child's leader has already created an empty replica here, which waits for a snapshot.
 func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Split, removeSuffix func() []*catalog.Org) (*replica, error) {
-	s, id := r.service, keyspace.PartitionID(split.ChildId)
+	s, id := r.registry, keyspace.PartitionID(split.ChildId)
 	s.rangeMutex.Lock()
 	defer s.rangeMutex.Unlock()
 	keepsChild := s.getReplica(id) == nil
@@ -105,7 +105,7 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 	if err != nil || !keepsChild {
 		return nil, err
 	}
-	child := &replica{service: s, id: id, stored: stored}
+	child := &replica{registry: s, id: id, stored: stored}
 	child.resetDigests()
 	child.applyMutex.Lock()
 	s.addReplica(child)
@@ -116,7 +116,7 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 // and the parent may change before that.
 func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error) {
 	// Links can remain from an attempt that a crash interrupted.
-	if err := r.service.indexer.DeleteFiles(r.id, func(generation.ID) bool { return true }); err != nil {
+	if err := r.registry.indexer.DeleteFiles(r.id, func(generation.ID) bool { return true }); err != nil {
 		return nil, err
 	}
 	keys := keyspace.DecodeRange(r.stored.Range)
@@ -168,7 +168,7 @@ func (r *replica) TakeForks() (forks []changelog.Fork, err error) {
 	r.applyMutex.Lock()
 	defer r.applyMutex.Unlock()
 	for _, split := range r.stored.Splits[r.reportedSplitCount:] {
-		hasState, err := r.service.hasUnopenedState(keyspace.PartitionID(split.ChildId))
+		hasState, err := r.registry.hasUnopenedState(keyspace.PartitionID(split.ChildId))
 		if err != nil {
 			return nil, err
 		}
@@ -184,7 +184,7 @@ func (r *replica) ReserveSnapshot(input io.Reader) error {
 	if err != nil {
 		return err
 	}
-	s, incoming := r.service, header.Partition
+	s, incoming := r.registry, header.Partition
 	s.rangeMutex.Lock()
 	defer s.rangeMutex.Unlock()
 	// Ranges only shrink, and Raft accepts only a snapshot that is later than the replica's state.
@@ -208,9 +208,9 @@ func (r *replica) ReserveSnapshot(input io.Reader) error {
 // checkInitialRange returns ErrCorrupt if another replica owns a part of keys. The log has then lost
 // the record of this replica's removal, and replaying it would overwrite the data of its descendant.
 func (r *replica) checkInitialRange(keys keyspace.Range) error {
-	r.service.rangeMutex.Lock()
-	defer r.service.rangeMutex.Unlock()
-	for _, other := range r.service.getReplicas() {
+	r.registry.rangeMutex.Lock()
+	defer r.registry.rangeMutex.Unlock()
+	for _, other := range r.registry.getReplicas() {
 		if other != r && other.ownedRange != nil && keyspace.DecodeRange(other.ownedRange).Overlaps(keys) {
 			return fmt.Errorf("%w: partition %d owns a part of the initial range of partition %d", store.ErrCorrupt, other.id, r.id)
 		}
@@ -220,7 +220,7 @@ func (r *replica) checkInitialRange(keys keyspace.Range) error {
 
 // publishRange makes the replica the owner of its stored range, and of no other. It requires applyMutex.
 func (r *replica) publishRange() {
-	r.service.rangeMutex.Lock()
-	defer r.service.rangeMutex.Unlock()
+	r.registry.rangeMutex.Lock()
+	defer r.registry.rangeMutex.Unlock()
 	r.ownedRange, r.reservedRange = r.stored.Range, nil
 }

@@ -70,7 +70,9 @@ func TestFailedSyncOfTextIsFatalAndNeverReferencedAfterRestart(t *testing.T) {
 	storetest.Check(t, s.Sync())
 	s.isFailing.Store(true)
 	s.ApplyOperation(storetest.NewPut("acme", "a", 2, "lost by the disk", nil))
-	<-s.fatalErrors
+	if err := <-s.fatalErrors; !errors.Is(err, syscall.EIO) {
+		t.Fatalf("the fatal error is %v, expected EIO", err)
+	}
 	// The kernel reports the failure once, and keeps the pages readable.
 	s.isFailing.Store(false)
 	if err := s.Sync(); !errors.Is(err, syscall.EIO) {
