@@ -42,7 +42,7 @@ func (s *searcher) sumChunks(windowStart, windowEnd uint32, minSum float32) erro
 	}
 	clear(c.bestSums[:windowEnd-windowStart])
 	for first, end := range listRanges(source, windowStart, windowEnd, 8*rangePositionCount) {
-		if c.decodeLists(source, source.GetStart(first), source.GetStart(end)); len(c.positions) == 0 {
+		if c.decodeLists(source, first, end); len(c.positions) == 0 {
 			continue
 		}
 		if len(c.lists) >= minFilteredListCount && minSum > minBound {
@@ -56,11 +56,14 @@ func (s *searcher) sumChunks(windowStart, windowEnd uint32, minSum float32) erro
 	return nil
 }
 
-func (c *chunkSummer) decodeLists(source *segment.Segment, start, end uint32) {
+func (c *chunkSummer) decodeLists(source *segment.Segment, first, end uint32) {
 	c.positions, c.limits = c.positions[:0], append(c.limits[:0], 0)
 	for _, list := range c.lists {
-		c.positions = list.AppendRange(c.positions, start, end)
+		c.positions = list.AppendRange(c.positions, source.GetStart(first), source.GetStart(end))
 		c.limits = append(c.limits, len(c.positions))
+	}
+	if len(c.positions) > int(end-first)/4 {
+		source.PrefetchDocuments(first, end)
 	}
 	c.documents = extendSlice(c.documents, len(c.positions))
 	for i := range c.lists {

@@ -58,9 +58,7 @@ func checkPosting(t *testing.T, s *Segment, postings *Postings, term string, exp
 	var layout Layout
 	layout.Reset(s, expected.document)
 	positions := postings.AppendRange(nil, s.GetStart(expected.document), s.GetStart(expected.document+1))
-	portable := make([]uint32, len(positions))
-	s.findDocumentsPortable(portable, positions)
-	if documents := slices.Compact(append(s.FindDocuments(nil, positions), portable...)); !slices.Equal(documents, []uint32{expected.document}) {
+	if documents := slices.Compact(s.FindDocuments(nil, positions)); !slices.Equal(documents, []uint32{expected.document}) {
 		t.Fatalf("term=%q: documents=%v, expected %d", term, documents, expected.document)
 	}
 	titleFrequency, bodyPositions := layout.CutTitle(positions)

@@ -83,3 +83,10 @@ const maxPrefetchedSize = 1024
 func (l *PositionList) Prefetch() {
 	prefetchBytes(l.data[:min((uint(l.lowOffset)+uint(l.count)*uint(l.lowWidth))/8+cacheLineSize, maxPrefetchedSize)])
 }
+
+// PrefetchDocuments starts loading what FindDocuments reads for the documents from first to end.
+func (s *Segment) PrefetchDocuments(first, end uint32) {
+	t := &s.documents
+	prefetchBytes(t.granules[4*(s.GetStart(first)>>t.granuleShift) : 4*(s.GetStart(end)>>t.granuleShift)])
+	prefetchBytes(t.starts[startSize*first : startSize*end])
+}

@@ -107,14 +107,27 @@ func (s *Segment) GetPositionCount() uint32 { return s.documents.positionCount }
 
 func (s *Segment) getGranuleShift() uint { return s.documents.granuleShift & 31 }
 
-// FindDocuments returns the document of each of increasing positions, in buffer.
+// FindDocuments returns the document of each of increasing positions, in buffer. Each step has a loop of its own, in
+// which the cache misses overlap.
 func (s *Segment) FindDocuments(buffer, positions []uint32) []uint32 {
-	documents := resize(buffer[:0], len(positions))
-	if len(positions) > 0 {
-		s.findDocuments(documents, positions)
-		s.pages.addRows(s.documents.granules, 4, positions, s.getGranuleShift())
-		s.pages.addRows(s.documents.starts, startSize, documents, 0)
+	documents, shift := resize(buffer[:0], len(positions))[:len(positions)], s.getGranuleShift()
+	granules, ends := viewRows[uint32Row](s.documents.granules), viewRows[uint32Row](s.documents.starts)[1:]
+	for i, position := range positions {
+		documents[i] = granules[position>>shift].get()
 	}
+	for i, position := range positions {
+		document := documents[i]
+		document += uint32(1 + maskBelow(position, ends[document].get()))
+		documents[i] = document + uint32(1+maskBelow(position, ends[document].get()))
+	}
+	for i, position := range positions {
+		// Few positions follow more than two starts in their granule.
+		for position >= ends[documents[i]].get() {
+			documents[i]++
+		}
+	}
+	s.pages.addRows(s.documents.granules, 4, positions, shift)
+	s.pages.addRows(s.documents.starts, startSize, documents, 0)
 	return documents
 }
 

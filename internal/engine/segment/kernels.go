@@ -82,26 +82,6 @@ func intersectPortable(output, left, right []uint32) (count int) {
 	return count
 }
 
-// findDocumentsPortable has a loop for each step, in which the cache misses overlap.
-func (s *Segment) findDocumentsPortable(documents, positions []uint32) {
-	documents, shift := documents[:len(positions)], s.getGranuleShift()
-	granules, ends := viewRows[uint32Row](s.documents.granules), viewRows[uint32Row](s.documents.starts)[1:]
-	for i, position := range positions {
-		documents[i] = granules[position>>shift].get()
-	}
-	for i, position := range positions {
-		document := documents[i]
-		document += uint32(1 + maskBelow(position, ends[document].get()))
-		documents[i] = document + uint32(1+maskBelow(position, ends[document].get()))
-	}
-	for i, position := range positions {
-		// Few positions follow more than two starts in their granule.
-		for position >= ends[documents[i]].get() {
-			documents[i]++
-		}
-	}
-}
-
 // countBeforePortable replaces each of buckets by the number of positions in the buckets before it.
 func (l *PositionList) countBeforePortable(buckets []uint32) {
 	for i, bucket := range buckets {

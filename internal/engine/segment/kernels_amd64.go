@@ -82,17 +82,6 @@ func getPositionsPerSeek() int {
 	return portablePositionsPerSeek
 }
 
-//go:noescape
-func findDocumentsAVX512(documents, positions []uint32, granules, ends *byte, shift, lastPosition uint64)
-
-func (s *Segment) findDocuments(documents, positions []uint32) {
-	if t := &s.documents; hasVBMI2 {
-		findDocumentsAVX512(documents, positions, &t.granules[0], &t.starts[startSize], uint64(t.granuleShift), uint64(t.positionCount-1))
-	} else {
-		s.findDocumentsPortable(documents, positions)
-	}
-}
-
 func (l *PositionList) countBefore(buckets []uint32) {
 	if hasVBMI2 {
 		countBeforeBMI2(buckets, &l.data[0], &l.data[l.bucketsOffset/8])

@@ -28,7 +28,3 @@ func intersect(output, left, right []uint32) int { return intersectPortable(outp
 func prefetchBytes([]byte) {}
 
 func getPositionsPerSeek() int { return portablePositionsPerSeek }
-
-func (s *Segment) findDocuments(documents, positions []uint32) {
-	s.findDocumentsPortable(documents, positions)
-}

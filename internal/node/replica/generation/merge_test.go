@@ -51,8 +51,8 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 	f.generation.SetSettings(newSettings(true))
 	for i := range documentCount {
 		var body strings.Builder
-		for j := range 12_000 {
-			fmt.Fprintf(&body, "common %x ", uint32(i*12_000+j)*2654435761)
+		for j := range 5000 {
+			fmt.Fprintf(&body, "common %x %x ", uint32(i*5000+j)*2654435761, uint32(i*5000+j)*2246822519)
 		}
 		f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 1, body.String(), nil))
 	}
