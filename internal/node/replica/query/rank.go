@@ -57,11 +57,16 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 
 // searchPartition answers a query of the home partition alone.
 func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
-	err := w.rankDocuments(v, v.Catalog.ResolveUser(w.request.User), 0, answer)
-	for i := 0; i < len(answer.Hits) && err == nil; i++ {
-		hit := answer.Hits[i]
-		hit.Text, err = w.readText(hit.Reference)
-		hit.Reference = nil
+	if err := w.rankDocuments(v, v.Catalog.ResolveUser(w.request.User), 0, answer); err != nil {
+		return err
+	}
+	references := make([]*pb.TextReference, len(answer.Hits))
+	for i, hit := range answer.Hits {
+		references[i], hit.Reference = hit.Reference, nil
+	}
+	texts, err := w.readTexts(references)
+	for i, text := range texts {
+		answer.Hits[i].Text = text
 	}
 	return err
 }

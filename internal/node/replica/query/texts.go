@@ -18,10 +18,13 @@ import (
 // maxPooledExcerptBytes exceeds the frames that a snippet usually needs.
 const maxPooledExcerptBytes = 128 << 10
 
+// maxPrefetchedTexts bounds the disk reads that one search has in flight.
+const maxPrefetchedTexts = 50
+
 var excerptPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTexts, error) {
-	answer, org := &pb.PartitionTexts{Texts: make([]*pb.HitText, len(read.References))}, w.request.Org
+	answer, org := &pb.PartitionTexts{}, w.request.Org
 	var g *generation.Generation
 	err := replica.ReadState(func(current State) (err error) {
 		g, err = current.getGeneration(org, w.request.GenerationId)
@@ -34,13 +37,25 @@ func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTe
 		}
 		return err
 	})
-	if err == nil && len(read.References) > 0 {
-		err = w.acquireSlot(g)
+	if err != nil || len(read.References) == 0 {
+		return answer, err
 	}
-	for i := 0; i < len(read.References) && err == nil; i++ {
-		answer.Texts[i], err = w.readText(read.References[i])
+	if err = w.acquireSlot(g); err == nil {
+		answer.Texts, err = w.readTexts(read.References)
 	}
 	return answer, err
+}
+
+// readTexts requires a slot.
+func (w *worker) readTexts(references []*pb.TextReference) (_ []*pb.HitText, err error) {
+	for i := 0; i < min(len(references), maxPrefetchedTexts) && w.config.IsPaging(); i++ {
+		w.config.Store.PrefetchHitText(getTextKey(w.request.Org, references[i]))
+	}
+	texts := make([]*pb.HitText, len(references))
+	for i := 0; i < len(references) && err == nil; i++ {
+		texts[i], err = w.readText(references[i])
+	}
+	return texts, err
 }
 
 func getTextKey(org string, reference *pb.TextReference) store.TextKey {
@@ -50,7 +65,6 @@ func getTextKey(org string, reference *pb.TextReference) store.TextKey {
 	}
 }
 
-// readText requires a slot.
 func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
 	text := &pb.HitText{}
 	err := w.config.Store.ReadHitText(getTextKey(w.request.Org, reference), func(_, encoded []byte) error {

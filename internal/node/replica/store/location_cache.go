@@ -74,3 +74,18 @@ func (s *Store) ReadHitText(key TextKey, consume func(id, text []byte) error) er
 	}
 	return s.readText(key, func(location textfile.Location) { s.locations.exchangeLocation(encodedKey, location) }, consume)
 }
+
+// PrefetchHitText starts reading a text into the page cache, so that the disk reads of a page's hits overlap.
+func (s *Store) PrefetchHitText(key TextKey) {
+	encodedKey := key.encode(tableTexts)
+	location := s.locations.exchangeLocation(encodedKey, textfile.Location{})
+	if location.File == 0 {
+		// ReadHitText repeats a lookup that fails, and reports it.
+		_, _ = s.readValue(encodedKey, func(value []byte) (err error) {
+			_, location, err = decodeTextValue(value)
+			return err
+		})
+		s.locations.exchangeLocation(encodedKey, location)
+	}
+	s.texts.Prefetch(location)
+}

@@ -1,0 +1,58 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// BenchmarkColdPage reads the texts of ten hits, none of which is in the page cache.
+func BenchmarkColdPage(b *testing.B) {
+	const documentCount, hitCount = 5000, 10
+	b.Chdir(b.TempDir())
+	writer, random := storetest.OpenWriter(b, vfs.Default), rand.NewChaCha8([32]byte{})
+	keys, body := make([]store.TextKey, documentCount), make([]byte, 3000)
+	for i := range keys {
+		_, _ = random.Read(body)
+		written, _ := writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(i), 1, string(body), nil))
+		keys[i] = store.TextKey{Key: keyspace.GetDocumentKey("org", fmt.Sprint(i)), Timestamp: keyspace.Timestamp(written.Timestamp)}
+	}
+	storetest.Check(b, writer.Sync())
+	paths, err := filepath.Glob("*/*/*.text")
+	storetest.Check(b, err)
+	// The test store's files are small, and hold equally many texts.
+	evictText := func(index int) store.TextKey {
+		file, err := os.Open(paths[index*len(paths)/documentCount])
+		storetest.Check(b, err)
+		storetest.Check(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		return keys[index]
+	}
+	for _, prefetches := range []bool{false, true} {
+		b.Run(fmt.Sprint("prefetches=", prefetches), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				var page [hitCount]store.TextKey
+				for i := range page {
+					page[i] = evictText(int(random.Uint64() % documentCount))
+				}
+				b.StartTimer()
+				for i := 0; i < hitCount && prefetches; i++ {
+					writer.PrefetchHitText(page[i])
+				}
+				for _, key := range page {
+					storetest.Check(b, writer.ReadHitText(key, func(_, _ []byte) error { return nil }))
+				}
+			}
+		})
+	}
+}
