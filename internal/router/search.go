@@ -60,7 +60,7 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 		return response{}, newInvalidError("generation is %q, but the cursor continues in %q", query.GenerationName, reply.GenerationName)
 	}
 	if fault.IsPlanted(fault.MixGenerations) {
-		reply.Hits = s.searchOtherGeneration(ctx, s.getMap(), query, reply)
+		reply.Hits = s.searchOtherGeneration(ctx, query, reply)
 	}
 	if err := x.ticket.ReserveBytes(2 * int64(reply.SizeVT())); err != nil {
 		return response{}, err
@@ -79,7 +79,8 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	}
 	if reply.HasMore && len(reply.Hits) > 0 {
 		last := reply.Hits[len(reply.Hits)-1]
-		next := cursor{reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}}
+		after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}
+		next := cursor{reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after}
 		result.NextCursor, err = s.cursors.encodeCursor(query.Org, formatCursorScope(query), next)
 	}
 	return response{body: result}, err
@@ -194,7 +195,8 @@ func (s *server) searchOrg(ctx context.Context, current *clustermap.Map, query *
 
 // searchOtherGeneration is the defect fault.MixGenerations: it returns the hits of a generation
 // other than that of reply, if there is one.
-func (s *server) searchOtherGeneration(ctx context.Context, current *clustermap.Map, query *pb.SearchRequest, reply *pb.SearchResponse) []*pb.Hit {
+func (s *server) searchOtherGeneration(ctx context.Context, query *pb.SearchRequest, reply *pb.SearchResponse) []*pb.Hit {
+	current := s.getMap()
 	for _, generation := range current.Configuration.GetGenerations() {
 		if generation.Ready && generation.Id != reply.GenerationId {
 			other := query.CloneVT()

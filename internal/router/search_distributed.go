@@ -23,7 +23,8 @@ const (
 )
 
 // searchPartition answers the query of an organization that has one partition, with one call.
-func (s *server) searchPartition(ctx context.Context, partition *clustermap.Partition, query *pb.SearchRequest) (*pb.SearchResponse, error) {
+func (s *server) searchPartition(ctx context.Context, partition *clustermap.Partition, query *pb.SearchRequest,
+) (*pb.SearchResponse, error) {
 	answers, err := dispatch.CallReplicas(ctx, s.dispatcher, []dispatch.Target{{PartitionID: partition.ID}}, isFresh[*pb.SearchResponse],
 		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[*pb.SearchResponse], error) {
 			request := query.CloneVT()
@@ -39,7 +40,8 @@ func (s *server) searchPartition(ctx context.Context, partition *clustermap.Part
 
 // searchPartitions starts over if the generation that the home partition named is not served by another one,
 // which happens while a change of the configuration is being delivered.
-func (s *server) searchPartitions(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest) (*pb.SearchResponse, error) {
+func (s *server) searchPartitions(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,
+) (*pb.SearchResponse, error) {
 	for {
 		search := s.newDistributedSearch(ctx, partitions, query)
 		page, err := search.FindPage(s.guessGenerationID(query))
@@ -59,7 +61,8 @@ func (s *server) searchPartitions(ctx context.Context, partitions []*clustermap.
 	}
 }
 
-func (s *server) newDistributedSearch(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest) *coordinator.Search {
+func (s *server) newDistributedSearch(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,
+) *coordinator.Search {
 	rounds := &searchRounds{ctx: ctx, dispatcher: s.dispatcher, startTime: time.Now(), nodeIDs: map[uint32]clustermap.NodeID{}}
 	return coordinator.NewSearch(rounds, &s.positions, partitions, query)
 }
@@ -99,7 +102,9 @@ func (r *searchRounds) CollectStatistics(round *pb.StatisticsRequest) ([]*pb.Par
 func (r *searchRounds) Score(round *pb.ScoreRequest) ([]*pb.SearchResponse, error) {
 	return runRound(r, round.Partitions, isFresh[*pb.SearchResponse], pb.QueryClient.Score,
 		func(reads []*pb.PartitionRead, isHedge bool) *pb.ScoreRequest {
-			return &pb.ScoreRequest{Partitions: reads, IsHedge: isHedge, Search: round.Search, Principals: round.Principals, MinScore: round.MinScore}
+			return &pb.ScoreRequest{
+				Partitions: reads, IsHedge: isHedge, Search: round.Search, Principals: round.Principals, MinScore: round.MinScore,
+			}
 		})
 }
 

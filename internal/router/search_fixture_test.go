@@ -30,7 +30,8 @@ func (n *fakeNode) CollectStatistics(_ context.Context, r *pb.StatisticsRequest)
 		if err != nil {
 			return nil, err
 		}
-		if answer.Timestamp = n.onRead(read); read.PartitionId != 1 && cmp.Or(request.GenerationId, r.GuessedGenerationId) != answer.GenerationId {
+		answer.Timestamp = n.onRead(read)
+		if read.PartitionId != 1 && cmp.Or(request.GenerationId, r.GuessedGenerationId) != answer.GenerationId {
 			answer = &pb.PartitionStatistics{Range: answer.Range}
 		}
 		reply.Answers = append(reply.Answers, answer)

@@ -15,7 +15,8 @@ import (
 func (f *fixture) callLongSearch(onAttempt func(ctx context.Context, nodeID uint64) error) (hedgeCount int64) {
 	f.t.Helper()
 	var count atomic.Int64
-	_, err := CallReplicas(f.t.Context(), f.Dispatcher, []Target{{PartitionID: 1}}, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
+	targets := []Target{{PartitionID: 1}}
+	_, err := CallReplicas(f.t.Context(), f.Dispatcher, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
 		if attempt.IsHedge {
 			count.Add(1)
 			return Batch[int]{}, apierror.New(apierror.HedgeExpired, "")
@@ -56,7 +57,8 @@ func TestLongSearchLeavesPausedNode(t *testing.T) {
 
 func TestHedgesShareCalls(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
-		_, err := CallReplicas(t.Context(), f.Dispatcher, listAllTargets()[:4], nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
+		targets := listAllTargets()[:4]
+		_, err := CallReplicas(t.Context(), f.Dispatcher, targets, nil, func(ctx context.Context, attempt Attempt) (Batch[int], error) {
 			if !attempt.IsHedge {
 				<-ctx.Done()
 			} else if len(attempt.Indexes) == 1 {

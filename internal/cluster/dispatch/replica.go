@@ -220,7 +220,8 @@ func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
 	}
 	for i := range c.planned {
 		open := &c.planned[i]
-		isUntried := slices.Contains(replicas, open.node) && !slices.Contains(state.running, open.node) && !slices.Contains(state.failed, open.node)
+		isUntried := slices.Contains(replicas, open.node) &&
+			!slices.Contains(state.running, open.node) && !slices.Contains(state.failed, open.node)
 		if mayShareCall && isUntried && open.isHedge == isHedge && len(open.indexes) < getBatchLimit(len(c.targets)) {
 			open.indexes = append(open.indexes, index)
 			return nil

@@ -3,11 +3,13 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -44,5 +46,24 @@ func TestCallOnManyPartitionsIsNotRefused(t *testing.T) {
 	}
 	if last := reply.Answers[len(reply.Answers)-1]; last.MinScore != last.Hits[1].Score {
 		t.Errorf("the last partition had MinScore=%g, expected the page's last score %g", last.MinScore, last.Hits[1].Score)
+	}
+}
+
+// The node is paging, and the check of that takes 20 ms, in a slot too.
+func TestOnlyAHedgeOfALongSearchExpires(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	n.loadParent(10)
+	server := query.NewServer(query.Config{Source: n, Store: n.store, CoreCount: 2, IsPaging: func() bool {
+		time.Sleep(20 * time.Millisecond)
+		return true
+	}})
+	request := &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "ticket", Limit: 10, Snippets: true}
+	reply, err := server.Search(t.Context(), request)
+	if storetest.Check(t, err); len(reply.Hits) != 10 || reply.Hits[9].Text.Snippet != "ticket 9" {
+		t.Errorf("hits = %v, expected 10 with their snippets", reply.Hits)
+	}
+	request.IsHedge = true
+	if _, err := server.Search(t.Context(), request); !apierror.HasCode(err, apierror.HedgeExpired) {
+		t.Errorf("error = %v, expected hedge_expired", err)
 	}
 }

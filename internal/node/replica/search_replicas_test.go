@@ -43,7 +43,9 @@ func searchInTwoRounds(first, second splitNode) *pb.SearchResponse {
 	collected := first.collectParentStatistics()
 	reply, err := second.newQueryServer(second).Score(second.Context(), &pb.ScoreRequest{
 		Partitions: []*pb.PartitionRead{{PartitionId: 1, MinTimestamp: collected.Timestamp}}, Principals: collected.Principals,
-		Search: &pb.SearchRequest{Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 100, CountTotal: true},
+		Search: &pb.SearchRequest{
+			Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 100, CountTotal: true,
+		},
 	})
 	storetest.Check(second, err)
 	return reply.Answers[0]

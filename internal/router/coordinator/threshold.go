@@ -45,7 +45,8 @@ func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScor
 	if len(parts) == 0 {
 		return nil
 	}
-	answers, err := s.cluster.Score(&pb.ScoreRequest{Partitions: listReads(parts), Search: s.query, Principals: principals, MinScore: minScore})
+	request := &pb.ScoreRequest{Partitions: listReads(parts), Search: s.query, Principals: principals, MinScore: minScore}
+	answers, err := s.cluster.Score(request)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := parts[i]
 		p.answer = answers[i]

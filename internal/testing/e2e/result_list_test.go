@@ -104,7 +104,8 @@ func checkAttributeScope(t *testing.T, org *organization) {
 		return connectFixture(t, org.GetRouterURLs(), token.Token).api
 	}
 	issuer := connect(org.api.CreateToken(org.ctx, client.CreateTokenRequest{Role: client.RoleSearch}))
-	scoped := connect(issuer.CreateUserToken(org.ctx, org.name, client.CreateUserTokenRequest{User: readerUser, Attributes: []string{"status"}}))
+	scope := client.CreateUserTokenRequest{User: readerUser, Attributes: []string{"status"}}
+	scoped := connect(issuer.CreateUserToken(org.ctx, org.name, scope))
 	unscoped := connect(issuer.CreateUserToken(org.ctx, org.name, client.CreateUserTokenRequest{User: readerUser}))
 	listRequests := func(name string) []client.SearchRequest {
 		return []client.SearchRequest{

@@ -54,7 +54,8 @@ func (c *choices) logStep(step string) {
 
 // runCoordinator runs one search of the router's coordinator, and returns the property that its page violates, if any.
 func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchRequest, decisions *choices) property {
-	first := instant{positions: [4]uint64{homeID: 1, parentID: 1}, membershipTimestamp: 1, aclTimestamp: 1, contentTimestamp: 1, generationID: 1}
+	first := instant{positions: [4]uint64{homeID: 1, parentID: 1}, generationID: 1}
+	first.membershipTimestamp, first.aclTimestamp, first.contentTimestamp = 1, 1, 1
 	first.userGroups = decisions.choose(2)
 	c := &modelCluster{replicaDefects: defects, choices: decisions, history: []instant{first}, remainingWriteCount: maxWriteCount}
 	c.startRound([...]string{"The document is not readable", "The document is readable"}[first.userGroups])
