@@ -76,7 +76,7 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Targe
 		d.hedgeCredit.Add(int64(len(targets)))
 	}
 	assignments, err := d.assignTargets(targets)
-	if err != nil || len(targets) == 0 {
+	if err != nil {
 		return nil, err
 	}
 	c := readCall[Reply]{
@@ -85,26 +85,11 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Targe
 		results: make(chan batchResult[Reply], len(assignments)),
 	}
 	now := time.Now()
-	c.timerTime = now.Add(earlyHedgeDelay)
-	for _, assigned := range assignments[1:] {
+	c.timer, c.timerTime = time.NewTimer(earlyHedgeDelay), now.Add(earlyHedgeDelay)
+	defer c.timer.Stop()
+	for _, assigned := range assignments {
 		c.startAttempt(ctx, assigned, now)
 	}
-	// The first attempt runs on this goroutine. Another one takes over the state only if that attempt is slow.
-	runFirstAttempt, done := c.prepareAttempt(ctx, assignments[0], now), make(chan error, 1)
-	takeover := time.AfterFunc(earlyHedgeDelay, func() {
-		done <- c.handleEvents(ctx)
-		cancel()
-	})
-	if runFirstAttempt(); takeover.Stop() {
-		return c.replies, c.handleEvents(ctx)
-	}
-	return c.replies, <-done
-}
-
-// handleEvents returns once every target has a reply, or one has failed.
-func (c *readCall[Reply]) handleEvents(ctx context.Context) (err error) {
-	c.timer = time.NewTimer(time.Until(c.timerTime))
-	defer c.timer.Stop()
 	for c.pendingCount > 0 && err == nil {
 		select {
 		case result := <-c.results:
@@ -119,10 +104,10 @@ func (c *readCall[Reply]) handleEvents(ctx context.Context) (err error) {
 		}
 		c.planned = nil
 	}
-	return err
+	return c.replies, err
 }
 
-// readCall is the state of one CallReplicas. One goroutine at a time uses its methods.
+// readCall is the state of one CallReplicas. Only the calling goroutine uses its methods.
 type readCall[Reply any] struct {
 	dispatcher  *Dispatcher
 	call        func(context.Context, Attempt) (Batch[Reply], error)
@@ -167,16 +152,8 @@ func (c *readCall[Reply]) scheduleWake(state *targetState, wakeTime time.Time) {
 	}
 }
 
+// startAttempt starts an attempt, whose result is dropped once ctx ends.
 func (c *readCall[Reply]) startAttempt(ctx context.Context, assigned assignment, now time.Time) {
-	run := c.prepareAttempt(ctx, assigned, now)
-	go func() {
-		growstack.GrowStack()
-		run()
-	}()
-}
-
-// prepareAttempt counts an attempt as running. Its result is dropped once ctx ends.
-func (c *readCall[Reply]) prepareAttempt(ctx context.Context, assigned assignment, now time.Time) (run func()) {
 	for _, index := range assigned.indexes {
 		state := &c.states[index]
 		state.running, state.hedgeTime = append(state.running, assigned.node), now.Add(lateHedgeDelay)
@@ -185,7 +162,8 @@ func (c *readCall[Reply]) prepareAttempt(ctx context.Context, assigned assignmen
 	d, call, results := c.dispatcher, c.call, c.results
 	peer, weight := d.getPeer(assigned.node.ID), int64(len(assigned.indexes))
 	peer.runningCount.Add(weight)
-	return func() {
+	go func() {
+		growstack.GrowStack()
 		result := runAttempt(ctx, d, assigned.node, transport.InteractiveTraffic, func(ctx context.Context, connection grpc.ClientConnInterface) (Batch[Reply], error) {
 			batch, err := call(ctx, Attempt{connection, assigned.indexes, assigned.isHedge})
 			if err == nil && len(batch.Replies) != len(assigned.indexes) {
@@ -199,7 +177,7 @@ func (c *readCall[Reply]) prepareAttempt(ctx context.Context, assigned assignmen
 		case results <- batchResult[Reply]{result, assigned.indexes}:
 		case <-ctx.Done():
 		}
-	}
+	}()
 }
 
 // planNextAttempt tries a further replica of one target, or schedules the next round over them.
