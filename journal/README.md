@@ -78,6 +78,7 @@ commit and machine that an entry names.
 | [Fixes for large clusters](large-fixes.md) | Why were catch-up, the gate and the cutover slow there? |
 | [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |
 | [Compared values](compared-values.md) | Which values may one process compare with those of another? |
+| [Query protocol](query-protocol.md) | How are the rounds of a search checked, shared between organizations, and made cheaper? |
 | [Repairs](repairs.md) | How does a lowered version survive replay, and how do attribute updates commute? |
 | [Erasure](erasure.md) | How does erased data leave every file without stalling apply? |
 | [Divergence](divergence.md) | How do replicas notice that they differ? |

@@ -23,8 +23,8 @@ Every value in `proto/` that one process compares with a value from another.
 | --- | --- | --- |
 | Read position | With a replica's clock, to skip a second barrier | The clock is stored with each record, and every register write raises it. |
 | Membership timestamp | Between two resolutions, and with a position of the home partition | Removals, resets and erasures keep their timestamps in the store. `TestRoundsOnAnyReplicasFindTheReadableDocuments` compares a live with a reloaded catalog. |
-| ACL timestamp | With the position of the previous round | An upper bound for the ACLs that live documents have. A reloaded catalog omits only deleted documents and reset ACLs, which nobody may read. It was compared with a revision. |
-| Write timestamp of a document | Between two rounds, for equality | The position of a stored register. A reset can return it to an earlier value, but only in a state without an ACL, as the earlier one was. |
+| ACL timestamp | With a position from an earlier search or round | An upper bound for the ACLs that live documents have. A reloaded catalog omits only deleted documents and reset ACLs, which nobody may read. It was compared with a revision. |
+| Write timestamp of a document | With such a position; between two reads of a document, for equality | The position of a stored register. A reset can return it to an earlier value, but only in a state without an ACL, as the earlier one was. |
 | Text timestamp | Names a text in copied segments and in fetches | Stored with the text. The catalog decides which copied documents count. |
 | Key range of a reply | With the router's map | Changed only by split records. |
 | Generation ID, route epoch, configuration revision, required timestamp | Between the map and the partitions | Assigned in the control group's log, and copied into the partitions' logs. |
@@ -34,7 +34,7 @@ Every value in `proto/` that one process compares with a value from another.
 | Catalog revision, ordinal, principal ID | Never: local to one catalog | The result cache is keyed by revision *and* catalog. |
 | Load, lag, request counts, tick delay | For replica choice and placement | They affect only speed. The gate's safety rests on the required timestamp, not on the lag. |
 
-One hint outlives a query: a router remembers a position of each home partition, to show that a user's memberships are older than the query. A forced `recover` that
+One hint outlives a query: a router remembers a position of each partition, to show that memberships and hits are older than the query. A forced `recover` that
 discards committed records can reuse positions if the new leader's wall clock is also behind. That is within what `recover` already gives up.
 
 ## Hit IDs

@@ -79,7 +79,6 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	}
 
 	next := *previous
-	next.appliedIndex = entry.Index
 	result = &applyResult{state: &next}
 	if err := r.writeRecord(batch, record, result); err != nil {
 		return nil, err

@@ -39,8 +39,6 @@ type replica struct {
 
 // state is replaced after each record, once the catalog and the generations have been told of it.
 type state struct {
-	// appliedIndex is a log index up to which the state reflects every record.
-	appliedIndex  uint64
 	keys          keyspace.Range
 	clock         keyspace.Timestamp
 	configuration *pb.Configuration
@@ -91,7 +89,7 @@ func (r *replica) loadState() error {
 	if configuration == nil {
 		return nil
 	}
-	loaded := &state{appliedIndex: stored.AppliedIndex, keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
+	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
 	if loaded.catalog, err = catalog.Load(r.registry.store.Reader, stored); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}

@@ -66,7 +66,7 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 	}
 
 	next := *previous
-	next.appliedIndex, next.keys, next.clock, next.splits = split.Index, remainder, keyspace.Timestamp(split.Clock), r.stored.Splits
+	next.keys, next.clock, next.splits = remainder, keyspace.Timestamp(split.Clock), r.stored.Splits
 	// Cached replies state the old range.
 	next.catalogNumber = lastCatalogNumber.Add(1)
 	changed := removeSuffix()
@@ -121,7 +121,7 @@ func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error
 	}
 	keys := keyspace.DecodeRange(r.stored.Range)
 	forked := &state{
-		appliedIndex: r.stored.AppliedIndex, keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
+		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
 		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
 		generations: map[generation.ID]*generation.Generation{},
 	}
