@@ -69,7 +69,7 @@ runs, but their losses fell as low as 6: they are only the writes since the last
 | Seeds | Problem | Change |
 | --- | --- | --- |
 | 107, 156 and 11 more | The job ended when a build was refused with `insufficient_disk` during `full_disk`. That refusal is the documented behaviour. | The creation is retried, and must still succeed within the run's time limit. At first every run did so; now only a schedule with `full_disk` does. |
-| 10024 | The cluster was not healthy after `clone_and_resume`. The fenced original had rightly rejoined as a new node, and the step then destroyed the clone, which was still a member. | The step retires the clone. It also no longer allows either copy to exit. |
+| 10024, 10032 | The cluster was not healthy after `clone_and_resume`. The fenced original had rightly rejoined as a new node, and the step then destroyed the clone, which was still a member. | The step retires the clone. It also no longer allows either copy to exit. |
 | 1 | It had left the default seeds after it failed. | Restored. |
 | `apply-older-versions` | It had stopped requiring `no_older_version`, because 400 writes hold only about 4 late puts. | Both rules, with 1,200 writes: 56 to 81 violations of `no_older_version` in 4 runs. |
 
