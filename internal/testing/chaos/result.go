@@ -27,11 +27,20 @@ var repairMessages = map[string]string{
 	"snapshot_restored": "restored snapshot",
 	"replica_proven":    "replica is proven",
 	"identity_replaced": "rejoining under a new identity",
+	"segment_reindexed": "index failure",
 	"segment_deleted":   "damaged segment file",
 }
 
 // defectMarkers start the Go runtime's reports, and the messages that no injected fault explains.
-var defectMarkers = []string{"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "the catalog differs from the store"}
+var defectMarkers = []string{
+	"WARNING: DATA RACE", "\npanic: ", "\nfatal error: ", "the catalog differs from the store", "the replica has diverged",
+}
+
+// damagePattern matches a node's report of corrupt data. The node repairs that by itself, so only its log shows
+// a defect that corrupts data in a run without damagingKindNames.
+var damagePattern = regexp.MustCompile(`level=ERROR .*(corrupt|checksum).*`)
+
+var damagingKindNames = []string{"corrupt_segments", "corrupt_log", "corrupt_store", "failed_sync", "flip_segment_bits", "flip_durable_bits"}
 
 // manifestFailurePattern matches the panic with which Pebble stops a node whose manifest cannot be synced.
 var manifestFailurePattern = regexp.MustCompile("\npanic: MANIFEST .*" + fault.FailedSyncOp)
@@ -61,7 +70,7 @@ func (r *Result) addFailure(err error) {
 func (r *Result) IsPassed() bool { return len(r.Failures) == 0 && r.Report.GetViolationCount() == 0 }
 
 // scanLogs counts repairs, and returns the reports of defects, even of a process that was about to be killed.
-func (r *Result) scanLogs(clusterDirectory string) error {
+func (r *Result) scanLogs(clusterDirectory string, expectsDamage bool) error {
 	r.RepairCounts = map[string]int{}
 	paths, err := localcluster.ListLogFiles(clusterDirectory)
 	for _, path := range paths {
@@ -70,6 +79,9 @@ func (r *Result) scanLogs(clusterDirectory string) error {
 		content = manifestFailurePattern.ReplaceAll(content, nil)
 		for name, message := range repairMessages {
 			r.RepairCounts[name] += bytes.Count(content, []byte(message))
+		}
+		if report := damagePattern.Find(content); report != nil && !expectsDamage {
+			err = errors.Join(err, fmt.Errorf("%s: %s", path, report))
 		}
 		for _, marker := range defectMarkers {
 			if start := bytes.Index(content, []byte(marker)); start >= 0 {

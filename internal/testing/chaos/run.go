@@ -98,7 +98,7 @@ func RunSchedule(ctx context.Context, config Config, schedule Schedule) *Result 
 		result.Report, err = history.CheckFile(filepath.Join(r.directory, historyFileName))
 		result.addFailure(err)
 	}
-	result.addFailure(result.scanLogs(filepath.Join(r.directory, clusterName)))
+	result.addFailure(result.scanLogs(filepath.Join(r.directory, clusterName), slices.ContainsFunc(damagingKindNames, schedule.hasKind)))
 	if (result.IsPassed() || ctx.Err() != nil) && !config.KeepsPassingRuns {
 		result.addFailure(os.RemoveAll(r.directory))
 	} else {
