@@ -84,6 +84,10 @@ func (s *server) applyCommand(command *pb.BuilderCommand) error {
 			for index >= int(orgs[0].EndIndex) {
 				orgs = orgs[1:]
 			}
+			// Only a unit may have several segments of one organization. A round's task is one segment.
+			if s.builder.IsFull() {
+				s.finishSegment()
+			}
 			borrowedID := unsafe.String(unsafe.SliceData(id), len(id)) // AddText does not retain it.
 			return s.addText(orgs[0].Org, Text{borrowedID, key.Key.DocumentHash, uint64(key.Timestamp), text})
 		})

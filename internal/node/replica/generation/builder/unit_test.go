@@ -1,0 +1,41 @@
+package builder
+
+import (
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestUnitWithAMillionDistinctTermsBecomesSeveralSegments(t *testing.T) {
+	const documentCount, termsPerDocument = 12, 100_000
+	writer := storetest.OpenWriterOnDisk(t)
+	var keys []store.TextKey
+	for i := range int64(documentCount) {
+		var body []byte
+		for term := range int64(termsPerDocument) {
+			body = strconv.AppendInt(append(body, ' '), i*termsPerDocument+term, 10)
+		}
+		_, updates := writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(i), 1, string(body), nil))
+		keys = append(keys, updates[0].Document.GetTextKey())
+	}
+	texts, err := writer.ListTexts(keys)
+	requireNoError(t, err)
+	path, orgs := filepath.Join(t.TempDir(), "unit"), []*pb.OrgTexts{{Org: "empty"}, {Org: "org", EndIndex: documentCount}}
+	requireNoError(t, startTestWorker(t).BuildFile(t.Context(), []byte(analysis.InitialSchemeJSON), path, texts, orgs))
+	_, entries, err := segment.OpenFile(path)
+	requireNoError(t, err)
+	documentCounts := map[string]int{}
+	for _, entry := range entries {
+		documentCounts[entry.Org] += entry.Segment.GetDocumentCount()
+	}
+	if len(entries) < 2 || documentCounts["org"] != documentCount {
+		t.Errorf("%d segments with documents %v, expected several with %d of org", len(entries), documentCounts, documentCount)
+	}
+}
