@@ -41,7 +41,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{T: t, writer: storetest.OpenWriterOnDisk(t), catalog: catalog.New()}
+	f := &fixture{T: t, writer: storetest.OpenWriterOnDisk(t, 4<<20), catalog: catalog.New()}
 	f.peers = replicaPeers{&replicaSet{replicas: []*fixture{f}}, 1}
 	var err error
 	f.indexer, err = StartIndexer(IndexerConfig{

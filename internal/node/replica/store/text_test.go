@@ -312,7 +312,7 @@ func TestFullDiskStallsSyncAndLosesNothing(t *testing.T) {
 }
 
 func TestListedTextsAreReadUnlessAbsentOrRelocated(t *testing.T) {
-	writer := storetest.OpenWriterOnDisk(t)
+	writer := storetest.OpenWriterOnDisk(t, storetest.TextFileBytes)
 	var keys []store.TextKey
 	for id := range 100 {
 		_, updates := writer.ApplyOperation(newLongPut(id, 1))

@@ -15,7 +15,7 @@ import (
 
 func TestUnitWithAMillionDistinctTermsBecomesSeveralSegments(t *testing.T) {
 	const documentCount, termsPerDocument = 12, 100_000
-	writer := storetest.OpenWriterOnDisk(t)
+	writer := storetest.OpenWriterOnDisk(t, 4<<20)
 	var keys []store.TextKey
 	for i := range int64(documentCount) {
 		var body []byte

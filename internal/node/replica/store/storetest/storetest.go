@@ -37,19 +37,19 @@ func OpenWriter(t testing.TB, filesystem vfs.FS) *Writer {
 // OpenWriterWithHandler is OpenWriter for a test that expects corruption.
 func OpenWriterWithHandler(t testing.TB, filesystem vfs.FS, onCorruption func(error)) *Writer {
 	t.Helper()
-	return openWriter(t, filesystem, "store", onCorruption)
+	return openWriter(t, filesystem, "store", TextFileBytes, onCorruption)
 }
 
 // OpenWriterOnDisk opens a new store whose files other processes can read.
-func OpenWriterOnDisk(t testing.TB) *Writer {
+func OpenWriterOnDisk(t testing.TB, textFileBytes int64) *Writer {
 	t.Helper()
-	return openWriter(t, vfs.Default, t.TempDir(), func(err error) { t.Error(err) })
+	return openWriter(t, vfs.Default, t.TempDir(), textFileBytes, func(err error) { t.Error(err) })
 }
 
-func openWriter(t testing.TB, filesystem vfs.FS, directory string, onCorruption func(error)) *Writer {
+func openWriter(t testing.TB, filesystem vfs.FS, directory string, textFileBytes int64, onCorruption func(error)) *Writer {
 	t.Helper()
 	opened, err := store.Open(store.Config{
-		FS: filesystem, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: onCorruption, TextFileBytes: TextFileBytes,
+		FS: filesystem, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: onCorruption, TextFileBytes: textFileBytes,
 	})
 	Check(t, err)
 	t.Cleanup(func() { Check(t, opened.Close()) })
