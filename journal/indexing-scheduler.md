@@ -20,6 +20,7 @@ Dropping a generation unmapped its files under running queries, while other dele
 Workers together hold at most 4 MiB of text for each core, tasks of up to 4 MiB are exempt, and a worker that has grown past 384 MiB is stopped.
 On the same input, in one run, the small writes were visible within 0.3 s, and the peak was 1,160 MiB. The hex dumps themselves took up
 to 26 s, since they were acknowledged after 1 s whatever their size. That wait now grows with the record, up to 4 s.
+With that and a faster analyzer they took up to 10 s, which is still above the 5 s promised without overload.
 
 A first version resumed parked jobs only on events, without polling. Six end-to-end tests hung, because removing an injected fault is no event.
 
