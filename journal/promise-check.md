@@ -147,3 +147,11 @@ Done last, from the history of `internal/testing/chaos` only.
 | `apply-older-versions` expects `no_lost_write` | Weaker. `no_older_version` keeps `skip-read-barrier`, but no test now shows that it sees an older version that was applied. This check saw 263 such reads under that defect. Expect both rules, with more late writes if needed. |
 | A build refused with `insufficient_disk` is retried | Right in principle, since that refusal is documented. But `WaitsForDiskSpace` is set for every run, so a spurious refusal without a disk fault is retried too. The retry loop is in another package and was not read. |
 | The default seeds went from 1 and 2 to 2 and 4, in f8a1a34 | Weaker, and unexplained in the commit. Seed 1 had failed, and now runs only with `-regressions`. Restore it. |
+
+## Combined features
+
+`conformance_combinations.py` has directed scenarios, because random faults had missed every failure that needs two features. On a server
+from before the fencing of old copies (e49a349), the return to a former host showed a revoked document and accepted a revoked token, and an
+erased text was still in all three logs after 90 s. Both pass on eda6741. The reference follows the new query syntax from docs/api.md alone.
+Four expectations changed with the documented API: `e-mail` needs adjacent tokens, `"acl": null` and IDs with a prefix are refused, and half
+of a surrogate pair is accepted in a text.

@@ -1,10 +1,12 @@
 """Scenarios in which several features meet: repairs, backups, erasures, cursors, tokens, splits, switches and restarts."""
 
 import json
+import random
 import secrets
 import shutil
 import signal
 import time
+from collections import Counter
 from pathlib import Path
 
 from cluster import Cluster, Process, wait_until
@@ -97,6 +99,49 @@ def check_backups_around_repairs(session: Session) -> None:
             restore_backups(session, [export_backup(destination, "copy")])
 
 
+def check_repeated_ticket_list(session: Session) -> None:
+    """One request, which a cache would answer wrongly, follows attribute updates and revocations through splits and a crash."""
+    generator = random.Random(1)
+    request: Json = {"filter": {"status": {"not": "closed"}}, "sort": {"attribute": "updated", "order": "desc"},
+                     "attributes": ["status", "updated"], "facets": ["status"], "limit": 5}
+    documents: dict[str, Json] = {}
+    allowed_principals: dict[str, str] = {}
+    principals = {"everyone"}
+    for step in range(400):
+        document_id, version = f"d{generator.randrange(20)}", step + 1
+        operation = generator.choice(["put", "put", "set_attributes", "set_attributes", "set_acl", "set_acl", "delete", "add_member"])
+        line: Json = {"op": operation, "org": "listed", "id": document_id, "version": version}
+        if operation == "add_member":
+            principals ^= {"group:agents"}
+            del line["id"]
+            line |= {"op": "add_member" if "group:agents" in principals else "remove_member", "group": "agents", "principal": "user:u"}
+        elif operation == "set_acl":
+            allowed_principals[document_id] = generator.choice(["everyone", "group:agents", "user:other"])
+            line["allow"] = [allowed_principals[document_id]]
+        elif operation == "delete":
+            documents.pop(document_id, None)
+        else:
+            line["attributes"] = {"status": generator.choice(["open", "pending", "closed"]), "updated": version}
+            line |= {"body": "word"} if operation == "put" else {}
+            if operation == "put" or document_id in documents:
+                documents[document_id] = line["attributes"]
+        wait_until(f"{line} is written", lambda: session.cluster.clients[0].send_bulk([line]).body.get("errors") is False)
+        if step in (100, 300):
+            session.expect_response("POST", "/v1/orgs/listed/split", {"partitions": 2 + step // 100})
+        elif step == 200:
+            restart_nodes(session)
+        matches = sorted(((attributes["updated"], key, attributes) for key, attributes in documents.items()
+                          if allowed_principals.get(key) in principals and attributes["status"] != "closed"), reverse=True)
+        for query, generation in [("word", "g1"), ("", "g2")]:
+            page = session.search_documents("listed", query, generation=generation, **request)
+            values = page.get("facets", {}).get("status", {}).get("values", [])
+            session.expect_equal(
+                f"hits, total and facet of query={query!r} after {line}",
+                ([(hit["version"], hit["id"], hit.get("attributes")) for hit in page["hits"]], page.get("total"),
+                 {value["value"]: value["count"] for value in values}),
+                (matches[:5], len(matches), Counter(attributes["status"] for _, _, attributes in matches)))
+
+
 def list_files_containing(nodes: list[Process], marker: bytes) -> list[Path]:
     paths = []
     for node in nodes:
@@ -174,4 +219,4 @@ def check_revocations_survive_return_to_former_host(session: Session) -> None:
 
 
 CHECKS = [check_cursor_across_switches_and_restarts, check_backups_around_repairs, check_erasure_with_backup_and_absent_node,
-          check_revocations_survive_return_to_former_host]
+          check_repeated_ticket_list, check_revocations_survive_return_to_former_host]
