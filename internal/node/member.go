@@ -110,7 +110,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	host.RegisterService(server)
 	server.RegisterLinkService(changelog.LinkProtocol, func(link *transport.Link) { link.ReceiveFrames(host.NewFrameHandler()) })
 	pb.RegisterDataServer(server, replicas)
-	pb.RegisterQueryServer(server, replicas.NewQueryServer())
+	pb.RegisterQueryServer(server, replicas.NewQueryServer(p.queryMetrics))
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
 	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)

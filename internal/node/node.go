@@ -23,6 +23,7 @@ import (
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
 
 // rejoinDelay keeps a disk that corrupts everything from exhausting identities in a tight loop.
@@ -68,6 +69,7 @@ type process struct {
 	watcher       *clustermap.Watcher
 	dispatcher    *dispatch.Dispatcher
 	countFailures grpc.UnaryServerInterceptor
+	queryMetrics  *query.Metrics
 }
 
 // Run serves until ctx ends or the node is drained, and then returns nil. If the node's data is corrupt,
@@ -83,7 +85,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, directory.lock.Close()) }()
 
-	p := &process{Config: config, directory: directory, pool: transport.NewPool(config.Credentials), countFailures: newFailureCounter(config.Metrics)}
+	p := &process{Config: config, directory: directory, pool: transport.NewPool(config.Credentials), countFailures: newFailureCounter(config.Metrics),
+		queryMetrics: query.NewMetrics(config.Metrics)}
 	defer p.pool.Close()
 	p.watcher = clustermap.NewWatcher(p.pool, config.Join, config.Logger)
 	p.dispatcher = dispatch.New(p.pool, p.watcher.GetMap)

@@ -11,11 +11,9 @@ import (
 )
 
 // NewQueryServer returns the server of searches on the service's replicas.
-func (s *Service) NewQueryServer() *query.Server { return s.newQueryServer(s) }
-
-func (s *Service) newQueryServer(source query.Source) *query.Server {
+func (s *Service) NewQueryServer(metrics *query.Metrics) *query.Server {
 	return query.NewServer(query.Config{
-		Source: source, Store: s.store, CacheBytes: s.config.ResultCacheBytes,
+		Source: s, Store: s.store, CacheBytes: s.config.ResultCacheBytes, Metrics: metrics,
 		CoreCount: max(2, pressure.GetCoreCount()), IsPaging: s.config.Pressure.IsPaging,
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -20,7 +19,7 @@ func TestOversizedPageIsRefusedBeforeItIsBuilt(t *testing.T) {
 	written := n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{put}}).writes[0]
 	references := slices.Repeat([]*pb.TextReference{{DocumentHash: keyspace.HashName("long"), Timestamp: written.Timestamp}}, 61)
 	// A read of the last text would fail with another code.
-	_, err := n.newQueryServer(n).FetchTexts(t.Context(), &pb.FetchTextsRequest{
+	_, err := n.newQueryServer(isNeverPaging).FetchTexts(t.Context(), &pb.FetchTextsRequest{
 		Partitions: []*pb.TextRead{{PartitionId: 1, References: append(references, &pb.TextReference{Timestamp: 1})}},
 		Search:     &pb.SearchRequest{Org: splitOrg, GenerationId: 1},
 	})
@@ -34,7 +33,7 @@ func TestCallOnManyPartitionsIsNotRefused(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	n.loadParent(30)
 	collected := n.collectParentStatistics()
-	reply, err := n.newQueryServer(n).Score(t.Context(), &pb.ScoreRequest{
+	reply, err := n.newQueryServer(isNeverPaging).Score(t.Context(), &pb.ScoreRequest{
 		Partitions: slices.Repeat([]*pb.PartitionRead{{PartitionId: 1}}, 20_000), Principals: collected.Principals, MinScore: new(0.0),
 		Search: &pb.SearchRequest{Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 2},
 	})
@@ -53,10 +52,10 @@ func TestCallOnManyPartitionsIsNotRefused(t *testing.T) {
 func TestOnlyAHedgeOfALongSearchExpires(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	n.loadParent(10)
-	server := query.NewServer(query.Config{Source: n, Store: n.store, CoreCount: 2, IsPaging: func() bool {
+	server := n.newQueryServer(func() bool {
 		time.Sleep(20 * time.Millisecond)
 		return true
-	}})
+	})
 	request := &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "ticket", Limit: 10, Snippets: true}
 	reply, err := server.Search(t.Context(), request)
 	if storetest.Check(t, err); len(reply.Hits) != 10 || reply.Hits[9].Text.Snippet != "ticket 9" {

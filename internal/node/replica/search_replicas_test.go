@@ -24,8 +24,14 @@ func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, re
 	return read(replicas)
 }
 
+func (n splitNode) newQueryServer(isPaging func() bool) *query.Server {
+	return query.NewServer(query.Config{Source: n, Store: n.store, CoreCount: 2, Metrics: query.NewMetrics(nil), IsPaging: isPaging})
+}
+
+func isNeverPaging() bool { return false }
+
 func (n splitNode) collectParentStatistics() *pb.PartitionStatistics {
-	reply, err := n.newQueryServer(n).CollectStatistics(n.Context(), &pb.StatisticsRequest{
+	reply, err := n.newQueryServer(isNeverPaging).CollectStatistics(n.Context(), &pb.StatisticsRequest{
 		Partitions: []*pb.PartitionRead{{PartitionId: 1}}, Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket"},
 	})
 	storetest.Check(n, err)
@@ -41,7 +47,7 @@ func (n splitNode) restoreFrom(target, source *replica) {
 // searchInTwoRounds collects statistics on one node, and scores on another.
 func searchInTwoRounds(first, second splitNode) *pb.SearchResponse {
 	collected := first.collectParentStatistics()
-	reply, err := second.newQueryServer(second).Score(second.Context(), &pb.ScoreRequest{
+	reply, err := second.newQueryServer(isNeverPaging).Score(second.Context(), &pb.ScoreRequest{
 		Partitions: []*pb.PartitionRead{{PartitionId: 1, MinTimestamp: collected.Timestamp}}, Principals: collected.Principals,
 		Search: &pb.SearchRequest{
 			Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 100, CountTotal: true,

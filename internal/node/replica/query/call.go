@@ -57,6 +57,8 @@ func (w *worker) runRemainingTasks() (err error) {
 	defer func() {
 		if w.nextTask.Store(int64(len(w.reads))); w.ticket != nil {
 			w.ticket.release()
+			w.config.Metrics.slot.Observe((time.Since(w.ticket.creationTime) - w.ticket.usedTime).Seconds())
+			w.config.Metrics.run.Observe(w.ticket.usedTime.Seconds())
 		}
 	}()
 	defer transport.RecoverPanic(pb.Query_ServiceDesc.ServiceName, &err)

@@ -48,11 +48,11 @@ type orgShare struct {
 
 // ticket is one goroutine's claim on a slot.
 type ticket struct {
-	scheduler            *scheduler
-	org                  *orgShare
-	usedTime             time.Duration
-	sliceStart           time.Time
-	isStarted, isRunning bool
+	scheduler                *scheduler
+	org                      *orgShare
+	usedTime                 time.Duration
+	creationTime, sliceStart time.Time
+	isStarted, isRunning     bool
 	// granted receives when a ticket that had to wait is running.
 	granted chan struct{}
 }
@@ -103,7 +103,7 @@ func (s *scheduler) newTicketLocked(name string) *ticket {
 		s.orgs[name] = org
 	}
 	org.ticketCount++
-	return &ticket{scheduler: s, org: org}
+	return &ticket{scheduler: s, org: org, creationTime: time.Now()}
 }
 
 // requestSlotLocked queues t. If it returns false, t.granted receives later.

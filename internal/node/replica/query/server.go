@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -24,6 +25,7 @@ type Config struct {
 	CoreCount int
 	// CacheBytes bounds the cache of answers. 0 disables it.
 	CacheBytes uint64
+	Metrics    *Metrics
 }
 
 // Server implements pb.QueryServer.
@@ -57,7 +59,9 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 	load, count := math.Float32frombits(s.load.Load()), int64(len(reads))
 	s.load.Store(math.Float32bits(load + (float32(s.partitionCount.Add(count))-load)/loadSampleCount))
 	defer s.partitionCount.Add(-count)
+	start := time.Now()
 	return s.config.Source.ReadReplicas(ctx, reads, func(replicas []Replica) error {
+		s.config.Metrics.barrier.Observe(time.Since(start).Seconds())
 		c := &call{Server: s, ctx: ctx, request: request, reads: reads, replicas: replicas, isHedge: isHedge}
 		defer c.releaseViews()
 		return handle(c)

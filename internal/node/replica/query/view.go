@@ -106,6 +106,7 @@ type view struct {
 func (c *call) pinViews(guessedID uint64) error {
 	c.views = make([]view, len(c.replicas))
 	start := time.Now()
+	defer func() { c.config.Metrics.index.Observe(time.Since(start).Seconds()) }()
 	for i, replica := range c.replicas {
 		v, org := &c.views[i], c.request.Org
 		replica.RecordSearch(org)

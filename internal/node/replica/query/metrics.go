@@ -1,0 +1,21 @@
+package query
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// Metrics holds the durations of the phases of calls.
+type Metrics struct{ barrier, index, slot, run prometheus.Observer }
+
+// NewMetrics registers the metrics, unless registerer is nil.
+func NewMetrics(registerer prometheus.Registerer) *Metrics {
+	phases := promauto.With(registerer).NewHistogramVec(prometheus.HistogramOpts{
+		Name:    "genswitch_node_search_phase_seconds",
+		Help:    "Time that calls of searches wait for the read barrier, the index and slots, and time that they run in a slot.",
+		Buckets: prometheus.ExponentialBuckets(0.001, 2, 11),
+	}, []string{"phase"})
+	return &Metrics{
+		phases.WithLabelValues("barrier"), phases.WithLabelValues("index"), phases.WithLabelValues("slot"), phases.WithLabelValues("run"),
+	}
+}
