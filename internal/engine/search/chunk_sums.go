@@ -1,25 +1,30 @@
 package search
 
 import (
+	"cmp"
 	"math"
 	"math/bits"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-const (
-	minCellSize = 16
-	// From minFilteredListCount lists on, a sum by document rules out most positions for less than finding their chunks.
-	minFilteredListCount = 3
-)
+const minCellSize = 16
 
 // chunkSummer sums the weights of lists by chunk, since the sum of their best chunks bounds a long document poorly.
 type chunkSummer struct {
-	lists      []*termList
-	positions  []uint32            // of all lists in a range of documents
-	limits     []int               // of each list in positions
-	documents  []uint32            // parallel to positions
-	roughSums  [windowSize]float32 // by document
+	source      *segment.Segment
+	windowStart uint32
+	lists       []*termList // from the rarest
+	// positions and documents are parallel. They hold one list after another, for a range of documents.
+	positions, documents []uint32
+	limits               []int // of each list
+
+	// roughSums bounds each document of the window as if all its terms were in one chunk.
+	roughSums  [windowSize]float32
+	candidates [windowSize / 64]uint64
+	granules   segment.GranuleSet
+
 	increments segment.IncrementReader
 	chunkSums  []float32
 	bestSums   [windowSize]float32 // by document
@@ -40,56 +45,86 @@ func (s *searcher) sumChunks(windowStart, windowEnd uint32, minSum float32) erro
 			c.roughSums[document-windowStart] += float32(max(list.computeBound(impacts)-list.getRestBound(), 0))
 		}
 	}
+	c.source, c.windowStart = source, windowStart
+	defer func() { c.source = nil }()
+	slices.SortFunc(c.lists, func(left, right *termList) int { return cmp.Compare(left.GetCount(), right.GetCount()) })
 	clear(c.bestSums[:windowEnd-windowStart])
 	for first, end := range listRanges(source, windowStart, windowEnd, 8*rangePositionCount) {
-		if c.decodeLists(source, first, end); len(c.positions) == 0 {
-			continue
+		decodedCount := c.decodeLists(first, end, minSum)
+		if len(c.positions) > 0 {
+			c.addBestChunks(source, &s.saturations, first, end, sums[first-windowStart:], c.bestSums[first-windowStart:])
 		}
-		if len(c.lists) >= minFilteredListCount && minSum > minBound {
-			c.selectByDocument(windowStart, s.window.candidates[:], minSum)
-		}
-		c.addBestChunks(source, &s.saturations, first, end, sums[first-windowStart:], c.bestSums[first-windowStart:])
-		if err := s.lookup.addWork(positionCost * (len(c.positions) + len(c.lists))); err != nil {
+		if err := s.lookup.addWork(decodedCount + positionCost*(len(c.positions)+len(c.lists))); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *chunkSummer) decodeLists(source *segment.Segment, first, end uint32) {
-	c.positions, c.limits = c.positions[:0], append(c.limits[:0], 0)
+// decodeLists sets c.positions to those of the documents from first to end whose rough sums reach minSum. Finding
+// a position's document costs most, so it drops the positions of documents that the earlier lists have ruled out.
+func (c *chunkSummer) decodeLists(first, end uint32, minSum float32) (decodedCount int) {
+	remainingBound, positionCount := 0.0, 0
 	for _, list := range c.lists {
-		c.positions = list.AppendRange(c.positions, source.GetStart(first), source.GetStart(end))
-		c.limits = append(c.limits, len(c.positions))
+		remainingBound, positionCount = remainingBound+list.getRestBound(), positionCount+list.GetCount()
 	}
-	if len(c.positions) > int(end-first)/4 {
-		source.PrefetchDocuments(first, end)
+	if 2*positionCount > c.source.GetDocumentCount() {
+		c.source.PrefetchDocuments(first, end)
 	}
-	c.documents = extendSlice(c.documents, len(c.positions))
-	for i := range c.lists {
-		source.FindDocuments(c.documents[c.limits[i]:], c.positions[c.limits[i]:c.limits[i+1]])
+	candidates, granuleDocumentCount := documentSet(c.candidates[:(end-c.windowStart+63)/64]), int(end-first)
+	c.positions, c.limits, c.granules = c.positions[:0], append(c.limits[:0], 0), c.granules[:0]
+	for _, list := range c.lists {
+		offset := len(c.positions)
+		c.positions = list.AppendRange(c.positions, c.source.GetStart(first), c.source.GetStart(end))
+		added := c.positions[offset:]
+		if decodedCount += len(added); len(added) > len(candidates) {
+			segment.MarkSums(candidates, c.roughSums[:], minSum-float32(remainingBound))
+			if count := candidates.countDocuments(); count < min(2*len(added), granuleDocumentCount/3) {
+				c.selectGranules(candidates, end)
+				granuleDocumentCount = count
+			}
+		}
+		if len(c.granules) > 0 {
+			added = c.granules.SelectPositions(c.source, added)
+		}
+		c.positions, c.documents = c.positions[:offset+len(added)], extendSlice(c.documents, offset+len(added))
+		c.addRoughBound(c.source.FindDocuments(c.documents[offset:], added), float32(list.getRestBound()))
+		c.limits, remainingBound = append(c.limits, len(c.positions)), remainingBound-list.getRestBound()
+	}
+	if len(c.positions) > len(candidates) {
+		segment.MarkSums(candidates, c.roughSums[:], minSum)
+		c.selectCandidates(candidates)
+	}
+	return decodedCount
+}
+
+func (c *chunkSummer) selectGranules(candidates documentSet, end uint32) {
+	c.granules.Reset(c.source)
+	for offset := range candidates.listDocuments {
+		if document := c.windowStart + offset; document < end {
+			c.granules.AddDocument(c.source, document)
+		}
 	}
 }
 
-// selectByDocument leaves the positions of the documents that would reach minSum with all their terms in one chunk.
-func (c *chunkSummer) selectByDocument(windowStart uint32, selected documentSet, minSum float32) {
-	positions, documents := c.positions, c.documents[:len(c.positions)]
-	for i, list := range c.lists {
-		bounds, last := [...]float32{0, float32(list.getRestBound())}, windowStart-1
-		for _, document := range documents[c.limits[i]:c.limits[i+1]] {
-			c.roughSums[(document-windowStart)%windowSize] += bounds[(last-document)>>31]
-			last = document
-		}
+// addRoughBound adds bound once for each of documents, which never decrease.
+func (c *chunkSummer) addRoughBound(documents []uint32, bound float32) {
+	bounds, last := [...]float32{0, bound}, c.windowStart-1
+	for _, document := range documents {
+		c.roughSums[(document-c.windowStart)%windowSize] += bounds[(last-document)>>31]
+		last = document
 	}
-	segment.MarkSums(selected, c.roughSums[:], minSum)
-	index, count := 0, 0
-	for i := range c.lists {
-		for ; index < c.limits[i+1]; index++ {
+}
+
+func (c *chunkSummer) selectCandidates(candidates documentSet) {
+	positions, documents, index, count := c.positions, c.documents[:len(c.positions)], 0, 0
+	for i, limit := range c.limits {
+		for ; index < limit; index++ {
 			document := documents[index]
 			positions[count], documents[count] = positions[index], document
-			count += selected.getBit(document - windowStart)
+			count += candidates.getBit(document - c.windowStart)
 		}
-		c.limits[i+1] = count
+		c.limits[i] = count
 	}
 }
 

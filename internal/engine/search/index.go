@@ -77,7 +77,7 @@ func (m *member) deleteDocument(document uint32) {
 			if m.deadGranules == nil {
 				m.deadGranules.Reset(m.segment)
 			}
-			m.deadGranules.AddRange(m.segment, extent.Start, extent.End)
+			m.deadGranules.AddExtentAtomically(m.segment, extent)
 			counts, m.deadExtents = stored, append(m.deadExtents, extent)
 		}
 	}

@@ -15,11 +15,11 @@ import (
 // Costs are in nanoseconds, roughly.
 const (
 	// A champion costs more if the threshold is too low to rule most out at once.
-	prunedChampionCost, championCost = 2, 100
+	prunedChampionCost, championCost = 2, 30
 	positionCost                     = 8
 	levelCost                        = 0.1
 	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.
-	prunedShare = 0.8
+	prunedShare = 0.6
 	// With more terms, probing them for a champion costs more than its list saves.
 	maxSteppedTermCount = 6
 	// boundMargin covers the rounding of stored impacts, and of sums of thousands of 32-bit floats.

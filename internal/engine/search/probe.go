@@ -108,13 +108,30 @@ func (s *searcher) probePositions(list *termList, documents []pendingDocument) {
 	if list.term.isRequired {
 		absentDelta = ruledOut
 	}
-	for batch := range slices.Chunk(documents, maxBatchSize) {
-		for _, next := range batch {
-			r.requests = append(r.requests, positionRequest{segment: s.source.segment, list: &list.PositionList, document: next.document})
+	ranges := r.findRanges(s.source.segment, documents)
+	if list.IsScanCheaper(ranges[0], ranges[len(ranges)-1], 2*len(documents)) {
+		r.scanned = list.AppendRange(r.scanned[:0], ranges[0], ranges[len(ranges)-1])
+		const stride = 8
+		for range stride {
+			r.scanned = append(r.scanned, segment.NoPosition)
 		}
-		for i, request := range r.prefetchRequests() {
+		positions := r.scanned
+		for i := range documents {
+			for positions[stride-1] < ranges[2*i] {
+				positions = positions[stride:]
+			}
+			deltas := [...]float64{absentDelta, 0}
+			documents[i].bound += deltas[(uint64(positions[countBelow(positions[:stride-1], ranges[2*i])])-uint64(ranges[2*i+1]))>>63]
+		}
+		return
+	}
+	for first := 0; first < len(documents); first += maxBatchSize {
+		for i := first; i < min(first+maxBatchSize, len(documents)); i++ {
+			r.requests = append(r.requests, positionRequest{list: &list.PositionList, start: ranges[2*i], end: ranges[2*i+1]})
+		}
+		for i, request := range r.prefetchLists() {
 			if !list.HasPositionIn(request.start, request.end) {
-				batch[i].bound += absentDelta
+				documents[first+i].bound += absentDelta
 			}
 		}
 		r.finishRequests()

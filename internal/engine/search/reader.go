@@ -45,6 +45,7 @@ type positionReader struct {
 	intersector          segment.Intersector
 	requests             []positionRequest
 	positions, documents []uint32
+	ranges, scanned      []uint32 // of probePositions
 }
 
 // prefetchRequests prepares reading r.requests. Each is a chain of cache misses, so it takes each step for
@@ -70,6 +71,16 @@ func (r *positionReader) prefetchLists() []positionRequest {
 	}
 	r.prefetcher.LoadAll()
 	return requests
+}
+
+// findRanges returns the first position and the end of each of increasing documents of s.
+func (r *positionReader) findRanges(s *segment.Segment, documents []pendingDocument) []uint32 {
+	r.ranges = r.ranges[:0]
+	for _, next := range documents {
+		r.ranges = append(r.ranges, next.document, next.document+1)
+	}
+	s.FindStarts(r.ranges)
+	return r.ranges
 }
 
 func (r *positionReader) finishRequests() {

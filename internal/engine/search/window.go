@@ -15,6 +15,8 @@ const (
 	// The closer the bound of the probed lists is to the threshold, the fewer documents the summed ones
 	// rule out. With many terms, the further probes cost more than summing another list.
 	longQueryProbedShare = 0.1
+	// With more terms, the sum of the dense ones' best chunks rules out no long document, so they too are summed by chunk.
+	maxLeveledTermCount = 200
 )
 
 // window sums the bounds of consecutive documents.
@@ -76,7 +78,7 @@ func (s *searcher) searchWindow(first, end uint32) error {
 	}
 	s.summer.lists = s.summer.lists[:0]
 	for i := probedCount; i < len(w.order); i++ {
-		if list := w.order[i]; list.Levels != nil {
+		if list := w.order[i]; list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.isRequired || list.term.chunk.factor < 1) {
 			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
 		} else {
 			s.summer.lists = append(s.summer.lists, list)

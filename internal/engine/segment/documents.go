@@ -102,6 +102,15 @@ func (s *Segment) GetStart(document uint32) uint32 {
 	return viewRows[uint32Row](s.documents.starts)[document].get()
 }
 
+// FindStarts replaces each of documents, which never decrease, by its GetStart.
+func (s *Segment) FindStarts(documents []uint32) {
+	starts := viewRows[uint32Row](s.documents.starts)
+	s.pages.addRows(s.documents.starts, startSize, documents, 0)
+	for i, document := range documents {
+		documents[i] = starts[document].get()
+	}
+}
+
 // GetPositionCount returns a number above every position.
 func (s *Segment) GetPositionCount() uint32 { return s.documents.positionCount }
 

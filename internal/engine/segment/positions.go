@@ -138,6 +138,12 @@ func (l *PositionList) HasPositionIn(start, end uint32) bool {
 	return false
 }
 
+// IsScanCheaper reports whether decoding the positions from start to end probably costs less than seekCount seeks.
+func (l *PositionList) IsScanCheaper(start, end uint32, seekCount int) bool {
+	bucketCount := int((end - start) >> l.lowWidth)
+	return bucketCount+bucketCount/2 <= seekCount*getPositionsPerSeek()
+}
+
 // Intersector holds the buffers for intersecting position lists.
 type Intersector struct{ decoded, common []uint32 }
 
@@ -148,7 +154,7 @@ func (x *Intersector) SelectPresent(list *PositionList, positions []uint32) []ui
 		return positions
 	}
 	start, end := positions[0], positions[len(positions)-1]+1
-	if bucketCount := int((end - start) >> list.lowWidth); bucketCount+bucketCount/2 > len(positions)*getPositionsPerSeek() {
+	if !list.IsScanCheaper(start, end, len(positions)) {
 		return list.seekPositions(positions)
 	}
 	if x.decoded = list.AppendRange(x.decoded[:0], start, end); len(x.decoded) == 0 {

@@ -1,0 +1,57 @@
+package search
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/testing/corpus"
+)
+
+// BenchmarkExpensiveQueries runs queries of 16 KiB with a total on 30,000 documents of one organization.
+func BenchmarkExpensiveQueries(b *testing.B) {
+	c := loadCorpus(corpus.NewSynthetic(corpus.Config{Seed: 1, DocumentCount: 30_000, OrgCount: 1}))
+	scheme, random := mustParseScheme(b, *schemeJSON), rand.New(rand.NewPCG(1, 1))
+	view := c.buildIndexes(segment.NewBuilder(scheme), batchBytes)[0].GetView()
+	drawWords := func(count int) string {
+		body := string(c.documents[random.IntN(len(c.documents))].Body)
+		return drawConsecutiveWords(strings.FieldsFunc(body, func(r rune) bool { return r < 'a' || r > 'z' }), random, count)
+	}
+	repeatItem := func(drawItem func() string) (text string) {
+		for len(text) < 16<<10 {
+			text += " " + drawItem()
+		}
+		return text
+	}
+	for _, test := range []struct {
+		name, text string
+		matchAny   bool
+	}{
+		{"pasted", repeatItem(func() string { return drawWords(500) }), true},
+		{"pasted-prefix", repeatItem(func() string { return drawWords(500) }) + " re*", true},
+		{"repeated-phrase", repeatItem(func() string { return `"to the"` }), false},
+		{"long-phrase", `"` + repeatItem(func() string { return "to the" }), false},
+		{"excluded-words", "the" + repeatItem(func() string { return "-" + drawWords(1) + "s" }), false},
+		{"excluded-phrases", "the" + repeatItem(func() string { return `-"` + drawWords(3) + `"` }), false},
+		{"alternative-phrases", "x" + repeatItem(func() string { return `OR "` + drawWords(3) + `"` }), false},
+		{"prefixes", repeatItem(func() string { return drawWords(1) + "*" }), true},
+	} {
+		b.Run(test.name, func(b *testing.B) {
+			var maxInterval time.Duration
+			for b.Loop() {
+				lookup, last := view.NewLookup(ParseQuery(scheme, test.text, test.matchAny)), time.Now()
+				lookup.Checkpoint = func() error {
+					maxInterval, last = max(maxInterval, time.Since(last)), time.Now()
+					return nil
+				}
+				statistics, err := lookup.CollectStatistics()
+				requireNoError(b, err)
+				_, _, err = lookup.SearchAndCount(b.Context(), Options{Statistics: statistics, Limit: 11})
+				requireNoError(b, err)
+			}
+			b.ReportMetric(float64(maxInterval.Microseconds()), "max-µs/checkpoint")
+		})
+	}
+}
