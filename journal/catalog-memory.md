@@ -100,5 +100,8 @@ CPU seconds to load the catalogs of one stopped node: 2 million short documents 
 | **The index of ordinals is built once, at the end** | 4.15, 4.58, 4.50, 4.29 | **4.38** |
 | Not kept: compare each principal with that of the previous ACL first | 4.65, 5.06, 4.40, 4.08 | 4.55 |
 
-Only the third change is beyond the noise by itself. Attaching two generations takes another 1.3 s, so 5 million documents extrapolate to 14 CPU seconds, or 7 s on two idle cores. I did not repeat the run under traffic.
+Only the third change is beyond the noise by itself. Attaching two generations takes another 1.3 s, so 5 million documents extrapolate to 14 CPU seconds, or 7 s on two idle cores. I did not repeat the run of that size.
 After the load, the heap had 57 bytes a document for the catalog and 11 for the two indexes, before any edit or search. A stored image of the catalog would be several times faster, but is a second format that must agree with the store.
+
+`bench rebuild --profile small --documents 1000000 --organizations 800 --mean-bytes 130 --traffic-cores 1`, on the same busy machine, ended the main job with 70 bytes a document replica in `catalog` and 22 in `search`: 92, in one run.
+Segments that were not yet written held another 75 MB a node. In a second run, with `--restart`, a killed node was healthy and current after 4.3 s.

@@ -16,7 +16,7 @@ import (
 
 const otherPackage = "other"
 
-var internalPackagePattern = regexp.MustCompile(`/genswitch/internal/(\w+)[./]`)
+var internalPackagePattern = regexp.MustCompile(`/genswitch/internal/(?:\w+/)*(\w+)\.`)
 
 // measureLiveHeap returns the bytes that survive a garbage collection in all of nodes, by the
 // innermost package of this module on the allocating stack. The runtime samples one allocation in
