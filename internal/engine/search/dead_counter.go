@@ -7,8 +7,6 @@ import (
 )
 
 const (
-	// A term with fewer than minCachedCount positions is counted faster than it is found in the cache.
-	minCachedCount = 4
 	// Seeking a deleted document costs as much as decoding positionsPerDelete positions.
 	positionsPerDelete = 128
 	// Up to maxSearchedDeletes deleted documents are searched for among the positions. For more, the positions' documents are found.
@@ -19,7 +17,7 @@ const (
 type deadCountChange struct {
 	source   *snapshot
 	postings *segment.Postings
-	cached   deadCountEntry
+	cached   *termEntry
 	counts   segment.TermCounts // among the deletes that only one of them has
 }
 
@@ -42,19 +40,21 @@ func (c *deadCounter) countLivePostings(l *Lookup, termIndex int) (live segment.
 		if live.Add(postings.Counts); len(s.deleted) == 0 || postings.GetCount() == 0 {
 			continue
 		}
-		change := deadCountChange{source: s, postings: postings}
-		if postings.GetCount() >= minCachedCount {
-			change.cached = deadCounts.getEntry(s.id, l.getLocations(i)[termIndex])
-		}
-		if live.Subtract(change.cached.counts); int(change.cached.deleteCount) != len(s.deleted) {
-			c.changes = append(c.changes, change)
+		entry := l.getEntry(i, termIndex)
+		if live.Subtract(entry.getDeadCounts()); int(entry.deleteCount) != len(s.deleted) {
+			c.changes, l.isCached[termIndex] = append(c.changes, deadCountChange{source: s, postings: postings, cached: entry}), false
 		}
 	}
-	for i := range c.changes {
-		if i+1 < len(c.changes) {
-			c.changes[i+1].postings.PositionList.Prefetch()
+	const prefetchDistance = 4
+	for i := -prefetchDistance; i < len(c.changes); i++ {
+		if i+prefetchDistance < len(c.changes) {
+			next := &c.changes[i+prefetchDistance]
+			next.postings.Prefetch()
+			segment.Prefetch(next.source.deadExtents[min(int(next.cached.deleteCount), len(next.source.deadExtents)):])
 		}
-		c.countChange(i)
+		if i >= 0 {
+			c.countChange(i)
+		}
 	}
 	c.countRequested()
 	for _, change := range c.changes {
@@ -64,10 +64,9 @@ func (c *deadCounter) countLivePostings(l *Lookup, termIndex int) (live segment.
 			continue
 		}
 		live.Subtract(change.counts)
-		if entry.counts.Add(change.counts); entry.membershipID != 0 {
-			entry.deleteCount = deleteCount
-			deadCounts.putEntry(entry)
-		}
+		entry.deleteCount = deleteCount
+		entry.deadTitles += uint32(change.counts.Titles)
+		entry.deadChunks += uint32(change.counts.Chunks)
 	}
 	clear(c.changes)
 	return live

@@ -24,12 +24,17 @@ const NoOrdinal Ordinal = math.MaxUint32
 
 // membership relates a segment's documents to the index. Views share it with the index.
 type membership struct {
-	id            uint64    // unique in the process
 	ordinals      []Ordinal // by document; immutable
 	deleteNumbers deleteNumbers
 }
 
-var lastMembershipID atomic.Uint64
+// indexID is unique in the process. membershipID numbers the segments of one index, from 1.
+type (
+	indexID      uint64
+	membershipID uint32
+)
+
+var lastIndexID atomic.Uint64
 
 // snapshot is the state of one segment at one time.
 type snapshot struct {
@@ -40,6 +45,7 @@ type snapshot struct {
 	// deadGranules is nil until the first delete. Later deletes are added to it too.
 	deadGranules segment.GranuleSet
 	slot         uint32 // index in Index.slots plus 1; 0 if the segment is not in the index
+	id           membershipID
 }
 
 func (s *snapshot) isLive(document uint32) bool {
@@ -61,7 +67,7 @@ type member struct {
 }
 
 func newMember(s *segment.Segment, ordinals []Ordinal) *member {
-	shared := &membership{lastMembershipID.Add(1), ordinals, newDeleteNumbers(len(ordinals))}
+	shared := &membership{ordinals, newDeleteNumbers(len(ordinals))}
 	totals := s.GetTotals()
 	return &member{snapshot: snapshot{membership: shared, segment: s}, live: totals, total: totals}
 }
@@ -95,16 +101,18 @@ func (m *member) readTable(read func()) {
 // and up to 4 more as deletes spread over a segment.
 // It is not safe for concurrent use, but its views are.
 type Index struct {
-	slots     []*member // nil elements are free; every member has a live document
-	locations locationTable
-	view      *View // nil after a change
-	lookups   *lookupCounter
+	id               indexID
+	lastMembershipID membershipID
+	slots            []*member // nil elements are free; every member has a live document
+	locations        locationTable
+	view             *View // nil after a change
+	lookups          *lookupCounter
 	// unpaidLookupCount is the last count of lookups at which no merge had paid for itself.
 	unpaidLookupCount uint64
 }
 
 // NewIndex returns an empty index.
-func NewIndex() *Index { return &Index{lookups: new(lookupCounter)} }
+func NewIndex() *Index { return &Index{id: indexID(lastIndexID.Add(1)), lookups: new(lookupCounter)} }
 
 // Add inserts s, whose document i has ordinals[i], or is dead if that is NoOrdinal. Each document
 // replaces any earlier one with its ordinal. Add does not retain ordinals.
@@ -180,7 +188,10 @@ func (x *Index) RemoveSegment(s *segment.Segment) []Ordinal {
 // segments.
 func (x *Index) GetView() *View {
 	if x.view == nil {
-		x.view = &View{segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)), locations: x.locations.packed, lookups: x.lookups}
+		x.view = &View{
+			segments: make([]snapshot, 0, len(x.slots)), sources: make([]*segment.Segment, 0, len(x.slots)),
+			indexID: x.id, locations: x.locations.packed, lookups: x.lookups,
+		}
 		for _, m := range x.slots {
 			if m != nil {
 				x.view.segments = append(x.view.segments, m.snapshot)
@@ -221,6 +232,8 @@ func (x *Index) attachMember(m *member) {
 		index, x.slots = len(x.slots), append(x.slots, nil)
 	}
 	x.slots[index], m.slot, x.view = m, uint32(index+1), nil
+	x.lastMembershipID++
+	m.id = x.lastMembershipID
 	m.firstLookupCount = x.lookups.count.Load()
 }
 

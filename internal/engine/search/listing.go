@@ -10,7 +10,9 @@ import (
 
 // SearchAndCount is Search, and also returns the number of accepted matches on all pages.
 func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hit, count int, err error) {
+	var matched []Ordinal
 	err = l.runSearcher(ctx, &options, func(s *searcher) error {
+		count, s.matched = 0, nil
 		err := s.visitSegments(func() error {
 			segmentCount, err := s.countSegment()
 			count += segmentCount
@@ -20,10 +22,14 @@ func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hi
 			err = s.rankDocuments()
 		}
 		if err == nil {
-			hits = s.buildHits()
+			hits, matched, s.matched = s.buildHits(), s.matched, nil
 		}
 		return err
 	})
+	for i := 0; i < len(matched) && err == nil; i++ {
+		options.VisitMatch(matched[i])
+		err = l.addWork(positionsPerSeek)
+	}
 	return hits, count, err
 }
 
@@ -46,7 +52,7 @@ func (s *searcher) countSegment() (count int, err error) {
 			batch = s.filter.removeRejected(s.source, batch)
 		}
 		for i := 0; visitMatch != nil && i < len(batch); i++ {
-			visitMatch(s.source.ordinals[batch[i]])
+			s.matched = append(s.matched, s.source.ordinals[batch[i]])
 		}
 		if count += len(batch); isOffered {
 			s.addByKey(batch)

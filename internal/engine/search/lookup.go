@@ -2,6 +2,7 @@ package search
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -22,8 +23,9 @@ type Lookup struct {
 	reader segment.Reader
 	query  *Query
 	// These have an element for each segment and term, segment by segment. They are nil until first use.
-	locations []segment.Term
-	postings  []segment.Postings
+	entries  []termEntry
+	postings []segment.Postings
+	isCached []bool // by term: the cache has its entries
 
 	ctx             context.Context
 	checkpointError error
@@ -60,48 +62,101 @@ func (l *Lookup) addWork(positionCount int) error {
 
 var termFinderPool = sync.Pool{New: func() any { return new(segment.TermFinder) }}
 
-// readSegments calls read, which may use the view's segments and l.getLocations.
+// readSegments calls read, which may use the view's segments and l.getPostings. If a segment may have changed meanwhile,
+// it calls read again, and verifies what that reads.
 func (l *Lookup) readSegments(read func() error) error {
 	if l.view.tableError != nil {
 		return l.view.tableError
 	}
-	if l.reader.Segments == nil {
-		l.reader, l.view = segment.NewReader(l.view.sources), new(*l.view)
-		l.view.sources, l.view.segments = l.reader.Segments, slices.Clone(l.view.segments)
-		for i, s := range l.reader.Segments {
-			l.view.segments[i].segment = s
-		}
-	}
-	return l.reader.Read(func() error {
+	findAndRead := func() error {
 		if l.postings == nil {
-			terms := make([][]byte, len(l.query.terms))
-			for i := range terms {
-				terms[i] = l.query.terms[i].text
-			}
-			l.view.lookups.count.Add(uint64(len(terms)))
-			if l.Prefetches {
-				segment.PrefetchTerms(l.view.sources, terms)
-			}
-			finder := termFinderPool.Get().(*segment.TermFinder)
-			l.locations = finder.FindTerms(make([]segment.Term, 0, len(l.view.sources)*len(terms)), l.view.sources, terms)
-			termFinderPool.Put(finder)
-			postings := make([]segment.Postings, len(l.locations))
-			for i, location := range l.locations {
-				postings[i].Reset(l.view.sources[i/len(terms)], location)
-			}
-			l.postings = postings
+			l.findTerms()
 		}
 		return read()
-	})
+	}
+	err := segment.ErrMayHaveChanged
+	if l.reader.Segments == nil {
+		if err = segment.ReadUnchanged(l.view.sources, findAndRead); errors.Is(err, segment.ErrMayHaveChanged) {
+			l.startRecording()
+		}
+	}
+	if errors.Is(err, segment.ErrMayHaveChanged) {
+		err = l.reader.Read(findAndRead)
+	}
+	if err == nil {
+		l.cacheTerms()
+	} else {
+		l.postings = nil
+	}
+	return err
 }
 
-// getLocations returns the location of each of the query's terms in one segment of the view.
-func (l *Lookup) getLocations(segmentIndex int) []segment.Term {
-	termCount := len(l.query.terms)
-	return l.locations[segmentIndex*termCount:][:termCount]
+// startRecording replaces the view's segments by those of a reader.
+func (l *Lookup) startRecording() {
+	l.reader, l.view, l.postings = segment.NewReader(l.view.sources), new(*l.view), nil
+	l.view.sources, l.view.segments = l.reader.Segments, slices.Clone(l.view.segments)
+	for i, s := range l.reader.Segments {
+		l.view.segments[i].segment = s
+	}
 }
 
-// getPostings is getLocations for the terms' postings.
+// findTerms sets l.entries and l.postings.
+func (l *Lookup) findTerms() {
+	v, terms := l.view, l.query.terms
+	v.lookups.count.Add(uint64(len(terms)))
+	if l.Prefetches {
+		texts := make([][]byte, len(terms))
+		for i := range terms {
+			texts[i] = terms[i].text
+		}
+		segment.PrefetchTerms(v.sources, texts)
+	}
+	finder := termFinderPool.Get().(*segment.TermFinder)
+	l.entries, l.isCached = make([]termEntry, len(v.segments)*len(terms)), slices.Repeat([]bool{true}, len(terms))
+	for index, term := range terms {
+		v.visitCachedTerm(term.text, func(i int, cached *termEntry) { *l.getEntry(i, index) = *cached })
+	}
+	for i := range v.segments {
+		for index, term := range terms {
+			if s, entry := &v.segments[i], l.getEntry(i, index); entry.membershipID == s.id {
+				finder.AddFound(s.segment, entry.location)
+			} else {
+				*entry, l.isCached[index] = termEntry{membershipID: s.id}, false
+				finder.AddTerm(s.segment, term.text, &entry.location)
+			}
+		}
+	}
+	finder.FindAll()
+	termFinderPool.Put(finder)
+	postings := make([]segment.Postings, len(l.entries))
+	for i := range l.entries {
+		if location := l.entries[i].location; location != segment.NoTerm {
+			postings[i].Reset(v.sources[i/len(terms)], location)
+		}
+	}
+	l.postings = postings
+}
+
+// cacheTerms stores the entries that are newer than the cache's. They must come from verified bytes.
+func (l *Lookup) cacheTerms() {
+	for index, isCached := range l.isCached {
+		if isCached {
+			continue
+		}
+		l.view.visitCachedTerm(l.query.terms[index].text, func(i int, cached *termEntry) {
+			if entry := l.getEntry(i, index); entry.membershipID != cached.membershipID || entry.deleteCount > cached.deleteCount {
+				*cached = *entry
+			}
+		})
+		l.isCached[index] = true
+	}
+}
+
+func (l *Lookup) getEntry(segmentIndex, termIndex int) *termEntry {
+	return &l.entries[segmentIndex*len(l.query.terms)+termIndex]
+}
+
+// getPostings returns the postings of each of the query's terms in one segment of the view.
 func (l *Lookup) getPostings(segmentIndex int) []segment.Postings {
 	termCount := len(l.query.terms)
 	return l.postings[segmentIndex*termCount:][:termCount]

@@ -86,6 +86,23 @@ type segmentPlan struct {
 
 func (p *segmentPlan) isConjunctive() bool { return len(p.lists) > 0 && p.lists[0].term.isRequired }
 
+// prefetchLists starts loading what the next step in the segment probably reads first.
+func (p *segmentPlan) prefetchLists(minScore float64) {
+	if p.isFinished || len(p.lists) > maxSteppedTermCount || sumBounds(p.lists) < minScore {
+		return
+	}
+	for _, list := range p.lists {
+		if !list.readChampions {
+			list.Champions.Prefetch()
+		}
+		if list.Levels == nil {
+			list.Prefetch()
+		} else if len(p.lists) > 1 {
+			segment.Prefetch(list.Levels)
+		}
+	}
+}
+
 func sumBounds(lists []*termList) (sum float64) {
 	for _, list := range lists {
 		sum += list.bound
@@ -141,7 +158,9 @@ func (s *searcher) planLists(plan *segmentPlan) bool {
 // visitSegments calls visit with each plan as s.segmentPlan.
 func (s *searcher) visitSegments(visit func() error) error {
 	for i := range s.plans {
-		s.segmentPlan = &s.plans[i]
+		if s.segmentPlan = &s.plans[i]; i+2 < len(s.plans) {
+			s.plans[i+2].prefetchLists(s.getMinTermScore())
+		}
 		if err := visit(); err != nil {
 			return err
 		}

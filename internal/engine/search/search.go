@@ -90,7 +90,8 @@ type searcher struct {
 	// usesMatchSet means that ranking applies prefixes or Query.minWordCount to each band, which must be in one segment.
 	usesMatchSet bool
 	selection    selection
-	batch        []uint32 // documents of a listing
+	batch        []uint32  // documents of a listing
+	matched      []Ordinal // for Options.VisitMatch
 	phraseTokens []sequenceToken
 
 	// These are grouped by segment, and in the order of documents.
@@ -121,27 +122,24 @@ func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err e
 	return hits, err
 }
 
-// runSearcher calls run, unless the query has nothing to find, while the view's segments are readable.
+// runSearcher calls run, unless the query has nothing to find, while the view's segments are readable. It may do so twice.
 func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*searcher) error) error {
 	q := l.query
 	if err := q.checkStatistics(&options.Statistics); err != nil || q.scoredCount+q.scoredPrefixCount == 0 && !q.matchesAll {
 		return err
 	}
 	l.ctx = ctx
-	s := searcherPool.Get().(*searcher)
-	s.prepareQuery(l, options)
-	err := l.readSegments(func() error {
+	return l.readSegments(func() error {
+		s := searcherPool.Get().(*searcher)
+		s.prepareQuery(l, options)
 		s.planSegments()
-		if err := run(s); err != nil {
-			return err
+		// After an error the buffers may hold partial sums, so s is not reused.
+		if err := run(s); err != nil || l.checkpointError != nil {
+			return cmp.Or(err, l.checkpointError)
 		}
-		return l.checkpointError
-	})
-	// After an error the buffers may hold partial sums, so s is not reused.
-	if err == nil {
 		s.release()
-	}
-	return err
+		return nil
+	})
 }
 
 // computeMatches sets s.matches to the documents of s.source that have the required terms and words, and

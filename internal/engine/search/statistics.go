@@ -3,8 +3,6 @@ package search
 import (
 	"errors"
 	"fmt"
-
-	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // Statistics are the inputs of a query's scores. Those of disjoint sets of documents add up, field
@@ -38,13 +36,6 @@ func (l *Lookup) CollectStatistics() (Statistics, error) {
 	}
 	counter := deadCounterPool.Get().(*deadCounter)
 	err := l.readSegments(func() error {
-		for i := range v.segments {
-			for _, location := range l.getLocations(i)[:q.scoredCount] {
-				if s := &v.segments[i]; location != segment.NoTerm && len(s.deleted) > 0 {
-					deadCounts.prefetchEntry(s.id, location)
-				}
-			}
-		}
 		for index := range q.scoredCount {
 			counts := counter.countLivePostings(l, index)
 			statistics.TitleFrequencies[index], statistics.ChunkFrequencies[index] = counts.Titles, counts.Chunks

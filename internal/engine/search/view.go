@@ -9,6 +9,7 @@ import (
 
 // View is an immutable state of an Index, safe for concurrent use. It keeps its segments mapped.
 type View struct {
+	indexID  indexID
 	segments []snapshot
 	sources  []*segment.Segment // parallel to segments
 	counts   segment.Counts     // of live documents

@@ -13,6 +13,9 @@ import (
 // diskPrefetchCount counts the prefetches that have read from the disk. Their pages cause no major fault.
 var diskPrefetchCount atomic.Uint64
 
+// lastChangeCount is a recent result of countChanges.
+var lastChangeCount atomic.Uint64
+
 func getResourceUsage() (usage unix.Rusage) {
 	_ = unix.Getrusage(unix.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
 	return usage
@@ -20,7 +23,11 @@ func getResourceUsage() (usage unix.Rusage) {
 
 // countChanges returns a positive number that rises whenever a mapping may have changed.
 func countChanges() uint64 {
-	return 1 + uint64(getResourceUsage().Majflt) + diskPrefetchCount.Load() + countWrites()
+	count := 1 + uint64(getResourceUsage().Majflt) + diskPrefetchCount.Load() + countWrites()
+	if count > lastChangeCount.Load() {
+		lastChangeCount.Store(count)
+	}
+	return count
 }
 
 // countDiskReads calls prefetch, and counts it as a change if it may have read from the disk.

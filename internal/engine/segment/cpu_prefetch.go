@@ -1,5 +1,7 @@
 package segment
 
+import "unsafe"
+
 const cacheLineSize = 64
 
 // Prefetcher brings scattered bytes into the CPU cache. A cache miss takes some twenty times longer
@@ -79,10 +81,19 @@ func (p *Prefetcher) AddBucket(l *PositionList, position uint32) {
 // maxPrefetchedSize is the part of a list after which the processor's own prefetcher takes over.
 const maxPrefetchedSize = 1024
 
-// Prefetch starts loading the start of l, and does not wait for it.
-func (l *PositionList) Prefetch() {
-	prefetchBytes(l.data[:min((uint(l.lowOffset)+uint(l.count)*uint(l.lowWidth))/8+cacheLineSize, maxPrefetchedSize)])
+// Prefetch starts loading the start of values, and does not wait for it.
+func Prefetch[T any](values []T) {
+	size := min(len(values)*int(unsafe.Sizeof(*new(T))), maxPrefetchedSize)
+	prefetchBytes(unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(values))), size))
 }
+
+// Prefetch starts loading the start of l.
+func (l *PositionList) Prefetch() {
+	Prefetch(l.data[:(uint(l.lowOffset)+uint(l.count)*uint(l.lowWidth))/8+kernelPadding])
+}
+
+// Prefetch starts loading the start of c.
+func (c *Champions) Prefetch() { Prefetch(c.data) }
 
 // PrefetchDocuments starts loading what FindDocuments reads for the documents from first to end.
 func (s *Segment) PrefetchDocuments(first, end uint32) {

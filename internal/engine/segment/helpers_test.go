@@ -106,6 +106,8 @@ func decodeSegment(s *Segment) error {
 }
 
 func findTerm(s *Segment, term []byte) (location Term, found bool) {
-	location = new(TermFinder).FindTerms(nil, []*Segment{s}, [][]byte{term})[0]
+	var finder TermFinder
+	finder.AddTerm(s, term, &location)
+	finder.FindAll()
 	return location, location != NoTerm
 }

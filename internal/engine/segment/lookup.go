@@ -20,6 +20,7 @@ type pendingLookup struct {
 	term         []byte
 	prefix       uint64
 	first, count int
+	location     *Term
 }
 
 // TermFinder looks up many terms at once. A lookup is a chain of cache misses, so it takes each step
@@ -29,20 +30,22 @@ type TermFinder struct {
 	prefetcher Prefetcher
 }
 
-// FindTerms appends the location of each term in the first segment, then in the second, and so on.
-func (f *TermFinder) FindTerms(locations []Term, segments []*Segment, terms [][]byte) []Term {
-	f.batch = f.batch[:0]
-	for _, s := range segments {
-		for _, term := range terms {
-			if f.batch = append(f.batch, pendingLookup{s, term, getSortPrefix(term), 0, s.dictionary.blockCount}); len(f.batch) == lookupBatchSize {
-				locations = f.finishBatch(locations)
-			}
-		}
+// AddTerm makes f set location to that of term in s, by the end of FindAll.
+func (f *TermFinder) AddTerm(s *Segment, term []byte, location *Term) {
+	if f.batch = append(f.batch, pendingLookup{s, term, getSortPrefix(term), 0, s.dictionary.blockCount, location}); len(f.batch) == lookupBatchSize {
+		f.FindAll()
 	}
-	return f.finishBatch(locations)
 }
 
-func (f *TermFinder) finishBatch(locations []Term) []Term {
+// AddFound makes FindAll load the header of a term, which may be NoTerm, into the CPU cache.
+func (f *TermFinder) AddFound(s *Segment, location Term) {
+	if location != NoTerm {
+		f.prefetcher.addRange(s.postings, int(location), twoLineSpan)
+	}
+}
+
+// FindAll finishes the lookups, and loads the terms' headers into the CPU cache.
+func (f *TermFinder) FindAll() {
 	for remainingBits := 2; remainingBits > 1; {
 		remainingBits = 0
 		for i := range f.batch {
@@ -64,15 +67,10 @@ func (f *TermFinder) finishBatch(locations []Term) []Term {
 	f.prefetcher.LoadAll()
 	for i := range f.batch {
 		next := &f.batch[i]
-		locations = append(locations, next.segment.findTerm(next.term, next.first))
-	}
-	for i, location := range locations[len(locations)-len(f.batch):] {
-		if location != NoTerm {
-			f.prefetcher.addRange(f.batch[i].segment.postings, int(location), twoLineSpan)
-		}
+		*next.location = next.segment.findTerm(next.term, next.first)
+		f.AddFound(next.segment, *next.location)
 	}
 	f.prefetcher.LoadAll()
 	clear(f.batch)
 	f.batch = f.batch[:0]
-	return locations
 }

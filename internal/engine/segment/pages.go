@@ -1,8 +1,10 @@
 package segment
 
 import (
+	"errors"
 	"fmt"
 	"math/bits"
+	"slices"
 	"sync"
 	"unsafe"
 
@@ -27,6 +29,12 @@ func (p *pageSet) addByte(data []byte, offset int) {
 
 // addBytes records the pages from data[start] to data[end].
 func (p *pageSet) addBytes(data []byte, start, end int) {
+	if p.words != nil {
+		p.recordBytes(data, start, end)
+	}
+}
+
+func (p *pageSet) recordBytes(data []byte, start, end int) {
 	for end = min(end, len(data)); start < end; start += pageSize {
 		p.addByte(data, start)
 	}
@@ -35,13 +43,14 @@ func (p *pageSet) addBytes(data []byte, start, end int) {
 
 // addRow records a row of a column, and the next one.
 func (p *pageSet) addRow(column []byte, rowSize, index int) {
-	p.addByte(column, rowSize*index)
-	p.addByte(column, rowSize*(index+2))
+	if p.words != nil {
+		p.recordBytes(column, rowSize*index, rowSize*(index+2))
+	}
 }
 
 // addRows is addRow for each of increasing keys, shifted right.
 func (p *pageSet) addRows(column []byte, rowSize int, keys []uint32, shift uint) {
-	if len(keys) == 0 {
+	if p.words == nil || len(keys) == 0 {
 		return
 	}
 	if start, end := rowSize*int(keys[0]>>shift), rowSize*int(keys[len(keys)-1]>>shift+2); len(keys) > (end-start)/pageSize {
@@ -79,6 +88,32 @@ func (s *Segment) verifyPages() (byteCount int, err error) {
 		s.markCorrupt(err)
 	}
 	return byteCount, s.getCorruption()
+}
+
+// ErrMayHaveChanged means that a mapped segment may have changed since it was verified.
+var ErrMayHaveChanged = errors.New("a segment may have changed since its verification")
+
+func (s *Segment) mayHaveChanged(changeCount uint64) bool {
+	return s.file != nil && (s.verifiedChangeCount.Load() < changeCount || !s.file.isWatched)
+}
+
+// ReadUnchanged is ReadAll, except that it returns ErrMayHaveChanged instead of verifying a segment. The
+// caller then reads with a Reader.
+func ReadUnchanged(segments []*Segment, read func() error) error {
+	isMapped, changeCount := false, max(lastChangeCount.Load(), 1)
+	for _, s := range segments {
+		if s.mayHaveChanged(changeCount) {
+			return ErrMayHaveChanged
+		}
+		isMapped = isMapped || s.file != nil
+	}
+	if err := explainFault(recoverFaults(read), segments...); err != nil {
+		return err
+	}
+	if isMapped && countChanges() != changeCount || slices.ContainsFunc(segments, func(s *Segment) bool { return s.getCorruption() != nil }) {
+		return ErrMayHaveChanged
+	}
+	return nil
 }
 
 // Reader reads small parts of some segments. Where ReadAll would verify a segment again, it verifies only the
@@ -124,7 +159,7 @@ func (r Reader) Read(read func() error) error {
 // verifyAfterRead verifies what has been read of a mapped segment, unless that cannot have changed.
 func (s *Segment) verifyAfterRead(changeCount uint64) error {
 	switch {
-	case s.file == nil || s.file.isWatched && s.verifiedChangeCount.Load() >= changeCount:
+	case !s.mayHaveChanged(changeCount):
 		return s.getCorruption()
 	case s.pages.words == nil:
 		return s.Verify()
@@ -143,14 +178,17 @@ func (s *Segment) verifyAfterRead(changeCount uint64) error {
 // ReadDocument returns the counts and the extent of a document. Unlike ReadTable, it detects damage after the first
 // verification, which detects all earlier damage before any search.
 func (s *Segment) ReadDocument(document uint32) (counts Counts, extent Extent, err error) {
-	if s.file == nil || s.verifiedChangeCount.Load() == 0 {
-		err = s.ReadTable(func() { counts, extent = s.GetCounts(int(document)), s.GetExtent(document) })
-		return counts, extent, err
-	}
-	reader := NewReader([]*Segment{s})
-	err = reader.Read(func() error {
-		counts, extent = reader.Segments[0].GetCounts(int(document)), reader.Segments[0].GetExtent(document)
+	source := s
+	read := func() error {
+		counts, extent = source.GetCounts(int(document)), source.GetExtent(document)
 		return nil
-	})
+	}
+	if s.verifiedChangeCount.Load() == 0 {
+		err = explainFault(recoverFaults(read), s)
+	} else if err = ReadUnchanged([]*Segment{s}, read); errors.Is(err, ErrMayHaveChanged) {
+		reader := NewReader([]*Segment{s})
+		source = reader.Segments[0]
+		err = reader.Read(read)
+	}
 	return counts, extent, err
 }

@@ -82,6 +82,9 @@ func (l *PositionList) getSample(bucket uint) uint {
 
 // recordPages records what finding the buckets firstBucket and endBucket, and decoding the positions first to end, reads.
 func (l *PositionList) recordPages(firstBucket, endBucket, first, end uint32) {
+	if l.pages.words == nil {
+		return
+	}
 	sampled := uint(firstBucket&^(bucketsPerSample-1)) + l.getSample(uint(firstBucket))
 	l.pages.addBytes(l.data, sampleSize*(int(firstBucket/bucketsPerSample)-1), sampleSize*int(endBucket/bucketsPerSample))
 	l.pages.addBytes(l.data, int(uint(l.bucketsOffset)+sampled)/8, int((l.bucketsOffset+endBucket+end)/8))
@@ -181,7 +184,7 @@ func (l *PositionList) seekPositions(positions []uint32) []uint32 {
 			indexes[i] = uint32(uint(position) >> width)
 		}
 		l.countBefore(indexes[:len(batch)])
-		for i := range batch {
+		for i := 0; i < len(batch) && l.pages.words != nil; i++ {
 			l.recordPages(batch[i]>>width, batch[i]>>width+1, indexes[i], indexes[i]+maxRunBits)
 		}
 		var present uint64
