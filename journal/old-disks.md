@@ -109,6 +109,8 @@ Writing the argument down found four holes in the first design:
 
 A fenced host stops and is opened again, which is much simpler than changing the incarnation under queued votes and acknowledgements. Two running copies
 would then fence each other for ever, so the fenced one first asks the other's address, and takes a new identity if a later copy answers.
+A second reading found two more holes. That later copy can be a backup which still waits for a voter, so the original keeps its data until the copy is proven. And a clone
+on the same machine passed the original's mark and needed no proof, so the mark is locked.
 
 ## Disks that are known to be old
 

@@ -124,7 +124,7 @@ func (m *member) keepRegistered(ctx context.Context) error {
 			continue
 		}
 		if registered, found := current.FindNode(m.id); found && registered.Address != m.Advertise {
-			if err := m.host.Load().CheckForDuplicate(registered.Address); err != nil {
+			if err := m.host.Load().CheckForDuplicate(ctx, registered.Address); err != nil {
 				return err
 			}
 		}

@@ -288,7 +288,9 @@ type RaftProbeResponse struct {
 	Incarnation uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	IsStopping  bool                   `protobuf:"varint,2,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// Set alone if the probe was for a former identity of the node, whose data was corrupt.
-	SalvagedLog   *RaftSalvagedLog `protobuf:"bytes,3,opt,name=salvaged_log,json=salvagedLog,proto3" json:"salvaged_log,omitempty"`
+	SalvagedLog *RaftSalvagedLog `protobuf:"bytes,3,opt,name=salvaged_log,json=salvagedLog,proto3" json:"salvaged_log,omitempty"`
+	// Some replica is unproven. It is reported only to another copy of the node.
+	IsUnproven    bool `protobuf:"varint,4,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -342,6 +344,13 @@ func (x *RaftProbeResponse) GetSalvagedLog() *RaftSalvagedLog {
 		return x.SalvagedLog
 	}
 	return nil
+}
+
+func (x *RaftProbeResponse) GetIsUnproven() bool {
+	if x != nil {
+		return x.IsUnproven
+	}
+	return false
 }
 
 type RaftSalvagedLog struct {
@@ -1664,12 +1673,14 @@ const file_changelog_proto_rawDesc = "" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\"^\n" +
 	"\x15RaftIncarnationRecord\x12\x10\n" +
 	"\x03own\x18\x01 \x01(\x06R\x03own\x123\n" +
-	"\x05known\x18\x02 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\x05known\"\x98\x01\n" +
+	"\x05known\x18\x02 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\x05known\"\xb9\x01\n" +
 	"\x11RaftProbeResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vis_stopping\x18\x02 \x01(\bR\n" +
 	"isStopping\x12@\n" +
-	"\fsalvaged_log\x18\x03 \x01(\v2\x1d.genswitch.v1.RaftSalvagedLogR\vsalvagedLog\"\x85\x01\n" +
+	"\fsalvaged_log\x18\x03 \x01(\v2\x1d.genswitch.v1.RaftSalvagedLogR\vsalvagedLog\x12\x1f\n" +
+	"\vis_unproven\x18\x04 \x01(\bR\n" +
+	"isUnproven\"\x85\x01\n" +
 	"\x0fRaftSalvagedLog\x123\n" +
 	"\x05owner\x18\x01 \x01(\v2\x1d.genswitch.v1.RaftIncarnationR\x05owner\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.genswitch.v1.RaftSalvagedReplicaR\breplicas\"\x81\x01\n" +

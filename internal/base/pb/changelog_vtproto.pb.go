@@ -106,6 +106,7 @@ func (m *RaftProbeResponse) CloneVT() *RaftProbeResponse {
 	r.Incarnation = m.Incarnation
 	r.IsStopping = m.IsStopping
 	r.SalvagedLog = m.SalvagedLog.CloneVT()
+	r.IsUnproven = m.IsUnproven
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -650,6 +651,9 @@ func (this *RaftProbeResponse) EqualVT(that *RaftProbeResponse) bool {
 		return false
 	}
 	if !this.SalvagedLog.EqualVT(that.SalvagedLog) {
+		return false
+	}
+	if this.IsUnproven != that.IsUnproven {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1573,6 +1577,16 @@ func (m *RaftProbeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsUnproven {
+		i--
+		if m.IsUnproven {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.SalvagedLog != nil {
 		size, err := m.SalvagedLog.MarshalToSizedBufferVT(dAtA[:i])
@@ -2920,6 +2934,9 @@ func (m *RaftProbeResponse) SizeVT() (n int) {
 		l = m.SalvagedLog.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsUnproven {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3894,6 +3911,26 @@ func (m *RaftProbeResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsUnproven", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsUnproven = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -36,7 +36,9 @@ func (c forwardedConnection) Invoke(ctx context.Context, method string, request,
 	return c.proxy.sendCall(ctx, call, request.(Message), response.(Message))
 }
 
-func (forwardedConnection) NewStream(_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption) (grpc.ClientStream, error) {
+func (forwardedConnection) NewStream(
+	_ context.Context, _ *grpc.StreamDesc, method string, _ ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	return nil, apierror.New(apierror.InvalidRequest, "the stream %s cannot be forwarded", method)
 }
 

@@ -28,7 +28,8 @@ func (g *Group) sendAppend(recipient memberID, message *pb.RaftMessage) {
 	lastIndex, isQueued := body.Index+uint64(len(body.Entries)), false
 	switch {
 	case body.IsReplicationSuspended:
-	case flow.acknowledgedIndex < flow.appendLaneIndex || g.log.countBytes(min(flow.acknowledgedIndex, body.Index), lastIndex) >= largeAppendBytes:
+	case flow.acknowledgedIndex < flow.appendLaneIndex,
+		g.log.countBytes(min(flow.acknowledgedIndex, body.Index), lastIndex) >= largeAppendBytes:
 		flow.appendLaneIndex = lastIndex
 		isQueued = messenger.queueMessage(recipient.getNodeID(), appendLane, message)
 	case len(body.Entries) == 0 && body.Commit > flow.appendLaneIndex && g.id != ControlGroupID:

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
@@ -118,7 +119,7 @@ func (h *Host) stopAsFenced(later *pb.RaftIncarnation) {
 		if h.waitUntilDurable(h.appendRecords()) != nil {
 			return
 		}
-		err := h.CheckForDuplicate(later.Address)
+		err := h.CheckForDuplicate(h.context, later.Address)
 		if err == nil {
 			err = ErrFenced
 		}
@@ -126,12 +127,19 @@ func (h *Host) stopAsFenced(later *pb.RaftIncarnation) {
 	})
 }
 
-// CheckForDuplicate returns ErrDuplicate if a later copy of this node answers at address.
-func (h *Host) CheckForDuplicate(address string) error {
-	if other, err := h.probeNode(h.context, h.config.NodeID, address); err == nil && incarnation(other.Incarnation) > h.incarnations.own {
-		return fmt.Errorf("%w at %s", ErrDuplicate, address)
+// CheckForDuplicate returns ErrDuplicate if a later copy of this node answers at address. It waits while
+// that copy has unproven replicas, since this one may hold entries that it lacks.
+func (h *Host) CheckForDuplicate(ctx context.Context, address string) error {
+	for {
+		other, err := h.probeNode(ctx, h.config.NodeID, address)
+		if err != nil || incarnation(other.Incarnation) <= h.incarnations.own {
+			return nil
+		}
+		if !other.IsUnproven {
+			return fmt.Errorf("%w at %s", ErrDuplicate, address)
+		}
+		ctxtime.TrySleep(ctx, h.convertToDuration(retryTicks))
 	}
-	return nil
 }
 
 // probeNode exchanges incarnations with the copy of a node that runs at address.

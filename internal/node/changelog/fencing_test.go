@@ -103,12 +103,9 @@ func TestRunningNodeIsFencedByItsClone(t *testing.T) {
 			const clone = 3
 			c := startCluster(t, 1, 4, 3, 1, nil)
 			c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
-			c.stopNode(clone)
 			c.nodes[nodeB].process.Load().isFailureExpected.Store(true)
 			c.setIsolated(nodeB, true)
-			c.mutex.Lock()
-			c.nodes[clone].id, c.nodes[clone].disk, c.nodes[clone].markDirectory = c.nodes[nodeB].id, c.copyDisk(nodeB), t.TempDir()
-			c.mutex.Unlock()
+			c.cloneNode(nodeB, clone, t.TempDir())
 			c.startNode(clone)
 			c.requireValues(1, nil, clone)
 			c.stopNode(nodeC)
@@ -148,4 +145,36 @@ func TestMajorityOfStaleDisksNeedsRecovery(t *testing.T) {
 		t.Fatalf("actions are %v, expected %s", actions, RecoveryStoppedWaiting)
 	}
 	c.requireValues(1, earlier, nodeA, nodeB, nodeC)
+}
+
+func (c *testCluster) cloneNode(original, clone int, markDirectory string) {
+	c.stopNode(clone)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.nodes[clone].id, c.nodes[clone].disk, c.nodes[clone].markDirectory = c.nodes[original].id, c.copyDisk(original), markDirectory
+}
+
+// The mark would vouch for the clone too, so neither would fence the other.
+func TestCloneCannotShareMarkOfRunningNode(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 4, 3, 1, nil)
+	c.cloneNode(nodeB, 3, "")
+	if err := c.tryStartNode(3); err == nil {
+		t.Fatal("two hosts use one mark")
+	}
+}
+
+func TestNodeKeepsItsDataUntilItsCloneIsProven(t *testing.T) {
+	t.Parallel()
+	const clone = 3
+	c := startCluster(t, 1, 4, 3, 1, nil)
+	c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+	c.cloneNode(nodeB, clone, t.TempDir())
+	c.stopNode(nodeA)
+	c.nodes[nodeB].process.Load().isFailureExpected.Store(true)
+	c.startNode(clone)
+	c.waitUntil("the original is fenced", c.getHost(nodeB).isFenced.Load)
+	c.requireNoService(1, nodeB, clone)
+	c.stopNode(clone)
+	c.requireFailure(nodeB, ErrFenced)
 }

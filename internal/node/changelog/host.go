@@ -103,7 +103,7 @@ func Open(config Config) (*Host, error) {
 }
 
 func (h *Host) recoverReplicas() (err error) {
-	if h.mark.file, err = openMarkFile(h.config.MarkDirectory, h.config.NodeID); err != nil {
+	if err := h.mark.openFile(h.config.MarkDirectory, h.config.NodeID); err != nil {
 		return fmt.Errorf("open high-water mark: %w", err)
 	}
 	replayed := newReplayedLog()

@@ -11,12 +11,15 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
 
 const (
 	volatileDirectory = "/dev/shm"
+	markLockSuffix    = ".lock"
 	// markHeader is the magic number followed by the format version.
 	markHeader = "GSHW\x02\x00\x00\x00"
 	markBytes  = len(markHeader) + 4*8 + 4
@@ -30,6 +33,7 @@ var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 type highWaterMark struct {
 	// file is nil if the machine has no volatile directory.
 	file *os.File
+	lock io.Closer
 	// incarnation is 0, and the file is left as it is, until the log's incarnation is durable.
 	incarnation atomic.Uint64
 }
@@ -44,21 +48,26 @@ func getMarkPath(markDirectory string, nodeID NodeID) string {
 // RemoveMark deletes the high-water mark of a stopped node, as a reboot does. An empty
 // markDirectory selects the default.
 func RemoveMark(markDirectory string, nodeID NodeID) error {
-	if err := os.Remove(getMarkPath(markDirectory, nodeID)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	path := getMarkPath(markDirectory, nodeID)
+	return errors.Join(os.RemoveAll(path), os.RemoveAll(path+markLockSuffix))
 }
 
-func openMarkFile(markDirectory string, nodeID NodeID) (*os.File, error) {
+// openFile takes a lock, since the mark of a running node would also vouch for a copy of its disk.
+func (m *highWaterMark) openFile(markDirectory string, nodeID NodeID) (err error) {
 	if _, err := os.Stat(volatileDirectory); markDirectory == "" && errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+		return nil
 	}
 	path := getMarkPath(markDirectory, nodeID)
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return nil, err
+		return err
 	}
-	return os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if m.lock, err = vfs.Default.Lock(path + markLockSuffix); err != nil {
+		return fmt.Errorf("lock %s, which another copy of this data directory may be using: %w", path, err)
+	}
+	if m.file, err = os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600); err != nil {
+		return errors.Join(err, m.lock.Close())
+	}
+	return nil
 }
 
 func encodeMark(owner incarnation, position wal.Position) []byte {
@@ -104,7 +113,7 @@ func (m *highWaterMark) closeFile() error {
 	if m.file == nil {
 		return nil
 	}
-	return m.file.Close()
+	return errors.Join(m.file.Close(), m.lock.Close())
 }
 
 // diskAge is what a node knows about its disk at a start.

@@ -37,7 +37,7 @@ func SalvageLog(filesystem vfs.FS, directory, markDirectory string, nodeID NodeI
 		return nil, err
 	}
 	var mark highWaterMark
-	if mark.file, err = openMarkFile(markDirectory, nodeID); err != nil {
+	if err := mark.openFile(markDirectory, nodeID); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, mark.closeFile()) }()

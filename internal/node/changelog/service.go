@@ -123,7 +123,9 @@ func (s raftService) Probe(_ context.Context, envelope *pb.RaftEnvelope) (*pb.Ra
 	if err := s.host.openEnvelope(envelope); err != nil {
 		return nil, err
 	}
-	return &pb.RaftProbeResponse{Incarnation: uint64(s.host.incarnations.own), IsStopping: s.host.isStopping.Load()}, nil
+	isUnproven := envelope.Sender.GetNodeId() == envelope.RecipientNodeId &&
+		slices.ContainsFunc(s.host.GetGroups(), func(group *Group) bool { return group.GetStatus().Unproven })
+	return &pb.RaftProbeResponse{Incarnation: uint64(s.host.incarnations.own), IsStopping: s.host.isStopping.Load(), IsUnproven: isUnproven}, nil
 }
 
 func (s raftService) DepositToken(_ context.Context, request *pb.RaftDepositTokenRequest) (*pb.RaftEmpty, error) {

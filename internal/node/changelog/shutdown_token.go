@@ -30,7 +30,8 @@ func (t *heldTokens) storeToken(nodeID NodeID, token *pb.RaftShutdownToken) {
 	defer t.mutex.Unlock()
 	// A delayed request must not renew a token that is redeemed.
 	held := t.byNode[nodeID].token
-	if token.GetIncarnation() > held.GetIncarnation() || token.GetIncarnation() == held.GetIncarnation() && token.GetSegment() > held.GetSegment() {
+	if token.GetIncarnation() > held.GetIncarnation() ||
+		token.GetIncarnation() == held.GetIncarnation() && token.GetSegment() > held.GetSegment() {
 		t.byNode[nodeID] = heldToken{token: token}
 	}
 }
@@ -53,9 +54,9 @@ func (t *heldTokens) redeemToken(origin *pb.RaftIncarnation, token *pb.RaftShutd
 }
 
 // DepositShutdownTokens stops the replicas that have an unreachable voter, and lets them return without
-// that voter after a reboot. Call it last before Close. It takes at most one election timeout.
+// that voter after a reboot. Call it last before Close. It takes at most two election timeouts.
 func (h *Host) DepositShutdownTokens(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(electionTicks))
+	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(2*electionTicks))
 	defer cancel()
 	_, segment := h.wal.GetSegmentRange()
 	responses, tokens := h.probeOtherVoters(ctx), map[NodeID]*pb.RaftShutdownToken{}
@@ -64,7 +65,8 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 			voters := collectNodeIDs(subtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)))
 			isVoter := len(voters) < len(g.state.Membership.GetVoters())
 			index := slices.IndexFunc(voters, func(nodeID NodeID) bool { return responses[nodeID] != nil && !responses[nodeID].IsStopping })
-			if g.proof != nil || !isVoter || index < 0 || !slices.ContainsFunc(voters, func(nodeID NodeID) bool { return responses[nodeID] == nil }) {
+			if g.proof != nil || !isVoter || index < 0 ||
+				!slices.ContainsFunc(voters, func(nodeID NodeID) bool { return responses[nodeID] == nil }) {
 				return
 			}
 			holder := voters[index]
@@ -95,10 +97,8 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 	deposits.Wait()
 }
 
-// probeOtherVoters returns the responses that arrive within half an election timeout.
+// probeOtherVoters returns the responses that arrive within an election timeout.
 func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeResponse {
-	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(electionTicks/2))
-	defer cancel()
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	responses := map[NodeID]*pb.RaftProbeResponse{}

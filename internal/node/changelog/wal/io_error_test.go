@@ -22,7 +22,9 @@ func TestOpenRewritesBatchWhoseSyncFailed(t *testing.T) {
 	disk = readFile(t, cache, path)
 	failsSync.Store(true)
 	first.Append([]Record{{Data: []byte("cached")}}, func([]Location) { t.Error("a failed append was acknowledged") })
-	<-first.failures
+	if err := <-first.failures; !errors.Is(err, syscall.EIO) {
+		t.Fatalf("error is %v, expected EIO", err)
+	}
 	requireNoError(t, first.Close())
 
 	second := openLog(t, filesystem, 1<<20)
