@@ -18,7 +18,8 @@ The router uses a proxy only while the leader fails its probes. Hedging every si
 One hop is not enough if the router reaches only the replica that is cut from the leader, which can serve no read either. Relaying Raft messages through the third
 voter would need a second path for snapshots and for fencing. Moving the leadership to that voter needs neither. It knows that it is the right one, because it has
 a leader and is asked for pre-votes all the same. Followers exchange no messages, so the former leader would then look healthy and get its group back. It
-therefore probes the silent node, and every message reports how many voters its sender cannot reach.
+therefore probes the silent node, and every message reports how many voters its sender cannot reach. The first version took one request as evidence, which every
+returning node sends, so they must now repeat.
 
 ## Disks
 

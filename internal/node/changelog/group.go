@@ -59,8 +59,7 @@ type Group struct {
 	earlyCampaignEndTick int64
 	// failoverTick, if not 0, is when this replica campaigns to succeed a stopped leader.
 	failoverTick int64
-	// candidateExpiryTick is when the last request for a pre-vote stops counting as recent.
-	candidateExpiryTick int64
+	voteRequests voteRequestSeries
 	// isSuspended means that the leader sends this replica no entries.
 	isSuspended bool
 

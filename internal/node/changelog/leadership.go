@@ -56,6 +56,23 @@ func (f fitness) isAsGoodAs(leader fitness) bool {
 		f.unreachableCount <= leader.unreachableCount
 }
 
+// voteRequestSeries is a run of requests for votes, each within maxVoteRequestGapTicks of the last.
+type voteRequestSeries struct{ firstTick, lastTick int64 }
+
+const maxVoteRequestGapTicks = 3 * electionTicks
+
+func (s *voteRequestSeries) recordRequest(tick int64) {
+	if s.lastTick == 0 || tick-s.lastTick > maxVoteRequestGapTicks {
+		s.firstTick = tick
+	}
+	s.lastTick = tick
+}
+
+// isPersistent is false for a voter that has just returned, and asks until its first heartbeat.
+func (s *voteRequestSeries) isPersistent(tick int64) bool {
+	return s.lastTick-s.firstTick >= electionTicks/2 && tick-s.lastTick <= maxVoteRequestGapTicks
+}
+
 // transferPacer spaces the leadership transfers of one replica.
 type transferPacer struct {
 	lastTick int64
@@ -68,7 +85,7 @@ func (g *Group) measureFitness() fitness {
 	return fitness{
 		delay: g.host.delay.getMean(), space: g.host.getSpaceLevel(),
 		unreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
-		hearsCandidate:   g.leader != 0 && g.tick < g.candidateExpiryTick,
+		hearsCandidate:   g.leader != 0 && g.voteRequests.isPersistent(g.tick),
 	}
 }
 

@@ -81,3 +81,15 @@ func TestExhaustedDiskGetsEntriesOnlyWhenMajorityNeedsIt(t *testing.T) {
 	})
 	c.requireValues(1, acknowledged, nodeA)
 }
+
+func TestOnlyRepeatedVoteRequestsShowCutOffVoter(t *testing.T) {
+	var series voteRequestSeries
+	for _, step := range []struct {
+		tick     int64
+		expected bool
+	}{{20, false}, {21, false}, {200, false}, {200 + electionTicks, true}, {400, false}} {
+		if series.recordRequest(step.tick); series.isPersistent(step.tick) != step.expected {
+			t.Errorf("series is %+v, expected isPersistent to be %t", series, step.expected)
+		}
+	}
+}

@@ -165,7 +165,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		}
 		g.barrier.lastResponder = sender
 	case raftpb.MsgPreVote, raftpb.MsgVote:
-		g.candidateExpiryTick = g.tick + 2*electionTicks
+		g.voteRequests.recordRequest(g.tick)
 		if g.proof != nil && (entryID{body.LogTerm, body.Index}).isBefore(g.proof.requiredLog) {
 			return
 		}

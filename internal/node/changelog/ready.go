@@ -62,7 +62,7 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 			peer.resetHealth(g.tick)
 		}
 	}
-	g.role, g.leader, g.candidateExpiryTick = role, leader, 0
+	g.role, g.leader, g.voteRequests = role, leader, voteRequestSeries{}
 	g.wakeReplica()
 }
 
