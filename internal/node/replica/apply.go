@@ -86,7 +86,7 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	result.changedTexts = updateCatalog(next.catalog, batch.Updates)
 	for _, g := range next.generations {
 		if len(record.Operations) == 1 && len(result.changedTexts) == 1 {
-			g.NotifyEdit(result.changedTexts[0], next.clock, len(entry.Data))
+			g.NotifyEdit(result.changedTexts[0], next.clock, int(record.Operations[0].Content.GetTextBytes()))
 		} else {
 			g.NotifyChanges(result.changedTexts, next.clock)
 		}

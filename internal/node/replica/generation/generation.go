@@ -39,7 +39,6 @@ type Generation struct {
 	partition keyspace.PartitionID
 	peers     Peers
 	bulk      *bulkScan
-	batch     roundBatch
 	openTime  time.Time
 	// context ends at Close.
 	context  context.Context
@@ -57,7 +56,7 @@ type Generation struct {
 	// mutex guards the fields below. An orgIndex's mutex may be held while taking it.
 	mutex      sync.RWMutex
 	orgIndexes map[*catalog.Org]*orgIndex
-	// busy holds the orgIndexes with a round queued or running: only they have a backlog.
+	// busy holds the orgIndexes with a batch or a round: only they have a backlog.
 	busy map[*orgIndex]struct{}
 	// parked holds the jobs that may not run now.
 	parked   [jobClassCount][]job
@@ -131,6 +130,7 @@ func (g *Generation) GetSettings() Settings { return *g.settings.Load() }
 func (g *Generation) SetSettings(settings Settings) {
 	g.settings.Store(&settings)
 	g.startScan()
+	g.startBatchedRounds(0)
 	g.resumeJobs()
 }
 
@@ -178,10 +178,26 @@ func (g *Generation) getOrgIndexes() []*orgIndex {
 	return slices.Collect(maps.Values(g.orgIndexes))
 }
 
+func (g *Generation) getBusyOrgIndexes() []*orgIndex {
+	g.mutex.RLock()
+	defer g.mutex.RUnlock()
+	return slices.Collect(maps.Keys(g.busy))
+}
+
+func (g *Generation) setBusy(o *orgIndex, isBusy bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if isBusy {
+		g.busy[o] = struct{}{}
+	} else {
+		delete(g.busy, o)
+	}
+}
+
 // GetBacklog returns the oldest text change that is not indexed, over all organizations. The
 // watermark is just before it.
 func (g *Generation) GetBacklog() catalog.Backlog {
-	g.batch.startRounds()
+	g.startBatchedRounds(0)
 	return g.getScheduledBacklog()
 }
 
@@ -195,14 +211,14 @@ func (g *Generation) getScheduledBacklog() (backlog catalog.Backlog) {
 	busy := slices.Collect(maps.Keys(g.busy))
 	g.mutex.RUnlock()
 	for _, o := range busy {
-		backlog = backlog.Merge(o.subscription.GetBacklog())
+		backlog = backlog.Merge(o.getScheduledBacklog())
 	}
 	return backlog
 }
 
 // GetReplayLag returns the age of an organization's backlog, or 0 while it is being scanned.
 func (g *Generation) GetReplayLag(org *catalog.Org) time.Duration {
-	if backlog := g.getOrgIndex(org).subscription.GetBacklog(); backlog.IsAfter(scanTimestamp) {
+	if backlog := g.getOrgIndex(org).getScheduledBacklog(); backlog.IsAfter(scanTimestamp) {
 		return backlog.GetAge()
 	}
 	return 0
@@ -246,5 +262,8 @@ func (g *Generation) Close() {
 	g.bulk.releaseUnits()
 	for _, o := range g.getOrgIndexes() {
 		o.subscription.Cancel()
+		o.scheduleMutex.Lock()
+		o.endBatchLocked()
+		o.scheduleMutex.Unlock()
 	}
 }

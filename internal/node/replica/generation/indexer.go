@@ -6,7 +6,7 @@
 // whatever they hold that the catalog still lists counts as done. A bulk scan produces most of those
 // files ahead of the first rounds, once for all replicas.
 //
-// The lock order is: orgIndex.mutex, roundBatch.mutex, orgIndex.scheduleMutex, Generation.mutex, fileSet.mutex, scheduler.mutex.
+// The lock order is: orgIndex.mutex, orgIndex.scheduleMutex, Generation.mutex, fileSet.mutex, scheduler.mutex.
 package generation
 
 import (
@@ -63,7 +63,9 @@ type Indexer struct {
 	builtUnitCount atomic.Uint64
 	// freeCopyCount is the number of further copies that may be requested.
 	freeCopyCount atomic.Int64
-	maxHeapBytes  int64
+	// freeBatchBytes is what may be added to the batches of edits.
+	freeBatchBytes atomic.Int64
+	maxHeapBytes   int64
 	// isHeapFull means that the heap segments take twice maxHeapBytes, because the disk is slow or failing.
 	isDiskFull, isHeapFull atomic.Bool
 
@@ -89,6 +91,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	}
 	x.context, x.stop = context.WithCancel(context.Background())
 	x.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
+	x.freeBatchBytes.Store(int64(coreCount) * batchBytesPerCore)
 	x.maintainGenerations()
 	x.stopped.Go(x.runScrubber)
 	x.stopped.Go(func() {
@@ -115,7 +118,7 @@ func (x *Indexer) maintainGenerations() {
 		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isDiskFull)
 	}
 	for _, g := range generations {
-		g.batch.endInterval()
+		g.startBatchedRounds(maxBatchAge)
 		g.resumeJobs()
 		g.startPersistIfDue()
 	}

@@ -16,12 +16,14 @@ const (
 	maxInlineMergeBytes = 256 << 10
 	// A merge above maxNodeMergeBytes runs in a worker process, at low priority, and writes a file.
 	maxNodeMergeBytes = 2 << 20
+	// A merge above minIdleMergeBytes is never urgent: it combines segments that are large already.
+	minIdleMergeBytes = 32 << 20
 	// workerMergeTimeout is far above the time of the largest merge.
 	workerMergeTimeout = 2 * time.Minute
 )
 
-// startMerges runs or queues all merges that are due.
-func (o *orgIndex) startMerges() {
+// startMerges queues all merges that are due, or runs the small ones if mayRun is set.
+func (o *orgIndex) startMerges(mayRun bool) {
 	for {
 		pinned := o.generation.files.pinFiles()
 		o.mutex.Lock()
@@ -31,7 +33,10 @@ func (o *orgIndex) startMerges() {
 		case merge == nil:
 			pinned.release()
 			return
-		case merge.GetInputBytes() > maxInlineMergeBytes:
+		case isIdleMerge(merge):
+			pinned.release()
+			o.queueIdleMerge(merge)
+		case !mayRun || merge.GetInputBytes() > maxInlineMergeBytes:
 			o.queueMerge(merge, pinned)
 		case !o.runMerge(merge, pinned):
 			return
@@ -39,13 +44,16 @@ func (o *orgIndex) startMerges() {
 	}
 }
 
+// isIdleMerge selects the merges that run one at a time on a node, on the cycles that all other work leaves.
+func isIdleMerge(merge *search.Merge) bool { return merge.GetInputBytes() > minIdleMergeBytes }
+
 // queueMerge does not wait for the end of a pause, which would keep deleted files mapped until then.
 func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
 	g := o.generation
 	g.running.Go(func() {
 		err := g.indexer.scheduler.runJob(g.context, job{mergeClass, o.org.Name, int64(merge.GetInputBytes()), func() {
 			if o.runMerge(merge, pinned) && !g.GetSettings().Paused {
-				o.startMerges()
+				o.startMerges(true)
 			}
 		}})
 		if err != nil {
@@ -54,10 +62,26 @@ func (o *orgIndex) queueMerge(merge *search.Merge, pinned *fileVersion) {
 	})
 }
 
+// queueIdleMerge may wait for minutes, so it pins no file. reserved only keeps its inputs from other merges until then.
+func (o *orgIndex) queueIdleMerge(reserved *search.Merge) {
+	o.generation.submitJob(job{idleMergeClass, o.org.Name, int64(reserved.GetInputBytes()), func() {
+		pinned := o.generation.files.pinFiles()
+		o.mutex.Lock()
+		o.index.FinishMerge(reserved)
+		merge := o.index.PlanMerge()
+		o.mutex.Unlock()
+		if merge == nil {
+			pinned.release()
+		} else if o.runMerge(merge, pinned) {
+			o.startMerges(true)
+		}
+	}})
+}
+
 // startMergesForQueries covers an organization that is searched but not edited, and so has no rounds.
 func (o *orgIndex) startMergesForQueries() {
 	if published := o.published.Load(); published.isComplete && published.index.ClaimMergeCheck() {
-		o.generation.submitJob(job{class: mergeClass, flow: o.org.Name, run: o.startMerges})
+		o.generation.submitJob(job{class: mergeClass, flow: o.org.Name, run: func() { o.startMerges(true) }})
 	}
 }
 
@@ -94,9 +118,13 @@ func (o *orgIndex) mergeInWorker(merge *search.Merge) (file *storedFile, err err
 	g := o.generation
 	ctx, cancel := context.WithTimeout(g.context, workerMergeTimeout)
 	defer cancel()
+	priority := builder.LowPriority
+	if isIdleMerge(merge) {
+		priority = builder.IdlePriority
+	}
 	err = merge.RunWith(func(inputs []segment.MergeInput) (_ *segment.Segment, numbers [][]uint32, err error) {
 		file, err = g.files.createFile(func(path string) error {
-			return g.runWorker(builder.LowPriority, func(worker *builder.Worker) (err error) {
+			return g.runWorker(priority, func(worker *builder.Worker) (err error) {
 				numbers, err = worker.MergeToFile(ctx, o.org.Name, inputs, path)
 				return err
 			})

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
 
@@ -20,10 +21,13 @@ type orgIndex struct {
 	subscription *catalog.Subscription
 	published    atomic.Pointer[publication]
 
-	// scheduleMutex guards hasRound. Apply takes it, so it is never held during indexing.
+	// scheduleMutex guards the next four fields. Apply takes it, so it is never held during indexing.
 	scheduleMutex sync.Mutex
 	// hasRound means that a round is queued, running or held. There is at most one.
 	hasRound bool
+	// batch is empty while hasRound is true. dueTime is when hasRound last became true.
+	batch   roundBatch
+	dueTime time.Time
 	// isScanPending is true until the first round of an organization that the scan covers ends.
 	// Only that round changes it.
 	isScanPending bool
@@ -77,13 +81,11 @@ func (o *orgIndex) publishLocked() {
 }
 
 // scheduleRound queues a round if there is a backlog and no round is queued or running.
-func (o *orgIndex) scheduleRound() { o.scheduleRoundWith(o.startRound) }
-
-func (o *orgIndex) scheduleRoundWith(start func()) {
+func (o *orgIndex) scheduleRound() {
 	o.scheduleMutex.Lock()
 	defer o.scheduleMutex.Unlock()
 	if !o.hasRound {
-		o.scheduleRoundLocked(start)
+		o.scheduleRoundLocked()
 	}
 }
 
@@ -114,22 +116,38 @@ func (o *orgIndex) takeMissingLocked() (view *catalog.View, missing []catalog.Or
 	return view, missing
 }
 
-func (o *orgIndex) scheduleRoundLocked(start func()) {
-	g := o.generation
-	hasBacklog := !o.subscription.GetBacklog().IsEmpty()
-	if hasBacklog != o.hasRound {
-		o.hasRound = hasBacklog
-		g.mutex.Lock()
-		if hasBacklog {
-			g.busy[o] = struct{}{}
-		} else {
-			delete(g.busy, o)
+func (o *orgIndex) scheduleRoundLocked() {
+	start := o.startRound
+	if o.batch.editCount > 0 {
+		start = o.startBatchedRound
+	}
+	if o.claimRoundLocked() {
+		o.generation.submitJob(job{class: roundClass, flow: o.org.Name, run: start})
+	}
+}
+
+// claimRoundLocked ends the batch or the round. If there is a backlog, it returns true, and the caller must start a round.
+func (o *orgIndex) claimRoundLocked() bool {
+	wasBusy, hasBacklog := o.endBatchLocked() || o.hasRound, !o.subscription.GetBacklog().IsEmpty()
+	if hasBacklog && !o.hasRound {
+		o.dueTime = time.Now()
+	}
+	if o.hasRound = hasBacklog; hasBacklog != wasBusy {
+		o.generation.setBusy(o, hasBacklog)
+	}
+	return hasBacklog
+}
+
+// getScheduledBacklog leaves out a batch, and the time that changes have spent in one, since no query waits for those.
+func (o *orgIndex) getScheduledBacklog() (backlog catalog.Backlog) {
+	o.scheduleMutex.Lock()
+	defer o.scheduleMutex.Unlock()
+	if o.hasRound {
+		if backlog = o.subscription.GetBacklog(); backlog.AppliedAt.Before(o.dueTime) {
+			backlog.AppliedAt = o.dueTime
 		}
-		g.mutex.Unlock()
 	}
-	if hasBacklog {
-		g.submitJob(job{class: roundClass, flow: o.org.Name, run: start})
-	}
+	return backlog
 }
 
 // handleIndexError discards the corrupt segment that err names, and indexes its documents again.

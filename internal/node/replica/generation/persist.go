@@ -3,7 +3,6 @@ package generation
 import (
 	"cmp"
 	"io"
-	"maps"
 	"math"
 	"slices"
 	"time"
@@ -109,10 +108,7 @@ type ownedSegment struct {
 // persistSegments writes the largest heap segments, up to heapBytes, to one new file, together with the
 // live segments of obsolete files. It then deletes those files.
 func (g *Generation) persistSegments(heapBytes int64) error {
-	g.mutex.RLock()
-	busy := slices.Collect(maps.Keys(g.busy))
-	g.mutex.RUnlock()
-	for _, o := range busy {
+	for _, o := range g.getBusyOrgIndexes() {
 		o.clearIfEmpty()
 	}
 	// A file is added after its segments are published, so files must be listed first.

@@ -29,6 +29,8 @@ type round struct {
 	orgIndex    *orgIndex
 	view        *catalog.View
 	repairCount int
+	// isForQuery means that the round may be running on the goroutine of a query.
+	isForQuery bool
 
 	// The orgIndex's mutex guards the fields below.
 	pendingTaskCount int
@@ -125,9 +127,9 @@ func (r *round) runTask(planned task, source *catalog.View) {
 		o.isScanPending = false
 		o.generation.recordScanProgress(catalog.Size{}, 1)
 	}
-	o.scheduleRoundLocked(o.startRound)
+	o.scheduleRoundLocked()
 	o.scheduleMutex.Unlock()
-	o.startMerges()
+	o.startMerges(!r.isForQuery)
 }
 
 // buildSegment indexes the task's documents as source has them. A large task runs in a worker process:

@@ -1,77 +1,97 @@
 package generation
 
 import (
-	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
-// A batch is small enough that the first query of its generation waits only some milliseconds for it.
 const (
-	maxBatchEditCount   = 32
-	maxBatchRecordBytes = 128 << 10
+	// A query indexes its organization's batch in a few milliseconds.
+	maxBatchEditCount = 32
+	maxBatchBytes     = 128 << 10
+	maxBatchAge       = 10 * time.Second
+	// batchBytesPerCore bounds all batches of a node, which the gate waits for.
+	batchBytesPerCore = 1 << 20
+	// editOverheadBytes is the cost of an edit beyond its text.
+	editOverheadBytes = 1 << 10
 )
 
-// roundBatch delays the rounds of a generation that nobody searches, such as the rollback target, until the next
-// maintenance. Edits of one organization then share a segment, and all share a wake-up and warm caches.
+// roundBatch is the edits of an organization whose round is delayed until a query or the gate needs it. They
+// then share a segment, which costs much less to build and to merge than one for each.
 type roundBatch struct {
-	// wasQueried covers the current maintenance interval. isEnabled is false for that one and the next.
-	wasQueried, isEnabled atomic.Bool
-
-	mutex sync.Mutex
-	// orgIndexes has an element for each edit.
-	orgIndexes  []*orgIndex
-	recordBytes int
+	editCount, bytes int
+	startTime        time.Time
 }
 
-// NotifyEdit is NotifyChanges for a log record of recordBytes that changed one document.
-func (g *Generation) NotifyEdit(org *catalog.Org, clock keyspace.Timestamp, recordBytes int) {
-	b, o := &g.batch, g.getOrgIndex(org)
-	b.mutex.Lock()
-	isDelayed := b.isEnabled.Load() && recordBytes < maxBatchRecordBytes
-	if isDelayed {
-		b.orgIndexes, b.recordBytes = append(b.orgIndexes, o), b.recordBytes+recordBytes
-	}
-	isFull := len(b.orgIndexes) >= maxBatchEditCount || b.recordBytes >= maxBatchRecordBytes
-	b.mutex.Unlock()
-	if !isDelayed {
+// NotifyEdit is NotifyChanges for a log record that changed one document, to a text of textBytes.
+func (g *Generation) NotifyEdit(org *catalog.Org, clock keyspace.Timestamp, textBytes int) {
+	if o := g.getOrgIndex(org); !o.extendBatch(textBytes + editOverheadBytes) {
 		o.scheduleRound()
-	} else if isFull {
-		b.startRounds()
 	}
+	g.recordChange(0)
 	g.NotifyChanges(nil, clock)
 }
 
-// startRounds must precede every use of the generation's backlog. It holds the
-// mutex throughout, so that it also waits for a concurrent call.
-func (b *roundBatch) startRounds() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	for _, o := range b.orgIndexes {
-		o.scheduleRoundWith(o.startBatchedRound)
+// extendBatch reports whether the round for an edit of editBytes may be delayed.
+func (o *orgIndex) extendBatch(editBytes int) bool {
+	g, b := o.generation, &o.batch
+	o.scheduleMutex.Lock()
+	defer o.scheduleMutex.Unlock()
+	if o.hasRound || g.isBlocked(roundClass) {
+		return false
 	}
-	b.orgIndexes, b.recordBytes = nil, 0
+	if b.editCount == 0 {
+		b.startTime = time.Now()
+		g.setBusy(o, true)
+	}
+	b.editCount, b.bytes = b.editCount+1, b.bytes+editBytes
+	return g.indexer.freeBatchBytes.Add(-int64(editBytes)) > 0 && b.editCount < maxBatchEditCount && b.bytes < maxBatchBytes
 }
 
-func (b *roundBatch) recordQuery() {
-	if !b.wasQueried.Load() || b.isEnabled.Load() {
-		b.isEnabled.Store(false)
-		b.startRounds()
-		b.wasQueried.Store(true)
+func (o *orgIndex) endBatchLocked() (hadBatch bool) {
+	o.generation.indexer.freeBatchBytes.Add(int64(o.batch.bytes))
+	hadBatch, o.batch = o.batch.editCount > 0, roundBatch{}
+	return hadBatch
+}
+
+// startBatchedRounds schedules the rounds of the batches that are at least minAge old.
+func (g *Generation) startBatchedRounds(minAge time.Duration) {
+	for _, o := range g.getBusyOrgIndexes() {
+		o.scheduleMutex.Lock()
+		if o.batch.editCount > 0 && time.Since(o.batch.startTime) >= minAge {
+			o.scheduleRoundLocked()
+		}
+		o.scheduleMutex.Unlock()
 	}
 }
 
-func (b *roundBatch) endInterval() {
-	b.isEnabled.Store(!b.wasQueried.Swap(false))
-	b.startRounds()
+// runRoundForQuery runs the round of a batch on the caller's goroutine, so that a long queue of jobs
+// cannot make the query stale. It schedules any other round.
+func (o *orgIndex) runRoundForQuery() {
+	g := o.generation
+	o.scheduleMutex.Lock()
+	isClaimed := o.batch.editCount > 0 && o.claimRoundLocked()
+	o.scheduleMutex.Unlock()
+	if !isClaimed {
+		o.scheduleRound()
+	} else if g.admitJob(job{class: roundClass, flow: o.org.Name, run: o.startRound}) {
+		defer g.running.Done()
+		r, tasks := o.planRound()
+		r.isForQuery = true
+		r.runBatchedTasks(tasks)
+	}
 }
 
-// startBatchedRound stays in this process, because replicas end their batches at different records.
 func (o *orgIndex) startBatchedRound() {
 	r, tasks := o.planRound()
-	if len(tasks) == 1 && tasks[0].textCount <= maxBatchEditCount && tasks[0].bytes <= maxInlineRoundBytes {
+	r.runBatchedTasks(tasks)
+}
+
+// runBatchedTasks does not copy a batch from the leader, because replicas end their batches at different records.
+func (r *round) runBatchedTasks(tasks []task) {
+	if len(tasks) == 1 && tasks[0].textCount < alwaysBulkDocuments && tasks[0].bytes <= maxInlineRoundBytes {
 		r.runTask(tasks[0], r.view)
 	} else if !r.startCopy(tasks) {
 		r.runTasks(tasks)

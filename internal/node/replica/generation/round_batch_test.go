@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -14,23 +15,56 @@ func (f *fixture) stopMaintenance() {
 	f.indexer.stopped.Wait()
 }
 
-func TestEditsOfAnUnsearchedGenerationShareARoundThatAnyReaderStarts(t *testing.T) {
+func (f *fixture) applyEdit(number int) {
+	_, updates := f.writer.ApplyOperation(storetest.NewPut(org, fmt.Sprint(number), 2, "edited", nil))
+	f.generation.NotifyEdit(f.catalog.ApplyUpdate(updates[0]), updates[0].Timestamp, 100)
+}
+
+func TestQueryIndexesABatchWithoutTheScheduler(t *testing.T) {
+	f := newFixture(t)
+	f.buildSmallGeneration()
+	f.waitUntil("no round runs", func() bool { return f.indexer.scheduler.hasCapacity(roundClass) })
+	f.occupyClasses(roundClass)
+	freeBytes := f.indexer.freeBatchBytes.Load()
+	f.applyEdit(0)
+	view, err := f.generation.PinView(t.Context(), org, 0)
+	storetest.Check(t, err)
+	if view.Release(); view.IsStale || f.indexer.freeBatchBytes.Load() != freeBytes {
+		t.Errorf("IsStale=%t, freeBatchBytes=%d, expected false and %d", view.IsStale, f.indexer.freeBatchBytes.Load(), freeBytes)
+	}
+}
+
+func TestBatchEndsAtTheLimitOfItsOrganizationOrOfTheNode(t *testing.T) {
+	for editCount, freeBytes := range map[int]int64{maxBatchEditCount: batchBytesPerCore, 2: 2 * editOverheadBytes} {
+		f := newFixture(t)
+		f.stopMaintenance()
+		f.buildSmallGeneration()
+		f.indexer.freeBatchBytes.Store(freeBytes)
+		for i := range editCount {
+			f.applyEdit(i)
+		}
+		f.waitUntil("the edits are indexed", func() bool { return len(f.generation.getBusyOrgIndexes()) == 0 })
+	}
+}
+
+func TestEditsShareARoundThatAnyReaderStarts(t *testing.T) {
 	for name, endBatch := range map[string]func(*fixture){
-		"query":       func(f *fixture) { f.pinFreshView() },
-		"gate":        func(f *fixture) { f.generation.GetBacklog() },
-		"maintenance": func(f *fixture) { f.indexer.maintainGenerations() },
+		"query": func(f *fixture) { f.pinFreshView() },
+		"gate":  func(f *fixture) { f.generation.GetBacklog() },
+		"maintenance": func(f *fixture) {
+			f.generation.getOrgIndex(f.catalog.GetOrg(org)).batch.startTime = time.Now().Add(-maxBatchAge)
+			f.indexer.maintainGenerations()
+		},
 	} {
 		f := newFixture(t)
 		f.stopMaintenance()
 		f.buildSmallGeneration()
-		f.indexer.maintainGenerations()
 		for i := range 5 {
-			_, updates := f.writer.ApplyOperation(storetest.NewPut(org, fmt.Sprint(i), 2, "edited", nil))
-			f.generation.NotifyEdit(f.catalog.ApplyUpdate(updates[0]), updates[0].Timestamp, 100)
+			f.applyEdit(i)
 			f.waitUntil("no round is scheduled", func() bool { return f.generation.getScheduledBacklog().IsEmpty() })
 		}
 		endBatch(f)
-		f.waitUntil("the edits are indexed after the "+name, func() bool { return f.generation.GetReplayLag(f.catalog.GetOrg(org)) == 0 })
+		f.waitUntil("the edits are indexed after the "+name, func() bool { return len(f.generation.getBusyOrgIndexes()) == 0 })
 		f.requireIndexEqualsStore()
 		if segments := slices.Collect(f.pinFreshView().Index.GetSegments()); len(segments) != 2 {
 			t.Errorf("%s: %d segments, expected that of the build and one of all edits", name, len(segments))

@@ -16,6 +16,7 @@ const (
 	// taskClass indexes a part of a large round in a worker process.
 	taskClass
 	mergeClass
+	idleMergeClass
 	persistClass
 	// backgroundClass is the long loops in this process: a scan's plan, its first rounds, and the gate's audit.
 	backgroundClass
@@ -95,6 +96,7 @@ func startScheduler(coreCount int, getWorkerLimit func() int) *scheduler {
 		roundClass:      {maxRunningCount: coreCount},
 		taskClass:       {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
 		mergeClass:      {maxRunningCount: max(1, coreCount/2), usesWorkers: true},
+		idleMergeClass:  {maxRunningCount: 1},
 		persistClass:    {maxRunningCount: coreCount},
 		backgroundClass: {maxRunningCount: max(1, coreCount/2)},
 		claimClass:      {maxRunningCount: coreCount/4 + 1},

@@ -55,7 +55,7 @@ func (g *Generation) attachInherited(heapSegments []ownedSegment, isServing bool
 		g.scan.isStarted = true
 		g.mutex.Unlock()
 		for _, o := range g.getOrgIndexes() {
-			g.submitJob(job{class: roundClass, flow: g.files.directory, run: o.startRound})
+			g.submitJob(job{class: roundClass, flow: g.files.directory, run: o.startBatchedRound})
 		}
 	}
 	g.startIndexing()

@@ -53,7 +53,6 @@ func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.D
 
 func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View, error) {
 	current := o.org.GetView()
-	o.generation.batch.recordQuery()
 	o.startMergesForQueries()
 	var timeout <-chan time.Time
 	for isExpired := false; ; {
@@ -66,9 +65,8 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 		case isExpired:
 			return o.pinStaleView()
 		case timeout == nil:
-			// The change may not have been reported yet, and could still join a batch.
-			o.scheduleRound()
 			timeout = time.After(maxWait)
+			o.runRoundForQuery()
 		}
 		select {
 		case <-published.replaced:
