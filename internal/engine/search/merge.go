@@ -1,31 +1,28 @@
 package search
 
 import (
-	"math/bits"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // Parameters of the tiered merge policy. Sizes are estimates of live bytes.
 const (
-	tierFactorBits = 3
-	// segmentsPerTier is the ratio between the sizes of two tiers, and the number of segments at which
-	// a tier is merged.
-	segmentsPerTier = 1 << tierFactorBits
-	// firstTierBytes is the size below which segments are not distinguished.
-	firstTierBytes = 32 << 10
-	tierCount      = 5
-	// From firstLargeTier (2 MiB) up, a segment costs a query little beyond its postings, so a tier
-	// is merged later. A build's segments are then seldom rewritten.
-	firstLargeTier       = 3
-	segmentsPerLargeTier = 48
-	maxMergeInputs       = 16
-	maxMergeBytes        = 128 << 20
+	// segmentsPerTier is the number of segments at which a tier is merged. Queries make merges due earlier.
+	segmentsPerTier = 16
+	maxMergeInputs  = 16
+	maxMergeBytes   = 128 << 20
 	// maxDeadFraction is the dead share of a segment's size above which it is rewritten.
 	maxDeadFraction = 1.0 / 3
 	// tokensPerDocumentRow is the number of tokens that take as much space as a document's table row.
 	tokensPerDocumentRow = 24
 )
+
+// tierBounds holds the largest size of each tier. A segment above them all costs a query little beyond
+// its postings, so it is merged only once queries have paid for that.
+var tierBounds = [...]int{32 << 10, 384 << 10, 4 << 20}
+
+const tierCount = len(tierBounds)
 
 // Merge is a planned merge. Its life is PlanMerge, optionally Run, and FinishMerge.
 type Merge struct {
@@ -47,20 +44,10 @@ func (m *member) estimateLiveBytes() int {
 	return int(float64(max(m.segment.GetSize(), int(m.segment.GetPositionCount()))) * m.estimateLiveFraction())
 }
 
-// getTier returns the tier of m, or tierCount if m is too large to be merged with its equal.
+// getTier returns the tier of m, or tierCount if m is in none.
 func (m *member) getTier() int {
-	size := m.estimateLiveBytes()
-	if size > maxMergeBytes/2 {
-		return tierCount
-	}
-	return (bits.Len(uint(size/firstTierBytes)) + tierFactorBits - 1) / tierFactorBits
-}
-
-func getMergeThreshold(tier int) int {
-	if tier >= firstLargeTier {
-		return segmentsPerLargeTier
-	}
-	return segmentsPerTier
+	tier, _ := slices.BinarySearch(tierBounds[:], m.estimateLiveBytes())
+	return tier
 }
 
 // PlanMerge returns the most urgent merge, or nil if none is due. The caller must pass it to
@@ -79,7 +66,7 @@ func (x *Index) PlanMerge() *Merge {
 		}
 	}
 	for tier := range tierCount {
-		if segmentCounts[tier] >= getMergeThreshold(tier) {
+		if segmentCounts[tier] >= segmentsPerTier {
 			return x.planTierMerge(tier)
 		}
 	}
@@ -92,12 +79,10 @@ func (x *Index) PlanMerge() *Merge {
 }
 
 func (x *Index) planTierMerge(tier int) *Merge {
-	merge, byteCount := &Merge{}, 0
+	merge := &Merge{}
 	for _, m := range x.slots {
-		if m != nil && !m.isMerging && m.getTier() == tier &&
-			len(merge.inputs) < maxMergeInputs && byteCount+m.estimateLiveBytes() <= maxMergeBytes {
+		if m != nil && !m.isMerging && m.getTier() == tier && len(merge.inputs) < maxMergeInputs {
 			merge.addInput(m)
-			byteCount += m.estimateLiveBytes()
 		}
 	}
 	return merge

@@ -11,7 +11,7 @@ import (
 // and one that is not is never rewritten for it.
 const (
 	// mergedBytesPerLookup bytes are merged in the time that one term costs in one further segment.
-	mergedBytesPerLookup = 128
+	mergedBytesPerLookup = 64
 	// mergeOverheadBytes stands for the fixed cost of a merge.
 	mergeOverheadBytes = 128 << 10
 	// lookupsPerMergeCheck is the period of View.ClaimMergeCheck.

@@ -45,17 +45,21 @@ func TestMergesBoundSegmentsAndDeadDocuments(t *testing.T) {
 }
 
 func TestChangesDuringMerge(t *testing.T) {
+	var all []Ordinal
+	for ordinal := range Ordinal(segmentsPerTier) {
+		all = append(all, ordinal)
+	}
 	for _, test := range []struct {
 		name                 string
 		change               func(index *Index, first *segment.Segment)
 		expectedOrdinals     []Ordinal
 		expectedSegmentCount int
 	}{
-		{"none", func(*Index, *segment.Segment) {}, []Ordinal{0, 1, 2, 3, 4, 5, 6, 7}, 1},
-		{"input emptied", func(index *Index, _ *segment.Segment) { index.Remove(3) }, []Ordinal{0, 1, 2, 4, 5, 6, 7}, 1},
-		{"ordinal replaced", func(index *Index, first *segment.Segment) { index.Add(first, []Ordinal{5}) }, []Ordinal{0, 1, 2, 3, 4, 5, 6, 7}, 2},
-		{"input mapped", func(index *Index, first *segment.Segment) { index.ReplaceSegment(first, copyToFile(t, first)) }, []Ordinal{0, 1, 2, 3, 4, 5, 6, 7}, 1},
-		{"input corrupt", func(index *Index, first *segment.Segment) { index.RemoveSegment(first) }, []Ordinal{1, 2, 3, 4, 5, 6, 7}, 7},
+		{"none", func(*Index, *segment.Segment) {}, all, 1},
+		{"input emptied", func(index *Index, _ *segment.Segment) { index.Remove(3) }, slices.Concat(all[:3], all[4:]), 1},
+		{"ordinal replaced", func(index *Index, first *segment.Segment) { index.Add(first, []Ordinal{5}) }, all, 2},
+		{"input mapped", func(index *Index, first *segment.Segment) { index.ReplaceSegment(first, copyToFile(t, first)) }, all, 1},
+		{"input corrupt", func(index *Index, first *segment.Segment) { index.RemoveSegment(first) }, all[1:], segmentsPerTier - 1},
 		{"all removed", func(index *Index, _ *segment.Segment) {
 			for ordinal := range Ordinal(segmentsPerTier) {
 				index.Remove(ordinal)

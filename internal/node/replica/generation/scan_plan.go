@@ -18,6 +18,9 @@ const (
 	unitsPerPartition = 8
 	minUnitBytes      = 1 << 20
 	maxUnitBytes      = 16 << 20
+	// A partition with work for unitsPerPartition such pieces cuts its organizations into pieces of about largePieceBytes.
+	// Larger ones cost more for each byte to build, and are searched no faster.
+	largePieceBytes = 32 << 20
 )
 
 // unitID names a unit on every replica that planned from the same log record. Replicas that did not
@@ -86,11 +89,15 @@ func planUnits(orgs []plannedOrg) (units []*unit) {
 		totalBytes += planned.bytes
 	}
 	unitBytes := min(max(int64(1)<<bits.Len64(uint64(totalBytes/unitsPerPartition)), minUnitBytes), maxUnitBytes)
+	pieceBytes := unitBytes
+	if totalBytes >= unitsPerPartition*largePieceBytes {
+		pieceBytes = largePieceBytes
+	}
 	slices.SortFunc(orgs, func(a, b plannedOrg) int { return cmp.Compare(a.orgIndex.org.Hash, b.orgIndex.org.Hash) })
 	var shared *unit
 	for _, planned := range orgs {
 		if planned.bytes > unitBytes/2 {
-			units = append(units, planned.cutPieces(int((planned.bytes+unitBytes-1)/unitBytes))...)
+			units = append(units, planned.cutPieces(max(1, int((planned.bytes+pieceBytes*2/3)/pieceBytes)))...)
 		} else if len(planned.ordinals) > 0 {
 			if shared == nil || shared.bytes+planned.bytes > unitBytes {
 				shared = newUnit(unitID{firstOrgHash: planned.orgIndex.org.Hash})
