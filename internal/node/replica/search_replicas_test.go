@@ -46,14 +46,17 @@ func (n splitNode) restoreFrom(target, source *replica) {
 
 // searchInTwoRounds collects statistics on one node, and scores on another.
 func searchInTwoRounds(first, second splitNode) *pb.SearchResponse {
-	collected := first.collectParentStatistics()
-	reply, err := second.newQueryServer(isNeverPaging).Score(second.Context(), &pb.ScoreRequest{
+	return second.scoreParent(first.collectParentStatistics())
+}
+
+func (n splitNode) scoreParent(collected *pb.PartitionStatistics) *pb.SearchResponse {
+	reply, err := n.newQueryServer(isNeverPaging).Score(n.Context(), &pb.ScoreRequest{
 		Partitions: []*pb.PartitionRead{{PartitionId: 1, MinTimestamp: collected.Timestamp}}, Principals: collected.Principals,
 		Search: &pb.SearchRequest{
 			Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 100, CountTotal: true,
 		},
 	})
-	storetest.Check(second, err)
+	storetest.Check(n, err)
 	return reply.Answers[0]
 }
 
@@ -77,14 +80,33 @@ func TestScoringOnAnotherReplicaFollowsSplit(t *testing.T) {
 	live, loaded := openSplitNode(t, t.TempDir()), openSplitNode(t, t.TempDir())
 	r := live.loadParent(100)
 	// The pause stands for an indexer that has not run the split's round yet.
-	g := r.state.Load().generations[1]
-	paused := g.GetSettings().CloneVT()
-	paused.Paused = true
-	g.SetSettings(generation.Settings{Generation: paused, IsActive: true})
+	pauseIndexing(r)
 	live.splitParent(r)
 	loaded.restoreFrom(loaded.openReplica(splitParentID), r)
 	if total, expected := searchInTwoRounds(loaded, live).Total, r.state.Load().catalog.GetSize().DocumentCount; int64(total) != expected {
 		t.Errorf("total = %d, expected the %d documents of the remaining range", total, expected)
+	}
+}
+
+func pauseIndexing(r *replica) {
+	g := r.state.Load().generations[1]
+	paused := g.GetSettings().CloneVT()
+	paused.Paused = true
+	g.SetSettings(generation.Settings{Generation: paused, IsActive: true})
+}
+
+func TestScoringWaitsOnlyForEditsBeforeItsToken(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(1)
+	collected := n.collectParentStatistics()
+	pauseIndexing(r)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewDelete(splitOrg, "0", 2)}})
+	if answer := n.scoreParent(collected); answer.Stale || len(answer.Hits) != 1 || answer.Timestamp != collected.Timestamp {
+		t.Errorf("answer = %v, expected the fresh one of position %d", answer, collected.Timestamp)
+	}
+	collected.Timestamp++
+	if answer := n.scoreParent(collected); len(answer.Hits) != 0 {
+		t.Errorf("answer = %v, expected no hit from the position of the delete on", answer)
 	}
 }
 

@@ -20,6 +20,7 @@ type orgIndex struct {
 	org          *catalog.Org
 	subscription *catalog.Subscription
 	published    atomic.Pointer[publication]
+	lastMark     atomic.Pointer[viewMark]
 
 	// scheduleMutex guards the next four fields. Apply takes it, so it is never held during indexing.
 	scheduleMutex sync.Mutex

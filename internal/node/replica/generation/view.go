@@ -37,16 +37,34 @@ var emptyIndex = search.NewIndex().GetView()
 // PinView returns a view whose catalog is the current one or a later one. It waits up to maxWait
 // for the index to hold exactly that catalog's documents, and otherwise returns a stale view.
 func (g *Generation) PinView(ctx context.Context, orgName string, maxWait time.Duration) (View, error) {
+	return g.PinViewFrom(ctx, orgName, 0, 0, maxWait)
+}
+
+// viewMark says that this replica's catalog views from revision on reflect the log up to position. A revision is
+// never compared with a position, or with a revision of another catalog.
+type viewMark struct{ position, revision keyspace.Timestamp }
+
+// PinViewFrom is PinView for a caller that has seen the log applied up to appliedPosition, and that accepts any view
+// from minPosition on, unless that is 0. It need not wait for the indexing of later changes.
+func (g *Generation) PinViewFrom(ctx context.Context, orgName string, minPosition, appliedPosition keyspace.Timestamp,
+	maxWait time.Duration,
+) (View, error) {
 	org := g.catalog.GetOrg(orgName)
 	if org == nil {
 		return View{Catalog: catalog.GetEmptyView(), Index: emptyIndex}, nil
 	}
-	files := g.files.pinFiles()
-	view, err := g.getOrgIndex(org).waitForView(ctx, maxWait)
+	o, files := g.getOrgIndex(org), g.files.pinFiles()
+	if mark := o.lastMark.Load(); minPosition != 0 && mark != nil && mark.position >= minPosition {
+		if published := o.published.Load(); published.exactView != nil && published.exactView.Revision >= mark.revision {
+			return View{Catalog: published.exactView, Index: published.index, files: files}, nil
+		}
+	}
+	view, err := o.waitForView(ctx, maxWait)
 	if err != nil {
 		files.release()
 		return View{}, err
 	}
+	o.lastMark.Store(&viewMark{appliedPosition, view.Catalog.Revision})
 	view.files = files
 	return view, nil
 }

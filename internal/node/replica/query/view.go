@@ -1,6 +1,7 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -94,7 +95,8 @@ func (s *State) selectGeneration(request *pb.SearchRequest, guessedID uint64) (*
 	return nil, apierror.New(apierror.GenerationNotReady, "no ready or active generation is named %q", request.GenerationName)
 }
 
-// view is an organization in one partition and generation. View is at least as new as State, and has the same range.
+// view is an organization in one partition and generation. View reflects the log at least up to Clock. It has the
+// range Keys, unless a split followed the read token, and then the router refuses the answer for stating that range.
 type view struct {
 	State
 	generation.View
@@ -116,8 +118,11 @@ func (c *call) pinViews(guessedID uint64) error {
 			if v.generation, err = current.selectGeneration(c.request, guessedID); v.generation == nil {
 				return err
 			}
-			v.View, err = v.generation.PinView(c.ctx, org, max(MaxFreshnessWait-time.Since(start), splitFreshnessWait-time.Since(v.SplitTime)))
-			if fault.IsPlanted(fault.ScoreIndexedView) && c.reads[i].MinTimestamp != 0 {
+			maxWait := max(MaxFreshnessWait-time.Since(start), splitFreshnessWait-time.Since(v.SplitTime))
+			token := keyspace.Timestamp(c.reads[i].MinTimestamp)
+			v.View, err = v.generation.PinViewFrom(c.ctx, org, token, current.Clock, maxWait)
+			v.Clock = cmp.Or(token, current.Clock)
+			if fault.IsPlanted(fault.ScoreIndexedView) && token != 0 {
 				v.View = v.generation.RewindView(org, v.View)
 			}
 			return err

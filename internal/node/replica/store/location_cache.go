@@ -10,7 +10,7 @@ import (
 
 const (
 	// locationsPerSet is the associativity of the cache. A set fills two CPU cache lines.
-	locationsPerSet     = 5
+	locationsPerSet     = 7
 	locationSetsPerCore = 32 << 10
 	maxLocationSetCount = 8 * locationSetsPerCore
 )
@@ -30,7 +30,8 @@ type locationSet struct {
 }
 
 type locationEntry struct {
-	keyHash  uint64
+	// keyTag is the half of the key's hash that does not select the set.
+	keyTag   uint32
 	location textfile.Location
 }
 
@@ -41,14 +42,14 @@ func newLocationCache() locationCache {
 // exchangeLocation returns the location of key, or the zero value. It stores location unless that is the zero value.
 func (c *locationCache) exchangeLocation(key []byte, location textfile.Location) (previous textfile.Location) {
 	keyHash := maphash.Bytes(c.seed, key)
-	set := &c.sets[keyHash%uint64(len(c.sets))]
+	set, keyTag := &c.sets[uint32(keyHash)%uint32(len(c.sets))], uint32(keyHash>>32)
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	index := 0
-	for index < locationsPerSet-1 && set.entries[index].keyHash != keyHash {
+	for index < locationsPerSet-1 && set.entries[index].keyTag != keyTag {
 		index++
 	}
-	if set.entries[index].keyHash == keyHash {
+	if set.entries[index].keyTag == keyTag {
 		previous = set.entries[index].location
 	}
 	if location.File == 0 {
@@ -56,7 +57,7 @@ func (c *locationCache) exchangeLocation(key []byte, location textfile.Location)
 	}
 	if location.File != 0 {
 		copy(set.entries[1:], set.entries[:index])
-		set.entries[0] = locationEntry{keyHash, location}
+		set.entries[0] = locationEntry{keyTag, location}
 	}
 	return previous
 }
