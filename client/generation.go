@@ -45,16 +45,40 @@ func (c *Client) VerifyGeneration(ctx context.Context, name string) (*Verificati
 	return callJSON[Verification](ctx, c, http.MethodPost, formatGenerationPath(name)+"/verify", nil)
 }
 
-// CutOver runs the gate and makes a generation active. If a check fails, the *Error has
-// CodeGateFailed and the checks. See also Route.PendingPartitions.
-func (c *Client) CutOver(ctx context.Context, name string, options CutoverRequest) (*Route, error) {
+// CutOver runs the gate and makes a generation active. If a check fails, the *Error has CodeGateFailed and the checks.
+// If the route changes during the call, it has CodeEpochConflict. See also Route.PendingPartitions.
+func (c *Client) CutOver(ctx context.Context, name string, options CutoverRequest) (_ *Route, err error) {
+	if options.IfEpoch, err = c.resolveEpoch(ctx, options.IfEpoch); err != nil {
+		return nil, err
+	}
 	return callJSON[Route](ctx, c, http.MethodPost, formatGenerationPath(name)+"/cutover", options)
 }
 
 // RollBack switches to the generation that was active before rollback.From. See also
 // Route.PendingPartitions.
-func (c *Client) RollBack(ctx context.Context, rollback RollbackRequest) (*Route, error) {
-	return callJSON[Route](ctx, c, http.MethodPost, "/v1/rollback", rollback)
+func (c *Client) RollBack(ctx context.Context, rollback RollbackRequest) (_ *Route, err error) {
+	for ifEpoch := rollback.IfEpoch; ; {
+		if rollback.IfEpoch, err = c.resolveEpoch(ctx, ifEpoch); err != nil {
+			return nil, err
+		}
+		route, err := callJSON[Route](ctx, c, http.MethodPost, "/v1/rollback", rollback)
+		if ifEpoch != nil || !HasCode(err, CodeEpochConflict) {
+			return route, err
+		}
+	}
+}
+
+// resolveEpoch returns ifEpoch, or the route's epoch if that is nil. Every switch names one, so an attempt that a paused
+// router delivers late cannot undo a later switch.
+func (c *Client) resolveEpoch(ctx context.Context, ifEpoch *uint64) (*uint64, error) {
+	if ifEpoch != nil {
+		return ifEpoch, nil
+	}
+	route, err := c.GetRoute(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &route.Epoch, nil
 }
 
 // GetRoute reads the route linearizably.

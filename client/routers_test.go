@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -38,7 +40,7 @@ func TestPausedRouterIsLeftAndUsedAgainAfterItResumes(t *testing.T) {
 		})
 		countAnswersFromA := func() (count int) {
 			for range 10 {
-				route, err := c.RollBack(t.Context(), RollbackRequest{From: "g2"})
+				route, err := c.RollBack(t.Context(), RollbackRequest{From: "g2", IfEpoch: new(uint64(2))})
 				if err != nil {
 					t.Fatal(err)
 				}
@@ -63,7 +65,7 @@ func TestLongRequestOnAReadyRouterIsNotRepeated(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cutoverCount := 0
 		c := newTwoRouterClient(func(request *http.Request) string {
-			if request.URL.Path != "/readyz" {
+			if request.Method == http.MethodPost {
 				cutoverCount++
 				time.Sleep(25 * time.Second)
 			}
@@ -71,6 +73,31 @@ func TestLongRequestOnAReadyRouterIsNotRepeated(t *testing.T) {
 		})
 		if _, err := c.CutOver(t.Context(), "g2", CutoverRequest{}); err != nil || cutoverCount != 1 {
 			t.Errorf("error %v after %d requests, expected success after 1", err, cutoverCount)
+		}
+	})
+}
+
+func TestEveryAttemptOfASwitchNamesTheEpochBeforeIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		epoch, attemptCount := uint64(4), 0
+		c := newTwoRouterClient(func(request *http.Request) string {
+			if request.Method == http.MethodPost {
+				var body RollbackRequest
+				if err := json.NewDecoder(request.Body).Decode(&body); err != nil || body.IfEpoch == nil || *body.IfEpoch != epoch {
+					t.Errorf("%s has if_epoch %v and error %v, expected %d", request.URL.Path, body.IfEpoch, err, epoch)
+				}
+				// The router of each first attempt pauses after it has read the body.
+				if attemptCount++; attemptCount%2 == 1 {
+					return ""
+				}
+				epoch++
+			}
+			return fmt.Sprintf(`{"epoch":%d}`, epoch)
+		})
+		_, rollbackErr := c.RollBack(t.Context(), RollbackRequest{From: "g2"})
+		_, cutoverErr := c.CutOver(t.Context(), "g2", CutoverRequest{})
+		if rollbackErr != nil || cutoverErr != nil || attemptCount != 4 {
+			t.Errorf("errors %v and %v after %d attempts, expected none after 4", rollbackErr, cutoverErr, attemptCount)
 		}
 	})
 }

@@ -28,7 +28,7 @@ token, since a request that was authenticated earlier could otherwise add a desc
 | **After 1 s, probe `/readyz`; leave if it fails within 2 s and another router passes** | Chosen: 3.08 s in both runs that met the paused router. Later calls skip it. |
 
 The abandoned request stays in the paused router's socket, and could roll back a later cutover when the router resumes. Changes of generations therefore use
-`Expect: 100-continue`, so the body has not been sent, and the drop command names the generation's ID. A router that pauses after reading the body can still apply it late; `if_epoch` prevents that.
+`Expect: 100-continue`, so the body has not been sent, and the drop command names the generation's ID. A router that pauses after reading the body could still apply it late, so the client also sends `if_epoch`.
 
 ## The console
 
