@@ -36,7 +36,8 @@ Three nodes on 6 cores of a busy machine, one run each.
 | The same in 66 MB | 658 MiB, 4.0 | 367 MiB, 6.2 |
 
 A run of invalid lines keeps only its text, and is parsed again for the response. The first attempt did that only for lines too short to be valid, which needs no second
-parse (82 MiB, 3.2 s). But lines of 44 bytes then took 729 MiB. A request of 1.4 million short *valid* lines still takes 1,037 MiB, and is charged 144.
+parse (82 MiB, 3.2 s). But lines of 44 bytes then took 729 MiB. A request of 1.4 million short *valid* lines still took 1,037 MiB, and was charged 144,
+so [windows of lines](second-review.md#bulk-requests-of-many-lines) have replaced this.
 
 ## Readiness
 

@@ -7,11 +7,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/go-json-experiment/json"
-	"github.com/go-json-experiment/json/jsontext"
-
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -28,12 +26,11 @@ var byteOrderMark, newline = []byte("\uFEFF"), []byte("\n")
 type bulkItem struct {
 	api.BulkItem
 
-	// invalidLines, if set, makes the item stand for consecutive invalid or blank lines. They are parsed again while the
-	// response is written, since their errors can take hundreds of times their memory.
-	invalidLines []byte
 	// operation is nil if the line is invalid or has been written. kind outlives it.
 	operation *pb.Operation
 	kind      pb.OperationKind
+	// partitionID is from the map with which the request began. Only a request of several windows sets it.
+	partitionID keyspace.PartitionID
 	// isMisrouted means that the last attempt met a split, and mayBeApplied that the outcome of one is unknown.
 	isMisrouted, mayBeApplied bool
 }
@@ -54,64 +51,52 @@ type bulkResponseJSON struct {
 	Items bulkItemList `json:"items"`
 }
 
-type bulkItemList []bulkItem
-
-// MarshalJSONTo writes an element for each line.
-func (l bulkItemList) MarshalJSONTo(encoder *jsontext.Encoder) error {
-	err := encoder.WriteToken(jsontext.BeginArray)
-	for i := 0; err == nil && i < len(l); i++ {
-		err = l[i].encodeLines(encoder)
-	}
-	if err != nil {
-		return err
-	}
-	return encoder.WriteToken(jsontext.EndArray)
-}
-
-func (i *bulkItem) encodeLines(encoder *jsontext.Encoder) error {
-	if i.invalidLines == nil {
-		return json.MarshalEncode(encoder, &i.BulkItem)
-	}
-	line := *i
-	for text := range bytes.Lines(i.invalidLines) {
-		if !isBlank(text) {
-			_, err := parseLine(text)
-			line.setOutcome(api.WriteResult{}, err)
-			if err := json.MarshalEncode(encoder, &line.BulkItem); err != nil {
-				return err
-			}
-		}
-		line.Line++
-	}
-	return nil
-}
-
 func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) {
-	body := bytes.TrimPrefix(x.body, byteOrderMark)
-	lineCount := countLines(body)
+	x.body = bytes.TrimPrefix(x.body, byteOrderMark)
+	bodyBytes, lineCount := len(x.body), countLines(x.body)
 	if lineCount > maxBulkLines {
 		return response{}, newInvalidError("request body has %d lines, the limit is %d", lineCount, maxBulkLines)
 	}
-	if err := reserveLineBytes(x, lineCount); err != nil {
+	if err := reserveLineBytes(x, min(lineCount, maxWindowLines)); err != nil {
 		return response{}, err
 	}
 	current, err := s.waitForMap(ctx)
 	if err != nil {
 		return response{}, err
 	}
-	bodyBytes := len(x.body)
-	x.body = nil
-	items, err := s.parseItems(ctx, x, body)
-	if err != nil {
-		return response{}, err
+	result, failures := &bulkResponseJSON{}, partitionFailures{}
+	for precedingCount := 0; len(x.body) > 0; {
+		if err := result.Items.compressWindow(); err != nil {
+			return response{}, err
+		}
+		window, rest := x.body, []byte(nil)
+		if lineCount > maxWindowLines {
+			window, rest = cutWindow(x.body)
+		}
+		items, err := s.parseItems(ctx, x, window, precedingCount)
+		if err != nil && precedingCount > 0 {
+			return response{}, convertRefusalToUnavailable(err)
+		} else if err != nil {
+			return response{}, err
+		}
+		x.body, precedingCount = rest, precedingCount+bytes.Count(window, newline)
+		s.logAdminLines(x, items)
+		if lineCount > maxWindowLines {
+			failures.failLaterItems(current, items)
+		}
+		s.admitPuts(ctx, x, items, bodyBytes)
+		s.writeItems(ctx, s.getMap(), items)
+		failures.addFailedItems(items)
+		s.addBulkResults(x, result, items)
 	}
-	s.logAdminLines(x, items)
-	s.admitPuts(ctx, x, items, bodyBytes)
-	s.writeItems(ctx, current, items)
-	result := &bulkResponseJSON{Items: items}
+	return response{body: result, isStreamed: true}, nil
+}
+
+func (s *server) addBulkResults(x *exchange, result *bulkResponseJSON, items []bulkItem) {
+	result.Items.lastWindow = items
 	for i := range items {
 		result.CountItem(operationNames[items[i].kind], items[i].BulkItem)
-		if items[i].Status != http.StatusOK && items[i].invalidLines == nil {
+		if items[i].Status != http.StatusOK {
 			s.metrics.recordFailedLine(items[i].kind, items[i].Status)
 		}
 		if items[i].Status == http.StatusTooManyRequests {
@@ -119,7 +104,6 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 			x.reportRefusal()
 		}
 	}
-	return response{body: result, isStreamed: true}, nil
 }
 
 func isBlank(text []byte) bool { return len(bytes.TrimLeft(text, jsonWhitespace)) == 0 }
@@ -134,12 +118,12 @@ func countLines(body []byte) (lineCount int) {
 	return lineCount
 }
 
-// parseItems parses and compresses blocks of lines in parallel. It fails only with Overloaded.
-func (s *server) parseItems(ctx context.Context, x *exchange, body []byte) ([]bulkItem, error) {
+// parseItems parses and compresses blocks of lines in parallel, and numbers them from precedingCount+1. It fails only with Overloaded.
+func (s *server) parseItems(ctx context.Context, x *exchange, body []byte, precedingCount int) ([]bulkItem, error) {
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	itemsByBlock := make([][]bulkItem, len(body)/parseBlockBytes+1)
-	for index, rest, lineCount := 0, body, 0; len(rest) > 0; index++ {
+	for index, rest, lineCount := 0, body, precedingCount; len(rest) > 0; index++ {
 		_, following, _ := bytes.Cut(rest[min(parseBlockBytes, len(rest)):], newline)
 		block, precedingCount := rest[:len(rest)-len(following)], lineCount
 		rest, lineCount = following, lineCount+bytes.Count(block, newline)
@@ -149,7 +133,7 @@ func (s *server) parseItems(ctx context.Context, x *exchange, body []byte) ([]bu
 		}
 		workers.Go(func() {
 			defer release()
-			itemsByBlock[index] = s.parseBlock(x, block, precedingCount)
+			itemsByBlock[index] = parseBlock(x, block, precedingCount)
 		})
 	}
 	workers.Wait()
@@ -157,26 +141,12 @@ func (s *server) parseItems(ctx context.Context, x *exchange, body []byte) ([]bu
 }
 
 // parseBlock numbers the lines of block from precedingCount+1, blank lines included.
-func (s *server) parseBlock(x *exchange, block []byte, precedingCount int) (items []bulkItem) {
-	number := precedingCount
+func parseBlock(x *exchange, block []byte, precedingCount int) []bulkItem {
+	items, number := make([]bulkItem, 0, countLines(block)), precedingCount
 	for line := range bytes.Lines(block) {
-		number++
-		item := bulkItem{BulkItem: api.BulkItem{Line: number}}
-		if !isBlank(line) {
-			item.parseText(x, line)
-		}
-		isInvalid := item.Status == http.StatusBadRequest
-		if isInvalid {
-			s.metrics.recordFailedLine(item.kind, item.Status)
-		}
-		switch last := len(items) - 1; {
-		case (isInvalid || isBlank(line)) && last >= 0 && items[last].invalidLines != nil:
-			items[last].invalidLines = append(items[last].invalidLines, line...)
-		case isInvalid:
-			item.invalidLines = bytes.Clone(line)
-			items = append(items, item)
-		case !isBlank(line):
-			items = append(items, item)
+		if number++; !isBlank(line) {
+			items = append(items, bulkItem{BulkItem: api.BulkItem{Line: number}})
+			items[len(items)-1].parseText(x, line)
 		}
 	}
 	return items

@@ -31,6 +31,8 @@ type exchange struct {
 	// bodyReader yields the part of the body that is not in body yet. It is nil after the end.
 	bodyReader io.Reader
 	body       []byte
+	// inspectUnreadBody, if set, may read the body before finish drops it.
+	inspectUnreadBody func()
 	// ticket is nil until the request is admitted.
 	ticket *admission.Ticket
 	class  requestClass
@@ -64,7 +66,9 @@ func (x *exchange) releaseTicket() {
 func (x *exchange) finish() {
 	x.releaseTicket()
 	if x.hasLargeUnreadBody() && x.controller.Flush() == nil {
-		x.setReadDeadline(0)
+		if x.setReadDeadline(0); x.inspectUnreadBody != nil {
+			x.inspectUnreadBody()
+		}
 		_, _ = io.CopyN(io.Discard, x.bodyReader, maxDiscardedBytes)
 	}
 }

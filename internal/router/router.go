@@ -172,6 +172,7 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	}
 	status := max(result.status, http.StatusOK)
 	s.metrics.recordRequest(x, status)
+	s.metrics.recordRefusedPermissionChange(x, status)
 	s.logAdminAction(x, status)
 	if result.status == http.StatusTooManyRequests {
 		x.reportRefusal()

@@ -82,23 +82,6 @@ func TestEvictedUploadGetsARefusal(t *testing.T) {
 	}
 }
 
-func TestInvalidBulkLinesShareAnItem(t *testing.T) {
-	const valid = `{"op":"delete","org":"o","id":"d","version":1}` + "\n"
-	body := "\n" + strings.Repeat("x\n"+strings.Repeat(" ", 200)+"\n", 1000) + valid + "{}\n[]"
-	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
-	if items := f.server.parseBlock(&exchange{claims: rootClaims}, []byte(body), 0); len(items) != 3 {
-		t.Errorf("the body has %d items, expected 3", len(items))
-	}
-	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body))
-	if err != nil || len(reply.Items) != 1003 || !reply.Errors {
-		t.Fatalf("reply is %.200v with error %v, expected 1003 items with errors", reply, err)
-	}
-	tail := reply.Items[999:]
-	if summarizeItems(tail) != "2000:400 2002:200 2003:400 2004:400" || !strings.Contains(tail[3].Detail, "must be a JSON object") {
-		t.Errorf("the last items are %+v", tail)
-	}
-}
-
 func TestCompareStopsDecodingAtItsLimit(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
 	f.expectProblem("POST /v1/compare", strings.NewReader(`{"queries":[`+strings.Repeat("{},", maxComparedQueries+1)+"invalid"), 400, "limit of 10000")

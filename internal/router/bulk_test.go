@@ -1,0 +1,92 @@
+package router
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	dto "github.com/prometheus/client_model/go"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/admission"
+)
+
+func formatBulkLine(op string, version int) string {
+	return fmt.Sprintf(`{"op":%q,"org":"o","id":"d","version":%d}`+"\n", op, version)
+}
+
+func TestBulkOfSeveralWindowsKeepsOrderAndLineNumbers(t *testing.T) {
+	t.Parallel()
+	var lastVersion int64
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		for _, operation := range request.Operations {
+			if operation.Version <= lastVersion {
+				t.Errorf("line %d arrived after line %d", operation.Version, lastVersion)
+			}
+			lastVersion = operation.Version
+		}
+		return acknowledgeWrite(request), nil
+	}})
+	var body strings.Builder
+	const repeatCount = maxWindowLines + 1
+	for i := range repeatCount {
+		body.WriteString(" \n[]\n" + formatBulkLine("delete", 3*i+3))
+	}
+	if window, _ := cutWindow([]byte(body.String())); countLines(window) != maxWindowLines {
+		t.Errorf("the first window has %d lines, expected %d", countLines(window), maxWindowLines)
+	}
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body.String()))
+	if err != nil || len(reply.Items) != 2*repeatCount || !reply.Errors {
+		t.Fatalf("error is %v, expected %d items with errors", err, 2*repeatCount)
+	}
+	for i := range repeatCount {
+		invalid, valid := reply.Items[2*i], reply.Items[2*i+1]
+		if invalid.Line != 3*i+2 || !strings.Contains(invalid.Detail, "JSON object") || valid.Line != 3*i+3 || valid.Version != int64(valid.Line) {
+			t.Fatalf("items of repetition %d are %+v and %+v", i, invalid, valid)
+		}
+	}
+}
+
+func TestRefusalExtendsToLaterWindows(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		if request.Operations[0].Version == 1 {
+			return refuseAllButPermissions(request)
+		}
+		return acknowledgeWrite(request), nil
+	}})
+	body := strings.Repeat("[]\n", maxWindowLines-1) + formatBulkLine("put", 1) +
+		formatBulkLine("put", 2) + formatBulkLine("delete", 3) + formatBulkLine("reset_content", 4) + formatBulkLine("delete", 5)
+	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body))
+	requireNoError(t, err)
+	const expected = "50000:429 50001:429 50002:200 50003:429 50004:429"
+	if actual := summarizeItems(reply.Items[maxWindowLines-1:]); actual != expected {
+		t.Errorf("items = %s, expected %s", actual, expected)
+	}
+}
+
+func TestRefusedBulkCountsItsPermissionChanges(t *testing.T) {
+	f := startFixture(t, &fakeNode{})
+	f.server.limiters[classBulk] = admission.NewLimiter(admission.Config{})
+	put := `{"attributes":{"op":"delete"},"op":"put","org":"o","id":"delete","version":1,"acl":{"version":1,"allow":[]}}` + "\n"
+	longPut := `{"op":"put","org":"o","id":"d","version":1,"body":"` + strings.Repeat("delete ", streamBufferBytes) + "\"}\n"
+	wideACL := `{"deny":[` + strings.Repeat(`"user:u",`, peekBytes) + `"everyone"],"op":"set_acl","org":"o","id":"d","version":1}`
+	getFailureCount := func() float64 {
+		var metric dto.Metric
+		requireNoError(t, f.server.metrics.failures.WithLabelValues(string(classPermissionBulk), "429").Write(&metric))
+		return metric.Counter.GetValue()
+	}
+	for body, expectedCount := range map[string]float64{
+		put + put: 0, longPut + put: 0, put + formatBulkLine("delete", 2): 1, longPut + formatBulkLine("set_acl", 2) + put: 1, put + wideACL: 1,
+	} {
+		request, recorder := httptest.NewRequestWithContext(t.Context(), "POST", "/v1/bulk", strings.NewReader(body)), httptest.NewRecorder()
+		request.Header.Set("Authorization", "Bearer "+f.token)
+		previousCount := getFailureCount()
+		f.server.ServeHTTP(recorder, request)
+		if count := getFailureCount() - previousCount; recorder.Code != http.StatusTooManyRequests || count != expectedCount {
+			t.Errorf("body of %d bytes: status %d and %v failures, expected 429 and %v", len(body), recorder.Code, count, expectedCount)
+		}
+	}
+}
