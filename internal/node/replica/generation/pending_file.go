@@ -25,18 +25,27 @@ func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, er
 		err = produce(file.path + temporarySuffix)
 	}
 	if err == nil {
-		file.File, file.entries, err = segment.OpenFile(file.path + temporarySuffix)
-	}
-	for _, entry := range file.entries {
-		err = errors.Join(err, entry.Segment.Read(func() error { return nil }))
-		// The gate asks again, by when the IDs may have left the page cache.
-		entry.Segment.HasMatchingKeyHashes()
+		err = file.mapAndVerify()
 	}
 	if err != nil {
 		s.discardFile(file)
 		return nil, err
 	}
 	return file, nil
+}
+
+// mapAndVerify returns no *segment.CorruptionError, which would name a segment of an index.
+func (f *storedFile) mapAndVerify() (err error) {
+	f.File, f.entries, err = segment.OpenFile(f.path + temporarySuffix)
+	for _, entry := range f.entries {
+		err = errors.Join(err, entry.Segment.Read(func() error { return nil }))
+		// The gate asks again, by when the IDs may have left the page cache.
+		entry.Segment.HasMatchingKeyHashes()
+	}
+	if err != nil {
+		return errors.New("verify a new segment file: " + err.Error())
+	}
+	return nil
 }
 
 // writeFile is createFile for content that this process writes.
