@@ -69,7 +69,7 @@ func (b *Batch) upgradeRepairedRegister(resetKey, value []byte) error {
 	if err = errors.Join(err, decodeMessage(value, reset)); err != nil {
 		return err
 	}
-	history := newLegacyHistory(reset.Count, 0)
+	history := newLegacyHistory(reset.Count, reset.Timestamp)
 	if id.resetKind == resetMember {
 		membership, err := b.getMembership(id.org, id.id, id.principal)
 		if membership.History = history; membership.Version == 0 {

@@ -50,6 +50,9 @@ func TestUpgradeKeepsErasuresAndRepairCounts(t *testing.T) {
 	if !slices.EqualFunc(feed.Changes, expected, func(c *pb.Change, o *pb.Operation) bool { return c.Operation.EqualVT(o) }) {
 		t.Errorf("the feed is %v, expected %v", feed.Changes, expected)
 	}
+	if !(origin{feedTimestamp: 10}).precedesRepair(membership.History) || (origin{feedTimestamp: 12}).precedesRepair(membership.History) {
+		t.Errorf("the history %v does not supersede exactly the backups from before timestamp 11", membership.History)
+	}
 	if !s.IsErased("erased", keyspace.GetDocumentKey("erased", "d")) || !membership.Removed || membership.Timestamp != 11 {
 		t.Errorf("the erasure is lost, or the membership %v is not a removal at timestamp 11", membership.StoredMembership)
 	}

@@ -131,7 +131,7 @@ func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestam
 	}
 	history := &pb.RegisterHistory{PastWrites: encodePastWrites(valid), Repair: repair, MinFeedTimestamp: math.MaxUint64}
 	if b.IsLegacyRecord {
-		history = newLegacyHistory(repair.Count, 0)
+		history = newLegacyHistory(repair.Count, uint64(timestamp-1))
 	}
 	_, err = b.removeAttributeUpdate(id)
 	if err = errors.Join(err, b.writeReset(id, repair.Count, timestamp-1)); err != nil {
@@ -145,7 +145,7 @@ func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestam
 }
 
 // newLegacyHistory is for a repair of release 0.1.0, whose later changes carry no repair count. Only their
-// positions tell them from the earlier ones. feedTimestamp is that of the reset in the same feed, or 0 if it is unknown.
+// positions tell them from the earlier ones. feedTimestamp is that of the reset in the same feed.
 func newLegacyHistory(count int64, feedTimestamp uint64) *pb.RegisterHistory {
 	return &pb.RegisterHistory{Repair: &pb.Repair{Count: count}, MinFeedTimestamp: feedTimestamp}
 }
@@ -159,7 +159,9 @@ func (b *Batch) applyReset(operation *pb.Operation, timestamp keyspace.Timestamp
 	history := newLegacyHistory(operation.Version, operation.FeedTimestamp)
 	if operation.Repair != nil {
 		history = newRepairedHistory(operation.Repair)
-	} else if operation.FeedTimestamp == 0 && !b.IsLegacyRecord {
+	} else if b.IsLegacyRecord {
+		history.MinFeedTimestamp = uint64(timestamp)
+	} else if operation.FeedTimestamp == 0 {
 		history = newRepairedHistory(history.Repair)
 	}
 	return b.raiseRepairCount(getRegisterID(operation), history, timestamp)
