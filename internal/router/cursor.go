@@ -9,11 +9,13 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 const (
-	cursorVersion  = 1
+	// cursorVersion must rise whenever the bits of a score or the terms of a query change.
+	cursorVersion  = 2
 	cursorMACBytes = aes.BlockSize
 )
 
@@ -71,8 +73,10 @@ func (c cursorCodec) encodeCursor(org, query string, next cursor) (string, error
 
 func (c cursorCodec) decodeCursor(org, query, text string) (cursor, error) {
 	data, err := cursorEncoding.DecodeString(text)
-	if err != nil || len(data) <= cursorMACBytes || data[0] != cursorVersion {
+	if err != nil || len(data) <= cursorMACBytes || data[0] == 0 || data[0] > cursorVersion {
 		return cursor{}, errInvalidCursor
+	} else if data[0] < cursorVersion {
+		return cursor{}, apierror.New(apierror.GenerationGone, "cursor is from an earlier version of genswitch: start again at the first page")
 	}
 	mac, fields := data[1:1+cursorMACBytes], data[1+cursorMACBytes:]
 	cipher.NewCTR(c.block, mac).XORKeyStream(fields, fields)

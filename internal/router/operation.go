@@ -120,7 +120,7 @@ func parseLine(data []byte) (*pb.Operation, error) {
 
 func (l *lineJSON) buildLineOperation() (*pb.Operation, error) {
 	operation, err := l.buildVerbatimOperation()
-	if err == nil && getValue(l.Position) == "" {
+	if err == nil && l.getFeedTimestamp() == 0 {
 		err = rejectPrefixedIDs(operation)
 	}
 	return operation, err

@@ -64,8 +64,9 @@ func TestStoredPrefixedIDsCanBeReplayedAndRemoved(t *testing.T) {
 	}}
 	f := startFixture(t, node)
 	f.sendRequest("POST /v1/bulk", strings.NewReader(`
-		{"op":"add_member","org":"o","group":"group:fin","principal":"user:bob","version":1,"position":"01"}
-		{"op":"set_acl","org":"o","id":"d","allow":["group:group:fin"],"version":1,"position":"02"}
+		{"op":"add_member","org":"o","group":"group:fin","principal":"user:bob","version":1,"position":"000000000000000100000001"}
+		{"op":"remove_member","org":"o","group":"group:hr","principal":"user:bob","version":1,"position":"row 17"}
+		{"op":"set_acl","org":"o","id":"d","allow":["group:group:fin"],"version":1,"position":"000000000000000200000001"}
 		{"op":"set_acl","org":"o","id":"d","allow":null,"deny":null,"version":2}`))
 	f.sendRequest("DELETE /v1/orgs/o/groups/group:fin/members/user:bob?version=2&verbatim=true", nil)
 	node.runLocked(func() {

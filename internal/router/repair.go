@@ -58,14 +58,19 @@ func (r *repairJSON) buildOperation(org string) (*pb.Operation, error) {
 	return operation, nil
 }
 
-// setReplayFields copies the fields that order a change of a feed among the repairs of its register.
-func (l *lineJSON) setReplayFields(operation *pb.Operation) error {
-	// A line whose position is not from a feed is a write of the source system.
+// getFeedTimestamp returns 0 for a write of the source system: a line without a position, or with one that is not from a feed.
+func (l *lineJSON) getFeedTimestamp() uint64 {
 	if l.Position != nil {
 		if position, err := keyspace.ParsePosition(*l.Position); err == nil {
-			operation.FeedTimestamp = uint64(position.Timestamp)
+			return uint64(position.Timestamp)
 		}
 	}
+	return 0
+}
+
+// setReplayFields copies the fields that order a change of a feed among the repairs of its register.
+func (l *lineJSON) setReplayFields(operation *pb.Operation) error {
+	operation.FeedTimestamp = l.getFeedTimestamp()
 	switch {
 	case l.Repair != nil && operation.Kind == kindEraseOrg:
 		return newInvalidError("unknown field \"repair\" for op %s", l.Op)

@@ -263,6 +263,13 @@ func TestGetDocumentRechecksMemberships(t *testing.T) {
 	}
 }
 
+// Release 0.1.0 computed other last digits of scores, so its cursor would repeat or skip tied hits.
+func TestCursorOfAnEarlierVersionIsGone(t *testing.T) {
+	encoded := cursorEncoding.EncodeToString(append([]byte{1}, make([]byte, 2*cursorMACBytes)...))
+	body := strings.NewReader(`{"query":"q","user":"u","cursor":"` + encoded + `"}`)
+	startFixture(t, &fakeNode{}).expectProblem("POST /v1/orgs/o/search", body, 410, "first page")
+}
+
 func FuzzDecodeCursor(f *testing.F) {
 	codec := newCursorCodec([]byte("key"), make([]byte, 32))
 	original := cursor{7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}}

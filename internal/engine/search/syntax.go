@@ -1,6 +1,7 @@
 package search
 
 import (
+	"regexp"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -14,6 +15,9 @@ const (
 	// MatchAllQuery is the query that matches every document.
 	MatchAllQuery = "*"
 )
+
+// negativeNumberPattern matches the start of -1, -.5 and -$50.
+var negativeNumberPattern = regexp.MustCompile(`^-\p{Sc}?[.,]?\p{Nd}`)
 
 // queryItem is a bare word or the text between quotes.
 type queryItem struct {
@@ -33,7 +37,7 @@ func splitItems(text string) (items []queryItem) {
 			return items
 		}
 		var item queryItem
-		text, item.isExcluded = cutOperator(text, "-", func(next rune) bool { return next == '-' || unicode.IsDigit(next) })
+		text, item.isExcluded = cutOperator(text, "-", func(next rune) bool { return next == '-' || negativeNumberPattern.MatchString(text) })
 		text, item.isTitleOnly = cutOperator(text, titleQualifier, unicode.IsSpace)
 		if first, size := utf8.DecodeRuneInString(text); isQuotationMark(first) {
 			item.text, text = cutBefore(text[size:], isQuotationMark)

@@ -18,7 +18,7 @@ const (
 // itemPattern matches one query item: a word whose hyphen is no operator, or else an optional minus
 // sign and field, and then a phrase or a word.
 var itemPattern = regexp.MustCompile(
-	`(-[-\p{Nd}]` + wordRune + `*)|(-?)(title:)?(?:[` + quoteClass + `]([^` + quoteClass + `]*).?|(` + wordRune + `+))`)
+	`(-(?:-|\p{Sc}?[.,]?\p{Nd})` + wordRune + `*)|(-?)(title:)?(?:[` + quoteClass + `]([^` + quoteClass + `]*).?|(` + wordRune + `+))`)
 
 // A sequence matches where its terms occur at the same position differences.
 type sequence struct {
