@@ -25,12 +25,13 @@ const (
 
 // Yielder makes a long loop in the node's process leave the cores to requests. The loop has the
 // priority of requests, so when its thread waits for a core, theirs do too. It then sleeps in
-// proportion to that wait, or to the number of goroutines that wait.
+// proportion to that wait, and for as long as goroutines wait.
 // While any core is idle it never sleeps. The zero value is ready for use by
 // one goroutine, which must hold no lock that a request needs. journal/wide-profile.md has the measurements.
 type Yielder struct {
-	callCount int
-	start     threadSample
+	callCount     int
+	start         threadSample
+	sleepDuration time.Duration
 }
 
 // threadSample is the state of the calling thread at one time.
@@ -54,12 +55,20 @@ func (y *Yielder) Yield() {
 		return
 	}
 	end := sampleThread()
-	if duration := max(computeSleep(y.start, end), computeQueueSleep()); duration > 0 {
-		time.Sleep(duration)
+	if duration := computeSleep(y.start, end); duration > 0 || hasWaitingGoroutines() {
+		// Requests arrive in bursts, so the length of their queue says little about how long it will last.
+		time.Sleep(max(duration, minSleep))
+		for time.Since(end.time) < maxYieldSleep && hasWaitingGoroutines() {
+			time.Sleep(minSleep)
+		}
+		y.sleepDuration += time.Since(end.time)
 		end = sampleThread()
 	}
 	y.start = end
 }
+
+// GetSleepDuration returns the total time that Yield has slept.
+func (y *Yielder) GetSleepDuration() time.Duration { return y.sleepDuration }
 
 func computeSleep(start, end threadSample) time.Duration {
 	if start.thread != end.thread {
@@ -71,13 +80,12 @@ func computeSleep(start, end threadSample) time.Duration {
 	return 0
 }
 
-// computeQueueSleep covers the requests that wait for a processor of the Go scheduler. The kernel does not see
+// hasWaitingGoroutines covers the requests that wait for a processor of the Go scheduler. The kernel does not see
 // them: on a machine of its own, a node's threads never outnumber the cores.
-func computeQueueSleep() time.Duration {
+func hasWaitingGoroutines() bool {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(samples)
-	waitingCount := int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) - runtime.GOMAXPROCS(0)
-	return min(time.Duration(waitingCount)*sliceDuration, maxYieldSleep)
+	return int(samples[0].Value.Uint64()+samples[1].Value.Uint64()) > runtime.GOMAXPROCS(0)
 }
 
 // sampleThread returns a delay of 0 where the kernel does not report it.

@@ -12,7 +12,11 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 )
 
-const verifyPollInterval = 2 * time.Millisecond
+const (
+	verifyPollInterval = 2 * time.Millisecond
+	// An audit that takes longer than slowAuditDuration, with its wait for a turn, is logged.
+	slowAuditDuration = 250 * time.Millisecond
+)
 
 // Verify implements pb.DataServer.
 func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
@@ -31,7 +35,12 @@ func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no state of verification %d on this node", r.id, request.VerificationId)
 		}
 		audit := &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}
+		start := time.Now()
 		s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
+		if duration := time.Since(start); duration > slowAuditDuration {
+			s.config.Logger.Info("finished an audit", "partition", r.id, "documents", audit.documentCount,
+				"duration", duration.Round(time.Millisecond), "yielded", audit.yielder.GetSleepDuration().Round(time.Millisecond))
+		}
 		r.checkpoints.releaseCheckpoint(captured)
 		if err != nil {
 			return nil, err

@@ -13,7 +13,7 @@ const (
 	builderIdleTimeout = 20 * time.Second
 	workerIdleTimeout  = 5 * time.Second
 	// A worker keeps the buffers of its largest input, so one above maxReusedWorkerBytes is stopped.
-	maxReusedWorkerBytes = 512 << 20
+	maxReusedWorkerBytes = 384 << 20
 )
 
 // idleCache shares builders or workers, by scheme, among all partitions of a node. The most recently

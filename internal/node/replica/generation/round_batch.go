@@ -13,7 +13,7 @@ const (
 	maxBatchBytes     = 128 << 10
 	maxBatchAge       = 10 * time.Second
 	// batchBytesPerCore bounds all batches of a node, which the gate waits for.
-	batchBytesPerCore = 1 << 20
+	batchBytesPerCore = 2 << 20
 	// editOverheadBytes is the cost of an edit beyond its text.
 	editOverheadBytes = 1 << 10
 )
