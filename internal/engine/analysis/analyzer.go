@@ -89,8 +89,8 @@ func (w *window) probeTable(t *keyTable) {
 }
 
 type scratchBuffers struct {
-	window, run window
-	pipeline    pipeline
+	window, runTokens, runBigrams window
+	pipeline                      pipeline
 }
 
 // NewAnalyzer returns an Analyzer that occupies about 16 KiB. Its caches grow on demand.

@@ -2,8 +2,6 @@ package analysis
 
 import (
 	"slices"
-	"strings"
-	"unicode/utf8"
 )
 
 // A sentence of CJK text is one piece that never repeats, so Analyzer forms the terms of its plain characters itself.
@@ -35,41 +33,51 @@ func getRunMode(config AnalyzerConfig) runMode {
 	}
 }
 
-// plainCharacters has a bit for each common Han character, kana and Hangul syllable. No filter changes these.
-var plainCharacters = func() (bitmap [1 << 10]uint64) {
-	for _, bounds := range [][2]rune{{0x3041, 0x3096}, {0x30a1, 0x30fa}, {0x30fc, 0x30fc}, {0x4e00, 0x9fff}, {0xac00, 0xd7a3}} {
-		for r := bounds[0]; r <= bounds[1]; r++ {
-			bitmap[r/64] |= 1 << (r % 64)
+// characterSet is a bitmap of characters that have 3 bytes in UTF-8.
+type characterSet [1 << 10]uint64
+
+// newCharacterSet takes the first and the last character of each range.
+func newCharacterSet(bounds string) *characterSet {
+	set := new(characterSet)
+	for pair := range slices.Chunk([]rune(bounds), 2) {
+		for r := pair[0]; r <= pair[1]; r++ {
+			set[r/64] |= 1 << (r % 64)
 		}
 	}
-	return bitmap
-}()
+	return set
+}
 
-// skipPlainCharacters returns the offset in text after the plain characters from offset on.
-func skipPlainCharacters(text []byte, offset int) int {
-	for ; offset+plainCharacterBytes <= len(text); offset += plainCharacterBytes {
-		high, middle, low := uint(text[offset]^0xe0), uint(text[offset+1]^0x80), uint(text[offset+2]^0x80)
-		if high >= 16 || middle|low >= 64 || plainCharacters[high<<6|middle]>>low&1 == 0 {
+var (
+	// plainCharacters are the kana, the common Han characters and the Hangul syllables. No filter changes them.
+	plainCharacters = newCharacterSet("\u3041\u3096" + "\u30a1\u30fa" + "ーー" + "\u4e00\u9fff" + "\uac00\ud7a3")
+	// plainSeparators are punctuation that is no token, and has no effect on a token beside a plain character.
+	plainSeparators = newCharacterSet("\u3000。" + "《】" + "！！" + "（）" + "，，" + "？？" + "“”" + "・・")
+)
+
+// skipMembers returns the offset in text after the members of s from offset on.
+func (s *characterSet) skipMembers(text []byte, offset int) int {
+	rest := text[offset:]
+	for ; len(rest) >= plainCharacterBytes; rest = rest[plainCharacterBytes:] {
+		high, middle, low := uint(rest[0]^0xe0), uint(rest[1]^0x80), uint(rest[2]^0x80)
+		if high<<2|middle|low >= 64 || s[(high<<6|middle)%uint(len(s))]>>(low%64)&1 == 0 {
 			break
 		}
 	}
-	return offset
+	return len(text) - len(rest)
 }
 
-// isRunBoundary reports whether r, beside a plain character, has no effect on it and is not affected by it.
-func isRunBoundary(r rune) bool {
-	return r < utf8.RuneSelf && (isASCIILetter(byte(r)) || isASCIIDigit(byte(r))) || strings.ContainsRune("。、，\u3000！？（）「」『』【】《》“”・", r)
+func isASCIIAlphanumeric(character byte) bool {
+	return isASCIILetter(character) || isASCIIDigit(character)
 }
 
 // findRun returns the first run of plain characters in piece that can be analyzed by itself, or an empty range at the end.
 func findRun(piece []byte) (start, end int) {
 	for ; start < len(piece); start = end + 1 {
-		if end = skipPlainCharacters(piece, start); end == start {
+		if end = plainCharacters.skipMembers(piece, start); end == start {
 			continue
 		}
-		before, _ := utf8.DecodeLastRune(piece[:start])
-		after, _ := utf8.DecodeRune(piece[end:])
-		if (start == 0 || isRunBoundary(before)) && (end == len(piece) || isRunBoundary(after)) {
+		if (start == 0 || isASCIIAlphanumeric(piece[start-1]) || plainSeparators.skipMembers(piece, max(start-plainCharacterBytes, 0)) == start) &&
+			(end == len(piece) || isASCIIAlphanumeric(piece[end]) || plainSeparators.skipMembers(piece, end) > end) {
 			return start, end
 		}
 	}
@@ -80,52 +88,63 @@ func findRun(piece []byte) (start, end int) {
 func (a *Analyzer) appendPieceWithRuns(piece []byte, offset uint32, field *Field) {
 	for len(piece) > 0 {
 		start, end := findRun(piece)
-		if start > 0 {
+		if plainSeparators.skipMembers(piece, 0) < start {
+			a.flushRuns(field)
 			a.appendPiece(piece[:start], offset, field)
 		}
 		if start < end {
-			a.appendRun(piece[start:end], offset+uint32(start), field)
+			a.queueRun(offset+uint32(start), offset+uint32(end), field)
 		}
 		piece, offset = piece[end:], offset+uint32(end)
 	}
+	a.flushRuns(field)
 }
 
-func (a *Analyzer) appendRun(run []byte, offset uint32, field *Field) {
-	const bigramBytes = 2 * plainCharacterBytes
-	firstToken, tokenBytes := uint32(len(field.Terms)), plainCharacterBytes
+// queueRun collects the terms of a run. They are looked up with those of the next runs, so that the cache misses overlap.
+func (a *Analyzer) queueRun(start, end uint32, field *Field) {
+	const bigramBytes, maxQueuedCount = 2 * plainCharacterBytes, 512
+	tokenBytes := uint32(plainCharacterBytes)
 	if a.runMode == runsAsBigrams {
-		tokenBytes = min(bigramBytes, len(run))
+		tokenBytes = min(bigramBytes, end-start)
 	}
-	for w := range a.internSubstrings(run, offset, tokenBytes) {
-		a.appendWholePieces(w, 0, len(w.values), field)
+	for ; start < end; start += maxQueuedCount * plainCharacterBytes {
+		limit := start + maxQueuedCount*plainCharacterBytes
+		a.scratch.runTokens.addSubstrings(start, limit, end, tokenBytes)
+		if a.runMode == runsAsCharacters {
+			a.scratch.runBigrams.addSubstrings(start, limit, end, bigramBytes)
+		}
+		if len(a.scratch.runTokens.starts) >= maxQueuedCount {
+			a.flushRuns(field)
+		}
 	}
-	if a.runMode != runsAsCharacters {
+}
+
+// addSubstrings adds a piece of byteCount bytes at each plain character from start to limit, unless it would pass end.
+func (w *window) addSubstrings(start, limit, end, byteCount uint32) {
+	starts, ends := w.starts, w.ends
+	for ; start < limit && start+byteCount <= end; start += plainCharacterBytes {
+		starts, ends = append(starts, start), append(ends, start+byteCount)
+	}
+	w.starts, w.ends = starts, ends
+}
+
+// flushRuns appends the queued runs to field.
+func (a *Analyzer) flushRuns(field *Field) {
+	tokens, bigrams, token := &a.scratch.runTokens, &a.scratch.runBigrams, len(field.Terms)
+	if len(tokens.starts) == 0 {
 		return
 	}
-	for w := range a.internSubstrings(run, offset, bigramBytes) {
-		field.Variants = reserveSlice(field.Variants, len(w.values))
-		for i, term := range w.values {
-			field.Variants = append(field.Variants, FieldVariant{term, firstToken + uint32(i), w.starts[i], w.ends[i]})
-		}
-		firstToken += uint32(len(w.values))
+	for _, w := range [...]*window{tokens, bigrams} {
+		w.text, w.offset = a.scratch.window.text, a.scratch.window.offset
+		a.vocabulary.internPieces(w)
 	}
-}
-
-// internSubstrings yields, in batches, the terms of termBytes that start at each character of run, a part of a window.
-func (a *Analyzer) internSubstrings(run []byte, offset uint32, termBytes int) func(func(*window) bool) {
-	const batchCount = 256
-	return func(yield func(*window) bool) {
-		w := &a.scratch.run
-		w.text, w.offset = run[:len(run)+inlineKeyBytes], offset
-		for start := 0; start+termBytes <= len(run); {
-			w.starts, w.ends = w.starts[:0], w.ends[:0]
-			for ; start+termBytes <= len(run) && len(w.starts) < batchCount; start += plainCharacterBytes {
-				w.starts, w.ends = append(w.starts, offset+uint32(start)), append(w.ends, offset+uint32(start+termBytes))
-			}
-			a.vocabulary.internPieces(w)
-			if !yield(w) {
-				return
-			}
+	a.appendWholePieces(tokens, 0, len(tokens.values), field)
+	field.Variants = reserveSlice(field.Variants, len(bigrams.values))
+	for i, term := range bigrams.values {
+		for field.Starts[token] < bigrams.starts[i] {
+			token++
 		}
+		field.Variants = append(field.Variants, FieldVariant{term, uint32(token), bigrams.starts[i], bigrams.ends[i]})
 	}
+	tokens.starts, tokens.ends, bigrams.starts, bigrams.ends = tokens.starts[:0], tokens.ends[:0], bigrams.starts[:0], bigrams.ends[:0]
 }

@@ -16,6 +16,9 @@ func TestRunsOfPlainCharactersEqualAnalyze(t *testing.T) {
 		if analyzer.runMode == runsAsPieces {
 			t.Fatalf("%v has no run mode", scheme.Analyzer)
 		}
+		for _, characterCount := range []int{511, 512, 513, 3000} {
+			checkAnalyzer(t, analyzer, field, []byte("の。"+strings.Repeat("東", characterCount)+"、한"))
+		}
 		for r := rune(0x3000); r < 0xd800; r++ {
 			var text []byte
 			for range 8 {
