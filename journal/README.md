@@ -20,6 +20,7 @@ commit and machine that an entry names.
 | Entry | Question |
 | --- | --- |
 | [Analysis](analysis.md) | How is text analyzed quickly, with one definition of each scheme? |
+| [The worker](worker.md) | Where does a build worker's time go, and what did each change gain? |
 | [Presets](presets.md) | How does a cutover to a preset lose no hit, and at what cost? |
 | [Index](index.md) | What does a segment hold, and how do statistics stay exact? |
 | [Query engine](query-engine.md) | What made queries faster on large organizations, and where is Lucene faster? |

@@ -36,6 +36,7 @@ CPU time is the median and range of three runs. The machine was busy, and differ
 | `multilingual` | 0.498 | 0.485 | 18.2 (16.9–22.2) | 14.8 (13.6–16.3) |
 
 The rules are not free: stop words and unstemmed forms make `english` 63% larger, and parts and unstemmed forms make `technical` 48% larger.
+[The worker](worker.md) has the figures for segment version 3.
 
 ## Check
 

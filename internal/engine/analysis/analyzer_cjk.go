@@ -18,7 +18,8 @@ const (
 )
 
 func getRunMode(config AnalyzerConfig) runMode {
-	remaining := slices.DeleteFunc(slices.Clone(config.Filters), func(name string) bool { return name == "lowercase" || name == "fold_accents" })
+	mapsCharacters := func(name string) bool { return name == "lowercase" || name == "fold_accents" }
+	remaining := slices.DeleteFunc(slices.Clone(config.Filters), mapsCharacters)
 	if len(remaining) > 0 && remaining[0] == filterSplitIdentifiers && config.Tokenizer != tokenizerWords {
 		remaining = remaining[1:]
 	}
@@ -26,7 +27,8 @@ func getRunMode(config AnalyzerConfig) runMode {
 	switch {
 	case config.Tokenizer == tokenizerWords && !slices.ContainsFunc(remaining, splitsTokens):
 		return runsAsCharacters
-	case config.Tokenizer == tokenizerUnicode && slices.Index(remaining, filterCJKBigrams) == 0 && !slices.Contains(remaining[1:], filterCJKBigrams):
+	case config.Tokenizer == tokenizerUnicode && slices.Index(remaining, filterCJKBigrams) == 0 &&
+		!slices.Contains(remaining[1:], filterCJKBigrams):
 		return runsAsBigrams
 	default:
 		return runsAsPieces
@@ -76,7 +78,8 @@ func findRun(piece []byte) (start, end int) {
 		if end = plainCharacters.skipMembers(piece, start); end == start {
 			continue
 		}
-		if (start == 0 || isASCIIAlphanumeric(piece[start-1]) || plainSeparators.skipMembers(piece, max(start-plainCharacterBytes, 0)) == start) &&
+		previous := max(start-plainCharacterBytes, 0)
+		if (start == 0 || isASCIIAlphanumeric(piece[start-1]) || plainSeparators.skipMembers(piece, previous) == start) &&
 			(end == len(piece) || isASCIIAlphanumeric(piece[end]) || plainSeparators.skipMembers(piece, end) > end) {
 			return start, end
 		}

@@ -10,7 +10,9 @@ import (
 func TestRunsOfPlainCharactersEqualAnalyze(t *testing.T) {
 	neighbors := strings.Split("東のカー한。、，\u3000！？（）「」『』【】《》“”・：aZ1_.'+\u3099\u200b\u1161ｶก", "")
 	random := rand.New(rand.NewPCG(7, 7))
-	schemes := []*Scheme{mustParseScheme(t, BenchmarkSchemeJSON), mustParseScheme(t, Presets[2].SchemeJSON), buildScheme("unicode cjk_bigrams")}
+	schemes := []*Scheme{
+		mustParseScheme(t, BenchmarkSchemeJSON), mustParseScheme(t, Presets[2].SchemeJSON), buildScheme("unicode cjk_bigrams"),
+	}
 	for _, scheme := range schemes {
 		analyzer, field := NewAnalyzer(scheme), new(Field)
 		if analyzer.runMode == runsAsPieces {

@@ -21,7 +21,7 @@ var fragments = []string{
 	"कि", "ก", "\u0e31", "東", "京", "〇", "の", "カ", "ガ", "ー", "ｶ", "\uff9e", "\u3099", "한", "\u1112", "\u1161", "Ａ", "𠮷",
 	"\u0301", "\u00ad", "\u200d", "\u200e", "\ufe0f", "\ufeff", "\u00a0", "\u202f", "\u3000", "\u2028", "\u0085",
 	"’", "·", "‿", "。", "，", "😀", "🇩", "\ufffd", "\xff", "\xe3\x81", "\x80", "\xf0",
-	"+", "++", "#", "ʼ", "\u0e33", "\u200b", "ک", "ﷺ", "½",
+	"+", "++", "#", "ʼ", "\u0e33", "\u200b", "ک", "ﷺ", "½", "\u2f47", "\u093c",
 }
 
 func generateText(random *rand.Rand, fragmentCount int) []byte {
@@ -95,9 +95,10 @@ func TestAnalyzerEqualsAnalyze(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range 400 {
 		scheme := generateScheme(random)
-		if i%8 == 0 {
+		switch i % 8 {
+		case 0:
 			scheme = mustParseScheme(t, BenchmarkSchemeJSON)
-		} else if i%8 == 1 {
+		case 1:
 			scheme = mustParseScheme(t, Presets[i/8%len(Presets)].SchemeJSON)
 		}
 		analyzer, field := NewAnalyzer(scheme), new(Field)

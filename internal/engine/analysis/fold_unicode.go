@@ -78,7 +78,7 @@ func computeFoldedRune(r rune) string {
 		switch variant, found := letterVariants[r]; {
 		case found:
 			return variant
-		case unicode.IsSpace(r):
+		case unicode.IsSpace(r) || isNukta(r):
 			return -1
 		case unicode.IsDigit(r):
 			return '0' + getDigitValue(r)
@@ -86,6 +86,13 @@ func computeFoldedRune(r rune) string {
 			return r
 		}
 	}, folded)
+}
+
+// isNukta reports whether r is the dot of Indic letters for foreign sounds, which most writers omit. In Myanmar, the
+// mark of its combining class is a tone.
+func isNukta(r rune) bool {
+	const nuktaCombiningClass = 7
+	return norm.NFD.PropertiesString(string(r)).CCC() == nuktaCombiningClass && !unicode.Is(unicode.Myanmar, r)
 }
 
 // getDigitValue relies on Unicode's stability policy: decimal digits are encoded in contiguous ranges from 0 to 9.

@@ -7,9 +7,11 @@ import (
 
 func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
 	for _, text := range []string{
-		"From: Support <help@example.com>", "To: <a@example.com>, <b.smith@example.com>", "stops when retries<max and prints ERR-7731",
+		"From: Support <help@example.com>", "To: <a@example.com>, <b.smith@example.com>",
+		"stops when retries<max and prints ERR-7731",
 		"if a<b and c>d", "x<y and z=1 or w>2", "see <https://example.com/a?b=1> or <www.example.com>", "List<String>, Map<K, V>, Vec<Option>",
-		"ssh <username>@<host-name>", "#include <stdio.h> <sys/types.h>", "paste the <script> tag, a <title> or a <textarea> here",
+		"ssh <username>@<host-name>", "#include <stdio.h> <sys/types.h>",
+		"paste the <script> tag, a <title> or a <textarea> here",
 		"an open <!-- comment", "<?php echo 1;", "cat <<EOF", "I <3 it </3", "run it </dev/null >log", "<no subject>", "<not set>", "<null>",
 		"https://example.com/?a=1&region=eu&copy=2&notes=3&para_id=4", "<Ctrl+C>", "a <= b <> c", "<!>", "<",
 	} {

@@ -111,7 +111,8 @@ func TestUnicodeFoldingIgnoresCaseAndNormalizationForm(t *testing.T) {
 		}
 		word := "x" + string(r)
 		analyzed := newAnalyzedText(scheme, word)
-		for _, query := range []string{strings.ToLower(word), strings.ToUpper(word), cases.Upper(language.Und).String(word), norm.NFD.String(word)} {
+		fullUpperCase := cases.Upper(language.Und).String(word)
+		for _, query := range []string{strings.ToLower(word), strings.ToUpper(word), fullUpperCase, norm.NFD.String(word)} {
 			if !analyzed.matchesQuery(scheme.AnalyzeQuery(query, false)) {
 				t.Errorf("the query %+q does not find %+q", query, word)
 			}

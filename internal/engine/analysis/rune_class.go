@@ -99,7 +99,9 @@ func computeRuneClass(r rune) runeClass {
 		(unicode.In(r, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Hangul) || r == 'ー' || r == 'ｰ' || r == '〆') {
 		class |= classCJK
 	}
-	if class&classCJK != 0 || class&classLetter != 0 && unicode.In(r, unspacedScripts...) {
+	// Text copied from PDF files often has the Kangxi radical, a symbol, in place of the equal Han character.
+	isKangxiRadical := r >= 0x2f00 && r <= 0x2fd5
+	if class&classCJK != 0 || isKangxiRadical || class&classLetter != 0 && unicode.In(r, unspacedScripts...) {
 		class |= classUnspaced
 	}
 	if isMark(r) || isTrailingJamo(r) || getFoldedRune(r) != string(r) {

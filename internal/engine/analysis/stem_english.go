@@ -29,7 +29,8 @@ func parseSuffixRules(text string) (rules suffixRules) {
 var (
 	step1bRules = parseSuffixRules("eedly:ee eed:ee ed edly ing ingly")
 	step2Rules  = parseSuffixRules(`tional:tion enci:ence anci:ance abli:able entli:ent izer:ize ization:ize ational:ate ation:ate ator:ate
-		alism:al aliti:al alli:al fulness:ful ousli:ous ousness:ous iveness:ive iviti:ive biliti:ble bli:ble ogi:og fulli:ful lessli:less li`)
+		alism:al aliti:al alli:al fulness:ful ousli:ous ousness:ous iveness:ive iviti:ive biliti:ble bli:ble ogi:og
+		fulli:ful lessli:less li`)
 	step3Rules = parseSuffixRules("tional:tion ational:ate alize:al icate:ic iciti:ic ical:ic ful ness ative")
 	step4Rules = parseSuffixRules("al ance ence er ic able ible ant ement ment ent ism ate iti ous ive ize ion")
 )
@@ -167,7 +168,8 @@ func removeDerivationalSuffixes(word []byte, region1, region2 int) []byte {
 	if rule, start := step3Rules.findRule(word); start >= region1 && (rule.suffix != "ative" || start >= region2) {
 		word = append(word[:start], rule.replacement...)
 	}
-	if rule, start := step4Rules.findRule(word); start >= region2 && (rule.suffix != "ion" || word[start-1] == 's' || word[start-1] == 't') {
+	if rule, start := step4Rules.findRule(word); start >= region2 &&
+		(rule.suffix != "ion" || word[start-1] == 's' || word[start-1] == 't') {
 		word = word[:start]
 	}
 	last := len(word) - 1

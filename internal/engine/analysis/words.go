@@ -41,7 +41,7 @@ func tokenizeWords(p *pipeline, start, end int) {
 			}
 		}
 		offset = wordEnd
-		if r, _ := utf8.DecodeRune(text[offset:]); isLetterApostrophe(r) {
+		if r, _ := utf8.DecodeRune(text[offset:]); isLetterApostrophe(r) && classes&classOther == 0 {
 			size, _ = measureCharacter(text[offset:])
 			offset += size
 		}
@@ -57,7 +57,8 @@ func measureWord(text []byte) (end int, classes runeClass) {
 		var isMember bool
 		switch {
 		case end == 0:
-			isMember = class&classAlphanumeric != 0 || class&classMark != 0 && !isEmojiModifier(r)
+			isMember = class&(classAlphanumeric|classUnspaced) != 0 || class&classMark != 0 && !isEmojiModifier(r)
+		case classes&classOther != 0: // A radical takes no marks.
 		case class&classMark != 0:
 			isMember = true
 		case classes&classUnspaced != 0:

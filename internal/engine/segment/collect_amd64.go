@@ -7,7 +7,9 @@ var canCollectWithAVX2 = cpu.X86.HasAVX2 && cpu.X86.HasBMI2 && cpu.X86.HasPOPCNT
 // collectFieldsAVX2 requires at least one position, and that none is in more than two passages.
 //
 //go:noescape
-func collectFieldsAVX2(positions []uint32, ranks *passageRank, passages *passage, fields *fieldPosting) (fieldCount int, passageCount uint32)
+func collectFieldsAVX2(
+	positions []uint32, ranks *passageRank, passages *passage, fields *fieldPosting,
+) (fieldCount int, passageCount uint32)
 
 // collectFields sets w.fields, and returns the number of passages with one of positions.
 func (w *postingsWriter) collectFields(positions []uint32) uint32 {

@@ -35,6 +35,7 @@ var presetCases = []struct{ generations, body, matching, notMatching string }{
 	{allPresets, "ລະບົບເຄືອຂ່າຍ ប្រព័ន្ធ\u200bបណ្តាញ ကွန်ပျူတာစနစ်", "ລະບົບ|ប្រព័ន្ធបណ្តាញ|စနစ်", "ລະບາຍ"},
 	{allPresets, "\u06a9ارت عل\u06cc مدرسة أحمد", "\u0643ارت|عل\u064a|عل\u0649|مدرسه|احمد", ""},
 	{allPresets, "١٢٣٤٥ ۶۷۸ ९०१ ๒๓๔", "12345|۱۲۳۴۵|678|901|234|123*", "1234"},
+	{allPresets, "ज\u093cरूरी \u2f47本語 ёлка \u0219tiri ﬁle", "जरूरी|日本語|елка|\u015ftiri|file", ""},
 	{allPresets, "The C# client fails", "C#|c#|C♯|c", "C++|F#"},
 	{allPresets, "Drive C: is full", "c", "C++|C#"},
 	{allPresets, "C++17 in Notepad++, F#で", "c++|C++17|C+*|notepad|notepad++|f#", "C#"},
@@ -56,10 +57,12 @@ func TestPresetsKeepWhatUsersFind(t *testing.T) {
 		documents = append(documents, reference.Document{ID: put.ID, Body: put.Body})
 		return put
 	})
-	html := analysis.Preset{Name: "html", SchemeJSON: strings.Replace(analysis.Presets[2].SchemeJSON, `"filters"`, `"strip_html":true,"filters"`, 1)}
+	html := analysis.Presets[2]
+	html.Name, html.SchemeJSON = "html", strings.Replace(html.SchemeJSON, `"filters"`, `"strip_html":true,"filters"`, 1)
 	for _, preset := range append(slices.Clone(analysis.Presets[1:]), html) {
+		request := client.CreateGenerationRequest{Name: newGeneration, Scheme: json.RawMessage(preset.SchemeJSON)}
 		_, err := callUntilAnswered(f.ctx, func() (*client.Generation, error) {
-			return f.api.CreateGeneration(f.ctx, client.CreateGenerationRequest{Name: newGeneration, Scheme: json.RawMessage(preset.SchemeJSON)})
+			return f.api.CreateGeneration(f.ctx, request)
 		})
 		requireNoError(t, err)
 		f.waitUntilNewGenerationIsReady()

@@ -45,7 +45,8 @@ func BenchmarkWorker(b *testing.B) {
 				}
 			}
 			units, textBytes := encodeUnits(source)
-			for _, preset := range append([]analysis.Preset{{Name: "benchmark", SchemeJSON: analysis.BenchmarkSchemeJSON}}, analysis.Presets...) {
+			b.Run("benchmark", func(b *testing.B) { measureWorker(b, analysis.BenchmarkSchemeJSON, units, textBytes) })
+			for _, preset := range analysis.Presets {
 				b.Run(preset.Name, func(b *testing.B) { measureWorker(b, preset.SchemeJSON, units, textBytes) })
 			}
 		})
