@@ -85,24 +85,31 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 			failures.failLaterItems(current, items)
 		}
 		s.admitPuts(ctx, x, items, bodyBytes)
-		s.writeItems(ctx, s.getMap(), items)
+		erasures, others := takeErasures(items)
+		s.writeItems(ctx, s.getMap(), others)
 		failures.addFailedItems(items)
-		s.addBulkResults(x, result, items)
+		result.Items.lastWindow, result.Items.erasures = items, append(result.Items.erasures, erasures...)
+		for i := range items {
+			if !items[i].isPendingErasure() {
+				s.countBulkItem(x, result, &items[i])
+			}
+		}
+	}
+	s.writeErasures(ctx, result.Items.erasures)
+	for _, erasure := range result.Items.erasures {
+		s.countBulkItem(x, result, erasure)
 	}
 	return response{body: result, isStreamed: true}, nil
 }
 
-func (s *server) addBulkResults(x *exchange, result *bulkResponseJSON, items []bulkItem) {
-	result.Items.lastWindow = items
-	for i := range items {
-		result.CountItem(operationNames[items[i].kind], items[i].BulkItem)
-		if items[i].Status != http.StatusOK {
-			s.metrics.recordFailedLine(items[i].kind, items[i].Status)
-		}
-		if items[i].Status == http.StatusTooManyRequests {
-			x.writer.Header().Set("Retry-After", retryAfterSeconds)
-			x.reportRefusal()
-		}
+func (s *server) countBulkItem(x *exchange, result *bulkResponseJSON, item *bulkItem) {
+	result.CountItem(operationNames[item.kind], item.BulkItem)
+	if item.Status != http.StatusOK {
+		s.metrics.recordFailedLine(item.kind, item.Status)
+	}
+	if item.Status == http.StatusTooManyRequests {
+		x.writer.Header().Set("Retry-After", retryAfterSeconds)
+		x.reportRefusal()
 	}
 }
 

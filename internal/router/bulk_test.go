@@ -49,6 +49,25 @@ func TestBulkOfSeveralWindowsKeepsOrderAndLineNumbers(t *testing.T) {
 	}
 }
 
+func TestErasureFollowsAllWindows(t *testing.T) {
+	t.Parallel()
+	var lastKind pb.OperationKind
+	node := &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		if request.Operations[0].Kind != kindEraseOrg && lastKind == kindEraseOrg {
+			t.Error("a delete followed an erasure")
+		}
+		lastKind = request.Operations[0].Kind
+		return acknowledgeWrite(request), nil
+	}}
+	const erasure = `{"op":"erase_org","org":"o","version":1}` + "\n"
+	body := strings.Repeat("[]\n", maxWindowLines-1) + erasure + formatBulkLine("delete", 1) + erasure
+	reply, err := startFixture(t, node).client.WriteBulkLines(t.Context(), []byte(body))
+	requireNoError(t, err)
+	if actual, expected := summarizeItems(reply.Items[maxWindowLines-2:]), "49999:400 50000:200 50001:200 50002:200"; actual != expected {
+		t.Errorf("items = %s, expected %s", actual, expected)
+	}
+}
+
 func TestRefusalExtendsToLaterWindows(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) {

@@ -3,6 +3,7 @@ package router
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"io"
 	"net/http"
 
@@ -36,39 +37,44 @@ func cutWindow(body []byte) (window, rest []byte) {
 
 // bulkItemList holds the outcomes of all windows.
 type bulkItemList struct {
-	// earlierWindows is a compressed sequence of JSON values.
+	// earlierWindows is a compressed sequence of JSON values, with null for each of erasures.
 	earlierWindows bytes.Buffer
 	lastWindow     []bulkItem
+	// erasures are written after all windows.
+	erasures []*bulkItem
 }
 
 // compressWindow moves lastWindow to earlierWindows.
-func (l *bulkItemList) compressWindow() error {
+func (l *bulkItemList) compressWindow() (err error) {
 	if len(l.lastWindow) == 0 {
 		return nil
 	}
 	compressor := s2.NewWriter(&l.earlierWindows, s2.WriterConcurrency(1))
-	err := l.encodeLastWindow(jsontext.NewEncoder(compressor, encodeOptions))
+	encoder := jsontext.NewEncoder(compressor, encodeOptions)
+	for i := 0; err == nil && i < len(l.lastWindow); i++ {
+		if item := &l.lastWindow[i]; item.isPendingErasure() {
+			err = encoder.WriteToken(jsontext.Null)
+		} else {
+			err = json.MarshalEncode(encoder, &item.BulkItem)
+		}
+	}
 	l.lastWindow = nil
 	return cmp.Or(err, compressor.Close())
 }
 
-func (l *bulkItemList) encodeLastWindow(encoder *jsontext.Encoder) (err error) {
-	for i := 0; err == nil && i < len(l.lastWindow); i++ {
-		err = json.MarshalEncode(encoder, &l.lastWindow[i].BulkItem)
-	}
-	return err
-}
-
-func (l *bulkItemList) encodeEarlierWindows(encoder *jsontext.Encoder) error {
+func (l *bulkItemList) encodeEarlierWindows(encoder *jsontext.Encoder, encodeErasure func() error) error {
 	if l.earlierWindows.Len() == 0 {
 		return nil
 	}
 	decoder := jsontext.NewDecoder(s2.NewReader(bytes.NewReader(l.earlierWindows.Bytes())), encodeOptions)
 	for {
 		value, err := decoder.ReadValue()
-		if err == io.EOF {
+		switch {
+		case errors.Is(err, io.EOF):
 			return nil
-		} else if err == nil {
+		case value.Kind() == 'n':
+			err = encodeErasure()
+		case err == nil:
 			err = encoder.WriteValue(value)
 		}
 		if err != nil {
@@ -79,8 +85,20 @@ func (l *bulkItemList) encodeEarlierWindows(encoder *jsontext.Encoder) error {
 
 // MarshalJSONTo writes an element for each line.
 func (l *bulkItemList) MarshalJSONTo(encoder *jsontext.Encoder) error {
-	return cmp.Or(encoder.WriteToken(jsontext.BeginArray), l.encodeEarlierWindows(encoder), l.encodeLastWindow(encoder),
-		encoder.WriteToken(jsontext.EndArray))
+	var erasureCount int
+	encodeErasure := func() error {
+		erasureCount++
+		return json.MarshalEncode(encoder, &l.erasures[erasureCount-1].BulkItem)
+	}
+	err := cmp.Or(encoder.WriteToken(jsontext.BeginArray), l.encodeEarlierWindows(encoder, encodeErasure))
+	for i := 0; err == nil && i < len(l.lastWindow); i++ {
+		if item := &l.lastWindow[i]; item.isPendingErasure() {
+			err = encodeErasure()
+		} else {
+			err = json.MarshalEncode(encoder, &item.BulkItem)
+		}
+	}
+	return cmp.Or(err, encoder.WriteToken(jsontext.EndArray))
 }
 
 // partitionFailures extends a partition's failure to its lines in later windows, as writeBatch does within one. So the

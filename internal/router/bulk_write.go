@@ -57,11 +57,9 @@ func groupItems(current *clustermap.Map, items []*bulkItem) map[keyspace.Partiti
 	return batches
 }
 
-// writeItems sets the outcome of every valid line. Lines that meet a split are grouped again. A
-// failure ends all later lines of its keys, so those keep their order. Erasures come last.
-func (s *server) writeItems(ctx context.Context, current *clustermap.Map, items []bulkItem) {
-	erasures, pending := takeErasures(items)
-	defer s.writeErasures(ctx, erasures)
+// writeItems sets the outcome of valid lines other than erasures. Lines that meet a split are grouped again. A
+// failure ends all later lines of its keys, so those keep their order.
+func (s *server) writeItems(ctx context.Context, current *clustermap.Map, pending []*bulkItem) {
 	for {
 		var writers sync.WaitGroup
 		for partition, batch := range groupItems(current, pending) {

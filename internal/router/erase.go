@@ -72,11 +72,13 @@ func (s *server) fetchErasure(ctx context.Context, org string) (isErased bool, e
 	})
 }
 
-// takeErasures returns the erase_org lines, which belong to no single partition, and the other valid lines.
+func (i *bulkItem) isPendingErasure() bool { return i.operation.GetKind() == kindEraseOrg }
+
+// takeErasures returns copies of the erase_org lines, which belong to no single partition, and the other valid lines.
 func takeErasures(items []bulkItem) (erasures, others []*bulkItem) {
 	for i := range items {
-		if item := &items[i]; item.operation.GetKind() == kindEraseOrg {
-			erasures = append(erasures, item)
+		if item := &items[i]; item.isPendingErasure() {
+			erasures = append(erasures, new(*item))
 		} else if item.operation != nil {
 			others = append(others, item)
 		}
