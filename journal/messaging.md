@@ -87,6 +87,9 @@ because a starved process batches by itself.
 **Chosen:** the third row at 1 ms, as `router --batch-interval`. A query crosses four delays and an edit five, and I judged 6 ms too much for a default. Clients that wait for each response would lose
 throughput by that factor, so a router batches only from one call per interval on, and stops for 2 s if its rate then falls. Nodes follow the flag in its calls, so there is one decision.
 
+The final code was run six times with the three settings side by side, each with 3 nodes and half that traffic, at a load of 70 to 160. Against no batching, 1 ms saved 8 to 37% of the nodes'
+writes, and 2 ms 21 to 43%. The CPU time differed by −4 to +7% and by −9 to 0%, so the gain of the default is not established, and needs a quiet machine.
+
 **Without any delay,** small appends share the link of barriers, and an append that only carries the commit index waits for the next frame or tick. The objection had been that a follower would apply an
 edit only when a query asks. On a shared link, the next frame is about 2 ms away under load.
 
