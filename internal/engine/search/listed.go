@@ -74,5 +74,5 @@ func (s *searcher) searchListed() error {
 	for bound, addresses := sumBounds(s.lists), s.listed; len(addresses) > 0; addresses = addresses[1:] {
 		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, uint32(addresses[0]), bound})
 	}
-	return s.probeDocuments(s.lists, nil)
+	return s.addPending(s.probeDocuments(s.lists, nil))
 }

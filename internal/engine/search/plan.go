@@ -80,7 +80,7 @@ type segmentPlan struct {
 	// lists holds the scored terms that the segment has: the required ones first, and then by frequency.
 	lists      []*termList
 	listed     []uint64 // if any, the addresses outside which no document is accepted
-	maxScore   float64  // of the terms
+	maxScore   float64  // of the terms, and later of a lone prefix
 	isFinished bool
 }
 
@@ -168,9 +168,14 @@ func (s *searcher) visitSegments(visit func() error) error {
 	return nil
 }
 
+// sortPlans puts the segments first that are likely to raise the threshold.
+func (s *searcher) sortPlans() {
+	slices.SortFunc(s.plans, func(left, right segmentPlan) int { return cmp.Compare(right.maxScore, left.maxScore) })
+}
+
 // rankDocuments offers every competitive match to the collector.
 func (s *searcher) rankDocuments() error {
-	slices.SortFunc(s.plans, func(left, right segmentPlan) int { return cmp.Compare(right.maxScore, left.maxScore) })
+	s.sortPlans()
 	if s.usesMatchSet {
 		return cmp.Or(s.visitSegments(s.searchTerms), s.searchPrefixesAlone())
 	}
@@ -180,117 +185,4 @@ func (s *searcher) rankDocuments() error {
 		}
 	}
 	return nil
-}
-
-// takeStep makes some competitive documents of s.source that have a scored term pending.
-func (s *searcher) takeStep() error {
-	if s.isFinished = s.isFinished || len(s.lists) == 0 || sumBounds(s.lists) < s.getMinTermScore(); s.isFinished {
-		return nil
-	}
-	if list := s.selectChampions(); list != nil {
-		return s.searchChampions(list)
-	}
-	s.isFinished = true
-	switch {
-	case len(s.listed) > 0:
-		return s.searchListed()
-	case s.isConjunctive() && (s.lists[0].Levels == nil || s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)):
-		return s.searchPositions(s.lists[0])
-	}
-	return s.searchWindows()
-}
-
-// selectChampions returns the list whose champions lower the bound most for their cost, or nil if finishing is cheaper.
-func (s *searcher) selectChampions() (best *termList) {
-	if len(s.lists) > maxSteppedTermCount || len(s.listed) > 0 {
-		return nil
-	}
-	var restBound, finishCost, bestGain float64
-	for i, list := range s.lists {
-		if restBound += list.getRestBound(); i == 0 || !s.isConjunctive() {
-			finishCost += positionCost * float64(list.GetCount())
-		}
-		if gain := (list.bound - list.getRestBound()) / float64(list.Champions.GetCount()); !list.readChampions && gain >= bestGain {
-			best, bestGain = list, gain
-		}
-	}
-	cost := float64(prunedChampionCost)
-	if restBound >= s.getMinTermScore() {
-		if cost = championCost; s.hasRarePhrase() {
-			return nil
-		}
-	}
-	if best == nil || cost*float64(best.Champions.GetCount()) > finishCost {
-		return nil
-	}
-	return best
-}
-
-// hasRarePhrase reports whether the rarest required term is in a phrase that would hardly fill the page
-// with champions, if its words were independent.
-func (s *searcher) hasRarePhrase() bool {
-	const maxMatchesPerHit = 256
-	phrase := s.query.findRequiredPhrase(s.lists[0].term.index)
-	if phrase == nil {
-		return false
-	}
-	positionCount := float64(s.source.segment.GetPositionCount())
-	matchCount := float64(s.lookup.view.counts.ChunkTokens + s.lookup.view.counts.TitleTokens)
-	for _, token := range phrase.tokens {
-		matchCount *= float64(s.postings[token.term].GetCount()) / positionCount
-	}
-	return matchCount < float64(maxMatchesPerHit*s.collector.limit)
-}
-
-// searchChampions considers the champions of list.
-func (s *searcher) searchChampions(list *termList) error {
-	otherBound := sumBounds(s.lists) - list.bound
-	for first := 0; first < list.Champions.GetCount(); {
-		first = s.collectChampions(list, first, otherBound, s.getMinTermScore())
-		if err := s.probeDocuments(s.lists, list); err != nil {
-			return err
-		}
-	}
-	list.bound, list.readChampions = list.getRestBound(), true
-	return nil
-}
-
-// collectChampions sets s.bounded to the champions from first to the returned end that reach minScore with otherBound.
-func (s *searcher) collectChampions(list *termList, first int, otherBound, minScore float64) (end int) {
-	marked := documentSet(s.window.candidates[:min(len(s.window.candidates), (list.Champions.GetCount()-first+63)/64)])
-	count := list.Champions.MarkCompetitive(marked, first, list.titleStep, list.chunkStep, minScore-otherBound)
-	s.bounded = s.bounded[:0]
-	for index := range marked.listDocuments {
-		document, impacts := list.Champions.Get(first + int(index))
-		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + list.computeBound(impacts)})
-	}
-	return first + count
-}
-
-// searchPositions considers every document of list, which is required.
-func (s *searcher) searchPositions(list *termList) error {
-	otherBound, source := sumBounds(s.lists)-list.bound, s.source.segment
-	phrase := s.query.findRequiredPhrase(list.term.index)
-	// The term's exact weight is worth its cost unless another sparse term rules out most documents.
-	isWeighed := phrase == nil && (len(s.lists) == 1 || !s.lists[1].term.isRequired || s.lists[1].Levels != nil)
-	return s.reader.visitParts(source, &list.PositionList, func(positions []uint32) error {
-		if phrase != nil {
-			positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
-		}
-		s.bounded = s.bounded[:0]
-		s.reader.visitByDocument(source, positions, isWeighed, func(document uint32, positions []uint32) {
-			bound := list.bound
-			if isWeighed {
-				bound = boundMargin * list.term.weighPositions(s.evaluator.loadLayout(source, document), positions).score
-			}
-			s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + bound})
-		})
-		switch {
-		case list.Levels != nil:
-			list.probeLevels(s.bounded)
-		case !isWeighed && !list.readChampions:
-			list.probeChampions(s.bounded)
-		}
-		return s.probeDocuments(s.lists, list)
-	})
 }

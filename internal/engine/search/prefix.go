@@ -147,7 +147,10 @@ func (s *searcher) searchPrefixesAlone() error {
 	if q.scoredPrefixCount == 0 || slices.ContainsFunc(q.terms, func(term queryTerm) bool { return term.isRequired }) {
 		return nil
 	}
-	if len(q.prefixes) == 1 {
+	for i := range s.plans {
+		s.plans[i].maxScore = maxPrefixScore
+	}
+	if len(q.prefixes) == 1 && maxPrefixScore > s.collector.threshold {
 		guesses = s.guessLastScores()
 	}
 	s.prefixBound, s.evaluator.expectsTerm = 0, false
@@ -168,9 +171,11 @@ func (s *searcher) guessLastScores() []float64 {
 		var stem segment.Postings
 		stem.Reset(s.source.segment, prefix.findStem(s.source.segment))
 		completions := s.source.segment.FindCompletions([]byte(prefix.text))
-		maxScore = max(maxScore, combinedStep*float64(completions.GetMaxCombinedImpact()), list.computeBound(stem.MaxImpacts))
+		s.maxScore = max(combinedStep*float64(completions.GetMaxCombinedImpact()), list.computeBound(stem.MaxImpacts))
+		maxScore = max(maxScore, s.maxScore)
 		return nil
 	})
+	s.sortPlans()
 	return []float64{0.85 * maxScore, 0.7 * maxScore, 0.5 * maxScore, 0.3 * maxScore, 0}
 }
 
@@ -189,6 +194,9 @@ func (s *searcher) searchTerms() error {
 
 // searchScoreRange is searchPrefixesAlone for the documents of s.source with a score from minScore to maxScore.
 func (s *searcher) searchScoreRange(minScore, maxScore float64) error {
+	if s.maxScore < minScore {
+		return nil
+	}
 	sums := &s.prefixes.sums
 	s.resetMatches()
 	s.selection.reset(s.matches.documents)

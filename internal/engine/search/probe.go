@@ -15,9 +15,10 @@ func (s *searcher) getMinTermScore() float64 {
 	return s.collector.threshold - s.prefixBound - roundingSlack
 }
 
-// probeDocuments makes the documents of s.bounded pending that remain competitive. Their bounds include that
-// of each of lists but the known one, and it replaces these by the document's own, the cheapest first.
-func (s *searcher) probeDocuments(lists []*termList, known *termList) error {
+// probeDocuments returns the documents of s.bounded that remain competitive. Their bounds include that of each
+// of lists but the known one, and it replaces these by the document's own, the cheapest first.
+func (s *searcher) probeDocuments(lists []*termList, known *termList) []pendingDocument {
+	s.lookup.work += positionsPerSeek * len(s.bounded) * len(lists)
 	documents, minScore := s.bounded, s.getMinTermScore()
 	for _, index := range s.query.excludedTerms {
 		if levels := s.postings[index].Levels; levels != nil {
@@ -44,9 +45,14 @@ func (s *searcher) probeDocuments(lists []*termList, known *termList) error {
 			documents = selectCompetitive(documents, minScore)
 		}
 	}
+	return documents
+}
+
+// addPending makes documents, which remain of s.bounded, pending.
+func (s *searcher) addPending(documents []pendingDocument) error {
 	s.pending = append(s.pending, documents...)
 	s.consideredCount += len(s.bounded)
-	if err := s.lookup.addWork(positionsPerSeek * len(s.bounded) * len(lists)); err != nil || s.usesMatchSet {
+	if err := s.lookup.addWork(len(documents)); err != nil || s.usesMatchSet {
 		return err
 	}
 	// Each evaluation raises the threshold, but most documents that enter the page early are displaced later.

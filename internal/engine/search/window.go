@@ -96,5 +96,5 @@ func (s *searcher) searchWindow(first, end uint32) error {
 	for offset := range candidates.listDocuments {
 		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, first + offset, probedBound + float64(w.sums[offset])})
 	}
-	return s.probeDocuments(w.order[:probedCount], nil)
+	return s.addPending(s.probeDocuments(w.order[:probedCount], nil))
 }

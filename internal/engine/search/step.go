@@ -1,0 +1,136 @@
+package search
+
+import "github.com/genswitch/genswitch/internal/engine/segment"
+
+// takeStep makes some competitive documents of s.source that have a scored term pending.
+func (s *searcher) takeStep() error {
+	if s.isFinished = s.isFinished || len(s.lists) == 0 || sumBounds(s.lists) < s.getMinTermScore(); s.isFinished {
+		return nil
+	}
+	if list := s.selectChampions(); list != nil {
+		return s.searchChampions(list)
+	}
+	s.isFinished = true
+	switch {
+	case len(s.listed) > 0:
+		return s.searchListed()
+	case s.isConjunctive() && (s.lists[0].Levels == nil || s.hasRarePhrase() && s.getMinTermScore() < prunedShare*sumBounds(s.lists)):
+		return s.searchPositions(s.lists[0])
+	}
+	return s.searchWindows()
+}
+
+// selectChampions returns the list whose champions lower the bound most for their cost, or nil if finishing is cheaper.
+func (s *searcher) selectChampions() (best *termList) {
+	if len(s.lists) > maxSteppedTermCount || len(s.listed) > 0 {
+		return nil
+	}
+	var restBound, finishCost, bestGain float64
+	for i, list := range s.lists {
+		if restBound += list.getRestBound(); i == 0 || !s.isConjunctive() {
+			finishCost += positionCost * float64(list.GetCount())
+		}
+		if gain := (list.bound - list.getRestBound()) / float64(list.Champions.GetCount()); !list.readChampions && gain >= bestGain {
+			best, bestGain = list, gain
+		}
+	}
+	cost := float64(prunedChampionCost)
+	if restBound >= s.getMinTermScore() {
+		if cost = championCost; s.hasRarePhrase() {
+			return nil
+		}
+	}
+	if best == nil || cost*float64(best.Champions.GetCount()) > finishCost {
+		return nil
+	}
+	return best
+}
+
+// hasRarePhrase reports whether the rarest required term is in a phrase that would hardly fill the page
+// with champions, if its words were independent.
+func (s *searcher) hasRarePhrase() bool {
+	const maxMatchesPerHit = 256
+	phrase := s.query.findRequiredPhrase(s.lists[0].term.index)
+	if phrase == nil {
+		return false
+	}
+	positionCount := float64(s.source.segment.GetPositionCount())
+	matchCount := float64(s.lookup.view.counts.ChunkTokens + s.lookup.view.counts.TitleTokens)
+	for _, token := range phrase.tokens {
+		matchCount *= float64(s.postings[token.term].GetCount()) / positionCount
+	}
+	return matchCount < float64(maxMatchesPerHit*s.collector.limit)
+}
+
+// searchChampions considers the champions of list.
+func (s *searcher) searchChampions(list *termList) error {
+	otherBound := sumBounds(s.lists) - list.bound
+	for first := 0; first < list.Champions.GetCount(); {
+		first = s.collectChampions(list, first, otherBound, s.getMinTermScore())
+		if err := s.addPending(s.probeDocuments(s.lists, list)); err != nil {
+			return err
+		}
+	}
+	list.bound, list.readChampions = list.getRestBound(), true
+	return nil
+}
+
+// collectChampions sets s.bounded to the champions from first to the returned end that reach minScore with otherBound.
+func (s *searcher) collectChampions(list *termList, first int, otherBound, minScore float64) (end int) {
+	marked := documentSet(s.window.candidates[:min(len(s.window.candidates), (list.Champions.GetCount()-first+63)/64)])
+	count := list.Champions.MarkCompetitive(marked, first, list.titleStep, list.chunkStep, minScore-otherBound)
+	s.bounded = s.bounded[:0]
+	for index := range marked.listDocuments {
+		document, impacts := list.Champions.Get(first + int(index))
+		s.bounded = append(s.bounded, pendingDocument{s.sourceIndex, document, otherBound + list.computeBound(impacts)})
+	}
+	return first + count
+}
+
+// searchPositions considers every document of list, which is required.
+func (s *searcher) searchPositions(list *termList) error {
+	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
+	phrase := s.query.findRequiredPhrase(list.term.index)
+	return r.visitParts(source, &list.PositionList, func(positions []uint32) error {
+		if phrase != nil {
+			positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
+		}
+		r.documents, s.bounded = source.FindDocuments(r.documents, positions), extendSlice(s.bounded, len(positions))
+		count, last := uint32(0), uint32(segment.NoDocument)
+		for _, document := range r.documents {
+			s.bounded[count] = pendingDocument{s.sourceIndex, document, totalBound}
+			count, last = count+(last-document)>>31, document
+		}
+		s.bounded = s.bounded[:count]
+		documents := s.probeDocuments(s.lists, list)
+		switch {
+		case phrase == nil:
+			s.weighDocuments(list, documents, positions)
+		case list.Levels != nil:
+			list.probeLevels(documents)
+		case !list.readChampions:
+			list.probeChampions(documents)
+		}
+		return s.addPending(selectCompetitive(documents, s.getMinTermScore()))
+	})
+}
+
+// weighDocuments replaces list.bound in the bound of each of documents by the term's weight. s.reader.documents has
+// the document of each of the term's positions.
+func (s *searcher) weighDocuments(list *termList, documents []pendingDocument, positions []uint32) {
+	r, source := &s.reader, s.source.segment
+	for _, next := range documents {
+		r.prefetcher.AddRow(source, next.document)
+	}
+	r.prefetcher.LoadAll()
+	for i := range documents {
+		next := &documents[i]
+		start := countBelow(r.documents, next.document)
+		end := start + 1
+		for end < len(positions) && r.documents[end] == next.document {
+			end++
+		}
+		weight := list.term.weighPositions(s.evaluator.loadLayout(source, next.document), positions[start:end]).score
+		next.bound += boundMargin*weight - list.bound
+	}
+}
