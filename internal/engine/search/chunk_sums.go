@@ -9,13 +9,20 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-const minCellSize = 16
+const (
+	minCellSize = 16
+	// A term is not refined if it weighs less than minRefinedShare of the threshold.
+	minRefinedShare = 0.02
+)
 
 // chunkSummer sums the weights of lists by chunk, since the sum of their best chunks bounds a long document poorly.
 type chunkSummer struct {
 	source      *segment.Segment
 	windowStart uint32
+	first, end  uint32      // the range of documents that is being summed
 	lists       []*termList // from the rarest
+	leveled     []*termList // the window has summed these by level
+	refined     []pendingDocument
 	// positions and documents are parallel. They hold one list after another, for a range of documents.
 	positions, documents []uint32
 	limits               []int // of each list
@@ -51,8 +58,13 @@ func (s *searcher) sumChunks(windowStart, windowEnd uint32, minSum float32) erro
 	clear(c.bestSums[:windowEnd-windowStart])
 	for first, end := range listRanges(source, windowStart, windowEnd, 8*rangePositionCount) {
 		decodedCount := c.decodeLists(first, end, minSum)
-		if len(c.positions) > 0 {
-			c.addBestChunks(source, &s.saturations, first, end, sums[first-windowStart:], c.bestSums[first-windowStart:])
+		c.chunkSums, c.first, c.end = c.chunkSums[:0], first, end
+		for i, list := range c.lists {
+			s.addBestChunks(list, c.documents[c.limits[i]:c.limits[i+1]], c.positions[c.limits[i]:c.limits[i+1]])
+		}
+		// A threshold that is still rising would leave too many documents to refine.
+		if len(s.lists) > maxSteppedTermCount && s.filter.options.MinScore > 0 {
+			s.refineLeveled(minSum)
 		}
 		if err := s.lookup.addWork(decodedCount + positionCost*(len(c.positions)+len(c.lists))); err != nil {
 			return err
@@ -128,22 +140,54 @@ func (c *chunkSummer) selectCandidates(candidates documentSet) {
 	}
 }
 
-// addBestChunks raises bestSums, and sums by as much. Both start with the document first.
-func (c *chunkSummer) addBestChunks(source *segment.Segment, saturations *segment.FieldSaturations, first, end uint32, sums, bestSums []float32) {
+// addBestChunks adds positions of list to the sums of their chunks, and raises the window's sums with the best of those.
+func (s *searcher) addBestChunks(list *termList, documents, positions []uint32) {
+	if len(positions) == 0 {
+		return
+	}
+	c, sums := &s.summer, &s.window.sums
 	// Chunks of one document that start in the same cell of positions share a sum, which only raises it.
-	cellShift := bits.Len64(uint64(source.GetPositionCount())/(source.GetTotals().Chunks+1)|minCellSize) - 1
-	start := source.GetStart(first)
-	c.chunkSums = resetSlice(c.chunkSums, int((source.GetStart(end)-start)>>cellShift+end-first))
-	for i, list := range c.lists {
-		factor := float32(boundMargin * list.term.chunk.factor)
-		documents, positions := c.documents[c.limits[i]:c.limits[i+1]], c.positions[c.limits[i]:c.limits[i+1]]
-		for _, next := range c.increments.ComputeIncrements(source, documents, positions, &saturations.Chunk) {
-			offset := next.Document - first
-			sum := &c.chunkSums[(next.ChunkStart-start)>>(cellShift&31)+offset]
-			*sum += factor*next.Saturation + minBound
-			// Non-negative floats are ordered like their bits, and an integer maximum needs no branch.
-			best := math.Float32frombits(max(math.Float32bits(*sum), math.Float32bits(bestSums[offset])))
-			sums[offset], bestSums[offset] = sums[offset]+(best-bestSums[offset]), best
+	cellShift := bits.Len64(uint64(c.source.GetPositionCount())/(c.source.GetTotals().Chunks+1)|minCellSize) - 1
+	start, factor := c.source.GetStart(c.first), float32(boundMargin*list.term.chunk.factor)
+	if len(c.chunkSums) == 0 {
+		c.chunkSums = resetSlice(c.chunkSums, int((c.source.GetStart(c.end)-start)>>cellShift+c.end-c.first))
+	}
+	for _, next := range c.increments.ComputeIncrements(c.source, documents, positions, &s.saturations.Chunk) {
+		offset := (next.Document - c.windowStart) % windowSize
+		sum := &c.chunkSums[(next.ChunkStart-start)>>(cellShift&31)+next.Document-c.first]
+		*sum += factor*next.Saturation + minBound
+		// Non-negative floats are ordered like their bits, and an integer maximum needs no branch.
+		best := math.Float32frombits(max(math.Float32bits(*sum), math.Float32bits(c.bestSums[offset])))
+		sums[offset], c.bestSums[offset] = sums[offset]+(best-c.bestSums[offset]), best
+	}
+}
+
+// refineLeveled sums the lists of s.summer.leveled by chunk instead of by level, the heaviest first, in the documents that
+// still reach minSum. Those are mostly long ones, whose terms are in different chunks.
+func (s *searcher) refineLeveled(minSum float32) {
+	c, r, sums := &s.summer, &s.reader, &s.window.sums
+	candidates := documentSet(c.candidates[:(c.end-c.windowStart+63)/64])
+	slices.SortFunc(c.leveled, func(left, right *termList) int { return cmp.Compare(right.chunkStep, left.chunkStep) })
+	segment.MarkSums(candidates, sums[:], minSum)
+	s.bounded = s.bounded[:0]
+	for offset := range candidates.listDocuments {
+		if document := c.windowStart + offset; c.first <= document && document < c.end {
+			s.bounded = append(s.bounded, pendingDocument{document: document})
 		}
+	}
+	for _, list := range c.leveled {
+		if len(s.bounded) == 0 || list.term.chunk.factor < minRefinedShare*float64(minSum) {
+			return
+		}
+		c.refined = c.refined[:0]
+		for _, next := range s.bounded {
+			if level := list.Levels.Get(next.document); level != segment.AbsentLevel {
+				sums[next.document-c.windowStart] -= float32(float64(list.GetLevelImpacts(level).Chunk) * list.chunkStep / boundMargin)
+				c.refined = append(c.refined, next)
+			}
+		}
+		c.positions, c.documents = r.readPositions(c.source, &list.PositionList, c.refined, c.positions[:0], c.documents[:0])
+		s.addBestChunks(list, c.documents, c.positions)
+		s.bounded = slices.DeleteFunc(s.bounded, func(next pendingDocument) bool { return sums[next.document-c.windowStart] < minSum })
 	}
 }

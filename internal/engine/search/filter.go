@@ -53,6 +53,18 @@ func (f *documentFilter) removeImplausible(source *snapshot, documents documentS
 	}
 }
 
+// ruleOutImplausible sets the sum of each document from first on that is outside the mask to ruledOut.
+func (f *documentFilter) ruleOutImplausible(source *snapshot, first uint32, sums []float32) {
+	if mask := documentSet(f.getMask(len(sums))); mask != nil {
+		deltas := [...]float32{float32(ruledOut), 0}
+		for i, ordinal := range source.ordinals[first:][:len(sums)] {
+			if int(ordinal/64) < len(mask) {
+				sums[i] += deltas[mask.getBit(uint32(ordinal))]
+			}
+		}
+	}
+}
+
 // isPlausible reports whether document is inside the mask.
 func (f *documentFilter) isPlausible(source *snapshot, document uint32) bool {
 	mask := documentSet(f.getMask(1))

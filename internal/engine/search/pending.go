@@ -15,8 +15,8 @@ const (
 	bucketCount       = 64
 	// Pending documents are evaluated after each round of steps, each time that the considered documents have
 	// grown by consideredGrowth, and when there are maxPendingCount.
-	consideredGrowth = 3
-	maxPendingCount  = 2048
+	consideredGrowth = 2
+	maxPendingCount  = 1 << 14
 )
 
 // pendingDocument is a document that may enter the page.
@@ -26,11 +26,14 @@ type pendingDocument struct {
 }
 
 // evaluatePending offers the competitive documents of s.pending to the collector.
+func (s *searcher) evaluatePending() error { return s.evaluateBands(false) }
+
+// evaluateBands is evaluatePending. If isPartial, it ends once a band has left a full page almost unchanged.
 //
 // In document order, many documents would have their positions read only to be displaced. In the
 // order of their bounds, the reads would jump between segments. So it takes bands by descending
 // bound, and each band in document order.
-func (s *searcher) evaluatePending() error {
+func (s *searcher) evaluateBands(isPartial bool) error {
 	for bandSize := max(s.collector.limit-len(s.collector.heap), minBandSize); len(s.pending) > 0; bandSize *= bandGrowth {
 		if s.prefixBound > 0 {
 			bandSize = max(bandGrowth*bandSize, minPrefixBandSize)
@@ -49,7 +52,10 @@ func (s *searcher) evaluatePending() error {
 		if err := s.evaluateBand(); err != nil {
 			return err
 		}
-		if s.collector.addedCount == addedCount {
+		if isPartial && s.collector.isFull() && 16*(s.collector.addedCount-addedCount) < bandSize-2*s.collector.limit {
+			return nil
+		}
+		if s.collector.addedCount == addedCount && !isPartial {
 			// Matches are rare, so further passes would not raise the threshold either.
 			bandSize = len(rest)
 		}

@@ -55,12 +55,15 @@ func (s *searcher) addPending(documents []pendingDocument) error {
 	if err := s.lookup.addWork(len(documents)); err != nil || s.usesMatchSet {
 		return err
 	}
-	// Each evaluation raises the threshold, but most documents that enter the page early are displaced later.
-	if len(s.pending) < maxPendingCount && (len(s.pending) < 4*s.collector.limit || s.consideredCount < s.nextEvaluationCount) {
+	if len(s.pending) >= maxPendingCount {
+		return s.evaluatePending()
+	}
+	if len(s.pending) < 4*s.collector.limit || s.consideredCount < s.nextEvaluationCount {
 		return nil
 	}
+	// The best pending documents raise the threshold. The others wait, since it will rule out most of them.
 	s.nextEvaluationCount = consideredGrowth * s.consideredCount
-	return s.evaluatePending()
+	return s.evaluateBands(true)
 }
 
 // selectCompetitive is not part of the loops that load bounds, because loads do not overlap across a store

@@ -76,10 +76,14 @@ func (s *searcher) searchWindow(first, end uint32) error {
 			levels.AddBounds(sums, first, &excludedLevelBounds)
 		}
 	}
-	s.summer.lists = s.summer.lists[:0]
+	if len(w.order) > maxSteppedTermCount {
+		s.filter.ruleOutImplausible(s.source, first, w.sums[:end-first])
+	}
+	s.summer.lists, s.summer.leveled = s.summer.lists[:0], s.summer.leveled[:0]
 	for i := probedCount; i < len(w.order); i++ {
 		if list := w.order[i]; list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.isRequired || list.term.chunk.factor < 1) {
 			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
+			s.summer.leveled = append(s.summer.leveled, list)
 		} else {
 			s.summer.lists = append(s.summer.lists, list)
 		}
