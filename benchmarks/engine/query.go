@@ -139,17 +139,19 @@ func (p *partition) computeBestScores(ctx context.Context, queries []query) ([]b
 	bestScores, sample := make([][2]float64, len(queries)), listOrdinals(*documentCount, *documentCount+*sampleDocumentCount)
 	for part := range slices.Chunk(sample, len(sample)/workerCount+1) {
 		group.Go(func() (err error) {
-			builder, parsed, options := segment.NewBuilder(p.scheme), make([]*search.Query, len(queries)), make([]search.Options, len(queries))
+			builder, parsed, options := segment.NewBuilder(p.scheme), make([]*search.Query, len(queries)), make([]search.Options,
+				len(queries))
 			for i := range queries {
 				parsed[i] = p.parseQuery(&queries[i])
 				if options[i], err = p.buildOptions(&queries[i], view.NewLookup(parsed[i])); err != nil {
 					return err
 				}
 				accept := options[i].Accept
-				options[i] = search.Options{Statistics: options[i].Statistics, Limit: 2, Accept: func(ordinal search.Ordinal, _ uint64) bool {
-					ordinal %= search.Ordinal(*documentCount)
-					return accept(ordinal, uint64(ordinal)+1)
-				}}
+				options[i] = search.Options{Statistics: options[i].Statistics, Limit: 2,
+					Accept: func(ordinal search.Ordinal, _ uint64) bool {
+						ordinal %= search.Ordinal(*documentCount)
+						return accept(ordinal, uint64(ordinal)+1)
+					}}
 			}
 			for batch := range slices.Chunk(part, 4*p.getBatchDocumentCount()) {
 				index := search.NewIndex()

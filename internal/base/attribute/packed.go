@@ -39,7 +39,8 @@ func (d *Dictionary) NewPackedFilter(filter *Filter) *PackedFilter {
 func (f *PackedFilter) testPair(encoded []byte) (pair testedPair) {
 	pair.name, encoded = cutField(encoded)
 	pair.value, _ = cutField(encoded)
-	index, found := slices.BinarySearchFunc(f.conditions, pair.name, func(c condition, name []byte) int { return bytes.Compare(c.name, name) })
+	index, found := slices.BinarySearchFunc(f.conditions, pair.name,
+		func(c condition, name []byte) int { return bytes.Compare(c.name, name) })
 	if found {
 		if pair.condition = &f.conditions[index]; !pair.condition.matchesValue(nil) {
 			pair.requiredCount = 1

@@ -21,7 +21,8 @@ func TestLiveQueriesMatchReference(t *testing.T) {
 			t.Parallel()
 			scheme, random := mustParseScheme(t, preset.SchemeJSON), rand.New(rand.NewPCG(5, 5))
 			index := c.buildIndexes(segment.NewBuilder(scheme), 3*c.textBytes/4)[0]
-			texts := []string{string(slices.MaxFunc(c.documents, func(a, b segment.Document) int { return len(a.Body) - len(b.Body) }).Body[:4000])}
+			texts := []string{string(slices.MaxFunc(c.documents,
+				func(a, b segment.Document) int { return len(a.Body) - len(b.Body) }).Body[:4000])}
 			for range 12 {
 				texts = append(texts, corpus.NewQueryText(source, random, org), corpus.NewPrefixQueryText(source, random, org))
 				for _, shape := range corpus.QueryShapes {
@@ -31,7 +32,8 @@ func TestLiveQueriesMatchReference(t *testing.T) {
 			var documents []reference.Document
 			for i, document := range c.documents {
 				if random.IntN(5) > 0 {
-					documents = append(documents, reference.Document{ID: document.ID, Title: string(document.Title), Body: string(document.Body)})
+					documents = append(documents, reference.Document{ID: document.ID, Title: string(document.Title),
+						Body: string(document.Body)})
 					continue
 				}
 				index.Remove(Ordinal(i))

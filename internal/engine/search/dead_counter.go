@@ -83,7 +83,8 @@ func (c *deadCounter) countChange(index int) {
 	if isListed && (end-start)*positionsPerDelete < postings.GetCount() {
 		for i, extent := range s.deadExtents[start:end] {
 			c.extents[len(r.requests)] = extent
-			r.requests = append(r.requests, positionRequest{s.segment, &postings.PositionList, s.deleted[:end][start+i], extent.Start, extent.End, index})
+			r.requests = append(r.requests, positionRequest{s.segment, &postings.PositionList, s.deleted[:end][start+i], extent.Start,
+				extent.End, index})
 			if len(r.requests) == maxBatchSize {
 				c.countRequested()
 			}
@@ -95,11 +96,12 @@ func (c *deadCounter) countChange(index int) {
 			change.countListed(positions, start, end)
 			return nil
 		}
-		r.visitByDocument(s.segment, s.deadGranules.SelectPositions(s.segment, positions), start == 0, func(document uint32, positions []uint32) {
-			if number := int(s.deleteNumbers.loadNumber(document)); start < number && number <= end {
-				change.counts.Add(s.segment.CountPassages(document, new(s.segment.GetExtent(document)), positions))
-			}
-		})
+		r.visitByDocument(s.segment, s.deadGranules.SelectPositions(s.segment, positions), start == 0,
+			func(document uint32, positions []uint32) {
+				if number := int(s.deleteNumbers.loadNumber(document)); start < number && number <= end {
+					change.counts.Add(s.segment.CountPassages(document, new(s.segment.GetExtent(document)), positions))
+				}
+			})
 		return nil
 	})
 }

@@ -116,7 +116,8 @@ func (e *evaluator) startBatch(documents []pendingDocument) int {
 func (e *evaluator) loadTerm(term int, documents []*evaluation) {
 	r := &e.reader
 	for i, next := range documents {
-		if list := &e.lookup.getPostings(int(next.sourceIndex))[term].PositionList; !next.occurrences[term].isLoaded && list.GetCount() > 0 {
+		if list := &e.lookup.getPostings(int(next.sourceIndex))[term].PositionList; !next.occurrences[term].isLoaded &&
+			list.GetCount() > 0 {
 			r.requests = append(r.requests, positionRequest{segment: next.source.segment, list: list, document: next.document, index: i})
 		}
 	}

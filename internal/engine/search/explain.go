@@ -82,7 +82,8 @@ func (q *Query) Explain(ctx context.Context, title, body []byte, statistics Stat
 		result.Score = hits[0].Score
 	}
 
-	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme), frequencies: make([]uint32, q.scoredCount)}
+	scorer, counter := &q.scheme.Scorer, termCounter{query: q, analyzer: analysis.NewAnalyzer(q.scheme),
+		frequencies: make([]uint32, q.scoredCount)}
 	titles := fieldStatistics{scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies}
 	counter.analyzeField(title)
 	result.Title = titles.explainField(&counter, analysis.Chunk{EndToken: len(counter.field.Terms)})

@@ -43,7 +43,8 @@ func generateScheme(t testing.TB, random *rand.Rand) *analysis.Scheme {
 	scorer := selectOne(random, `"type":"tfidf"`, `"type":"bm25"`,
 		fmt.Sprintf(`"type":"bm25","k1":%g,"b":%g`, selectOne(random, 0, 0.5, 1000), selectOne(random, 0, 0.3, 1)))
 	scheme := mustParseScheme(t, fmt.Sprintf(`{"analyzer":{"tokenizer":%q,"filters":[%s]},"chunker":%s,"scorer":{%s,"title_boost":%g}}`,
-		selectOne(random, "simple", "whitespace", "unicode"), strings.Join(filters, ","), chunker, scorer, selectOne(random, 0, 0.1, 1, 2, 1000)))
+		selectOne(random, "simple", "whitespace", "unicode"), strings.Join(filters, ","), chunker, scorer, selectOne(random, 0, 0.1, 1,
+			2, 1000)))
 	if random.IntN(3) == 0 {
 		scheme.Analyzer = mustParseScheme(t, selectOne(random, analysis.Presets[1:]...).SchemeJSON).Analyzer
 	}

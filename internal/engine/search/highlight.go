@@ -115,7 +115,8 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte) {
 func (a *textAnalyzer) isInSequence(q *Query, token textToken, s *sequence, isOutside func(position int) bool) bool {
 	isCompletion := func(t textToken) bool { return q.prefixes[s.prefix].matchesTerm(a.analyzer.GetTerm(t.id)) }
 	hasToken := func(position int, isExpected func(textToken) bool) bool {
-		index, _ := slices.BinarySearchFunc(a.tokens, position, func(t textToken, position int) int { return cmp.Compare(t.position, position) })
+		index, _ := slices.BinarySearchFunc(a.tokens, position,
+			func(t textToken, position int) int { return cmp.Compare(t.position, position) })
 		for ; index < len(a.tokens) && a.tokens[index].position == position; index++ {
 			if isExpected(a.tokens[index]) {
 				return true

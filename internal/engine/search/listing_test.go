@@ -99,7 +99,8 @@ func TestHTMLSnippetIsVisibleText(t *testing.T) {
 }
 
 // markup converts generated text to HTML with the same visible words.
-var markup = strings.NewReplacer("\n\n", `</p><p id="vpn">`, "\n", "<br>", "é", "&eacute;", "ok", "<b>ok</b>", ", ", ",<script>reset</script> ", "東", "&#x6771;")
+var markup = strings.NewReplacer("\n\n", `</p><p id="vpn">`, "\n", "<br>", "é", "&eacute;", "ok", "<b>ok</b>", ", ",
+	",<script>reset</script> ", "東", "&#x6771;")
 
 // Markup must change no score, and the snippet must be that of the visible text.
 func TestRandomHTMLMatchesReference(t *testing.T) {
@@ -111,7 +112,8 @@ func TestRandomHTMLMatchesReference(t *testing.T) {
 		var pages, visibleDocuments []reference.Document
 		for i := range 40 {
 			document := generateDocument(random, fmt.Sprint(i))
-			pages = append(pages, reference.Document{ID: document.ID, Title: markup.Replace(document.Title), Body: markup.Replace(document.Body)})
+			pages = append(pages, reference.Document{ID: document.ID, Title: markup.Replace(document.Title),
+				Body: markup.Replace(document.Body)})
 			document.Body = strings.TrimSpace(document.Body)
 			visibleDocuments = append(visibleDocuments, document)
 		}
@@ -128,7 +130,8 @@ func TestRandomHTMLMatchesReference(t *testing.T) {
 			}
 			for _, hit := range hits {
 				snippet, highlights := query.BuildSnippet(hit, []byte(pages[hit.Ordinal].Body), 0)
-				checkHighlights(t, parseTestQuery(scheme.WithoutHTML(), text, matchAny), hit, visibleDocuments[hit.Ordinal].Body, snippet, highlights)
+				checkHighlights(t, parseTestQuery(scheme.WithoutHTML(), text, matchAny), hit, visibleDocuments[hit.Ordinal].Body,
+					snippet, highlights)
 				hitCount++
 			}
 		}

@@ -19,7 +19,8 @@ func TestLocationTableHoldsLocationsOfAnySize(t *testing.T) {
 		table.setLocation(ordinal, next)
 		expected[ordinal] = next
 		ordinal = Ordinal(random.IntN(220))
-		if actual, packed := table.getLocation(ordinal), table.packed.loadLocation(ordinal); actual != expected[ordinal] || packed != actual && packed != (documentLocation{}) {
+		if actual, packed := table.getLocation(ordinal), table.packed.loadLocation(ordinal); actual != expected[ordinal] ||
+			packed != actual && packed != (documentLocation{}) {
 			t.Fatalf("ordinal %d is at %v, and at %v for a view, expected %v", ordinal, actual, packed, expected[ordinal])
 		}
 	}

@@ -41,7 +41,8 @@ func (s *searcher) setPhraseCandidates(list *termList, phrase *sequence) error {
 	clear(s.matches.documents)
 	return s.reader.visitParts(s.source.segment, &list.PositionList, func(positions []uint32) error {
 		positions = s.selectPhrasePositions(s.sourceIndex, s.orderPhrase(phrase, s.sourceIndex), list.term.index, positions)
-		s.reader.visitByDocument(s.source.segment, positions, false, func(document uint32, _ []uint32) { s.matches.documents.addDocument(document) })
+		s.reader.visitByDocument(s.source.segment, positions, false,
+			func(document uint32, _ []uint32) { s.matches.documents.addDocument(document) })
 		return s.lookup.checkpointError
 	})
 }

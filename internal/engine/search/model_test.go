@@ -239,7 +239,8 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 			bounded.MinScore = hits[len(hits)/2].Score
 			isBelow := func(hit Hit) bool { return hit.Score < bounded.MinScore }
 			boundedHits, _ := s.searchViews(t, query, bounded, page == 1)
-			if actual, expected := convertHits(slices.DeleteFunc(boundedHits, isBelow)), convertHits(slices.DeleteFunc(slices.Clone(hits), isBelow)); !slices.Equal(actual, expected) {
+			if actual, expected := convertHits(slices.DeleteFunc(boundedHits,
+				isBelow)), convertHits(slices.DeleteFunc(slices.Clone(hits), isBelow)); !slices.Equal(actual, expected) {
 				t.Fatalf("%s, page=%d, MinScore=%g: hits=%v, expected %v", description, page, bounded.MinScore, actual, expected)
 			}
 			last := hits[len(hits)-1]
@@ -301,7 +302,8 @@ func TestUnequalSegmentsMatchReference(t *testing.T) {
 			m := newModel(t, 300+seed, 200_000, 1)
 			for _, batch := range []struct{ documentCount, maxWordCount int }{{150, 600}, {3 * windowSize, 2}, {200, 20}} {
 				m.generateDocument = func(random *rand.Rand, id string) reference.Document {
-					return reference.Document{ID: id, Title: generateText(random, 1+batch.maxWordCount/10), Body: generateText(random, batch.maxWordCount)}
+					return reference.Document{ID: id, Title: generateText(random, 1+batch.maxWordCount/10),
+						Body: generateText(random, batch.maxWordCount)}
 				}
 				m.addBatch(0, batch.documentCount)
 			}

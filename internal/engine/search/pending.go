@@ -114,7 +114,10 @@ func (s *searcher) evaluateBatch(batch []pendingDocument) error {
 		s.setTermBounds()
 	}
 	e.addAllTerms(threshold)
-	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool { return next.hasTerm != e.expectsTerm || next.score < threshold })
+	e.remaining = slices.DeleteFunc(e.remaining, func(next *evaluation) bool {
+		return next.hasTerm != e.expectsTerm ||
+			next.score < threshold
+	})
 	if !filtersFirst {
 		e.remaining = s.filter.selectAccepted(e.remaining)
 	}

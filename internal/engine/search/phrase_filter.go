@@ -39,7 +39,8 @@ func (s *searcher) selectPhrasePositions(sourceIndex uint32, tokens []sequenceTo
 			return nil
 		}
 		if i != known {
-			positions, offset = s.reader.selectPresent(source, &postings[token.term].PositionList, positions, token.offset-offset), token.offset
+			positions, offset = s.reader.selectPresent(source, &postings[token.term].PositionList, positions,
+				token.offset-offset), token.offset
 		}
 	}
 	return positions

@@ -155,7 +155,10 @@ func (s *searcher) searchPrefixesAlone() error {
 	}
 	s.prefixBound, s.evaluator.expectsTerm = 0, false
 	for maxScore := 2 * maxPrefixScore; min(maxScore, maxPrefixScore) > s.collector.threshold; maxScore, guesses = guesses[0], guesses[1:] {
-		if err := s.visitSegments(func() error { return s.searchScoreRange(max(guesses[0], s.collector.threshold), maxScore) }); err != nil {
+		if err := s.visitSegments(func() error {
+			return s.searchScoreRange(max(guesses[0], s.collector.threshold),
+				maxScore)
+		}); err != nil {
 			return err
 		}
 	}

@@ -173,7 +173,8 @@ func (s *searcher) prepareQuery(l *Lookup, options *Options) {
 		term := &s.terms[i]
 		term.queryTerm, term.index, term.termWeight = &q.terms[i], i, termWeight{}
 		if i < q.scoredCount {
-			term.title = newFieldWeight(scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount, statistics.TitleFrequencies[i])
+			term.title = newFieldWeight(scorer, scorer.TitleBoost, statistics.DocumentCount, statistics.TitleTokenCount,
+				statistics.TitleFrequencies[i])
 			term.chunk = newFieldWeight(scorer, 1, statistics.ChunkCount, statistics.ChunkTokenCount, statistics.ChunkFrequencies[i])
 			s.ranked = append(s.ranked, term)
 		}
@@ -204,7 +205,8 @@ func (s *searcher) release() {
 
 func (s *searcher) buildHits() []Hit {
 	candidates := s.collector.heap
-	for _, addToPrefetcher := range [...]func(*segment.Prefetcher, *segment.Segment, uint32){(*segment.Prefetcher).AddRecordOffset, (*segment.Prefetcher).AddRecord} {
+	for _, addToPrefetcher := range [...]func(*segment.Prefetcher, *segment.Segment, uint32){(*segment.Prefetcher).AddRecordOffset,
+		(*segment.Prefetcher).AddRecord} {
 		for i := range candidates {
 			addToPrefetcher(&s.reader.prefetcher, candidates[i].source.segment, candidates[i].document)
 		}

@@ -70,7 +70,8 @@ func TestQuerySyntax(t *testing.T) {
 }
 
 func FuzzQuery(f *testing.F) {
-	for _, text := range []string{`reset "vpn token" -android`, `--a -"b"c"`, "-\u00a0\" -", `vpn*"the`, "東京 \xff", "title:«vpn» OR -1 reset-v*"} {
+	for _, text := range []string{`reset "vpn token" -android`, `--a -"b"c"`, "-\u00a0\" -", `vpn*"the`, "東京 \xff",
+		"title:«vpn» OR -1 reset-v*"} {
 		f.Add(text, false)
 		f.Add(text, true)
 	}

@@ -73,16 +73,22 @@ func TestSnippetShowsMatchInBestChunk(t *testing.T) {
 		expectedText                     string
 		expectedHighlights               []string
 	}{
-		{"short body", analysis.BenchmarkSchemeJSON, "reset", "", "Resetting it, I reset.", "Resetting it, I reset.", []string{"Resetting", "reset"}},
-		{"best window", analysis.BenchmarkSchemeJSON, "vpn token", "", "vpn " + filler + "my VPN tokens " + filler, "my VPN tokens", []string{"VPN", "tokens"}},
-		{"phrase", analysis.InitialSchemeJSON, `"vpn token"`, "", "token vpn " + filler + "a vpn token " + filler, "a vpn token", []string{"vpn", "token"}},
+		{"short body", analysis.BenchmarkSchemeJSON, "reset", "", "Resetting it, I reset.", "Resetting it, I reset.",
+			[]string{"Resetting", "reset"}},
+		{"best window", analysis.BenchmarkSchemeJSON, "vpn token", "", "vpn " + filler + "my VPN tokens " + filler, "my VPN tokens",
+			[]string{"VPN", "tokens"}},
+		{"phrase", analysis.InitialSchemeJSON, `"vpn token"`, "", "token vpn " + filler + "a vpn token " + filler, "a vpn token",
+			[]string{"vpn", "token"}},
 		{"end of body", analysis.InitialSchemeJSON, "vpn", "vpn", filler + "vpn", "dolor vpn", []string{"vpn"}},
 		{"title only", analysis.BenchmarkSchemeJSON, "vpn", "vpn", "First words " + filler, "First words", nil},
 		{"empty body", analysis.BenchmarkSchemeJSON, "vpn", "vpn", "", "", nil},
 		{"excluded phrase", analysis.InitialSchemeJSON, `vpn -"ipsum lorem"`, "", "lorem vpn ipsum", "lorem vpn ipsum", []string{"vpn"}},
-		{"bigrams", analysis.BenchmarkSchemeJSON, "東京都", "", strings.Repeat("日本語", 500) + "東京都" + strings.Repeat("日本語", 500), "語東京都日", []string{"東京都"}},
-		{"part of a word", analysis.InitialSchemeJSON, "set", "", strings.Repeat("reset,", 200) + "set," + strings.Repeat("settle,", 200), "reset,set,settle", []string{"set"}},
-		{"distant tokens", analysis.InitialSchemeJSON, "vpn", "", "a" + strings.Repeat(".", 9000) + "vpn" + strings.Repeat(".", 9000) + "b", "..vpn..", []string{"vpn"}},
+		{"bigrams", analysis.BenchmarkSchemeJSON, "東京都", "", strings.Repeat("日本語", 500) + "東京都" + strings.Repeat("日本語", 500), "語東京都日",
+			[]string{"東京都"}},
+		{"part of a word", analysis.InitialSchemeJSON, "set", "",
+			strings.Repeat("reset,", 200) + "set," + strings.Repeat("settle,", 200), "reset,set,settle", []string{"set"}},
+		{"distant tokens", analysis.InitialSchemeJSON, "vpn", "",
+			"a" + strings.Repeat(".", 9000) + "vpn" + strings.Repeat(".", 9000) + "b", "..vpn..", []string{"vpn"}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			scheme := mustParseScheme(t, test.scheme)
@@ -106,7 +112,8 @@ func TestSnippetAcceptsAnyRange(t *testing.T) {
 	query, body := ParseQuery(mustParseScheme(t, analysis.BenchmarkSchemeJSON), "é", false), strings.Repeat("日本 é ", 40)
 	for start := uint32(0); start < uint32(len(body))+10; start++ {
 		for _, end := range []uint32{0, start + 1, 1 << 31} {
-			if snippet, _ := query.BuildSnippet(Hit{ChunkStart: start, ChunkEnd: end}, []byte(body), 0); snippet == "" || !utf8.ValidString(snippet) {
+			if snippet, _ := query.BuildSnippet(Hit{ChunkStart: start, ChunkEnd: end}, []byte(body), 0); snippet == "" ||
+				!utf8.ValidString(snippet) {
 				t.Fatalf("start=%d, end=%d: snippet=%q, expected valid text", start, end, snippet)
 			}
 		}

@@ -37,7 +37,8 @@ func splitItems(text string) (items []queryItem) {
 			return items
 		}
 		var item queryItem
-		text, item.isExcluded = cutOperator(text, "-", func(next rune) bool { return next == '-' || negativeNumberPattern.MatchString(text) })
+		text, item.isExcluded = cutOperator(text, "-",
+			func(next rune) bool { return next == '-' || negativeNumberPattern.MatchString(text) })
 		text, item.isTitleOnly = cutOperator(text, titleQualifier, unicode.IsSpace)
 		if first, size := utf8.DecodeRuneInString(text); isQuotationMark(first) {
 			item.text, text = cutBefore(text[size:], isQuotationMark)

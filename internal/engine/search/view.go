@@ -53,7 +53,8 @@ func (v *View) GetDocuments() iter.Seq[Document] {
 				err := s.segment.ReadTable(func() {
 					for batch = batch[:0]; next < len(s.ordinals) && len(batch) < documentBatchSize; next++ {
 						if s.isLive(uint32(next)) {
-							batch = append(batch, Document{s.ordinals[next], uint32(next), s.segment.GetKeyHash(next), s.segment.GetTextTimestamp(next), s.segment})
+							batch = append(batch, Document{s.ordinals[next], uint32(next), s.segment.GetKeyHash(next),
+								s.segment.GetTextTimestamp(next), s.segment})
 						}
 					}
 				})

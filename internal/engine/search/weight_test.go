@@ -43,7 +43,8 @@ func TestScoresHaveTheSameBitsOnEveryArchitecture(t *testing.T) {
 		}
 		documents := make([]reference.Document, 100)
 		for i := range documents {
-			documents[i] = reference.Document{ID: fmt.Sprint(i), Title: generateWords(random.IntN(6)), Body: generateWords(random.IntN(500))}
+			documents[i] = reference.Document{ID: fmt.Sprint(i), Title: generateWords(random.IntN(6)),
+				Body: generateWords(random.IntN(500))}
 		}
 		view := buildIndex(scheme, documents...).GetView()
 		for range 100 {

@@ -81,7 +81,8 @@ func (s *searcher) searchWindow(first, end uint32) error {
 	}
 	s.summer.lists, s.summer.leveled = s.summer.lists[:0], s.summer.leveled[:0]
 	for i := probedCount; i < len(w.order); i++ {
-		if list := w.order[i]; list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.isRequired || list.term.chunk.factor < 1) {
+		if list := w.order[i]; list.Levels != nil && (len(w.order) <= maxLeveledTermCount || list.term.isRequired ||
+			list.term.chunk.factor < 1) {
 			list.Levels.AddBounds(sums, first, new(list.getProbeBounds()))
 			s.summer.leveled = append(s.summer.leveled, list)
 		} else {

@@ -97,7 +97,8 @@ func checkSegment(t *testing.T, s *Segment, scheme *analysis.Scheme, documents [
 			positionCount += len(expected.positions)
 		}
 		if postings.GetCount() != positionCount || postings.Counts != expectedCounts {
-			t.Fatalf("term=%q: count=%d, counts=%+v, expected %d and %+v", term, postings.count, postings.Counts, positionCount, expectedCounts)
+			t.Fatalf("term=%q: count=%d, counts=%+v, expected %d and %+v", term, postings.count, postings.Counts, positionCount,
+				expectedCounts)
 		}
 		prefix := term[:1+random.IntN(len(term))]
 		var expected []Term
@@ -152,7 +153,8 @@ func TestMergeEqualsBuild(t *testing.T) {
 				merged, _, err := Merge(inputs)
 				requireNoError(t, err)
 				if expected := buildSegment(builder, remaining); !bytes.Equal(merged.data, expected.data) {
-					t.Fatalf("round=%d: merged segment of %d bytes differs from the built one of %d", round, merged.GetSize(), expected.GetSize())
+					t.Fatalf("round=%d: merged segment of %d bytes differs from the built one of %d", round, merged.GetSize(),
+						expected.GetSize())
 				}
 			}
 		})

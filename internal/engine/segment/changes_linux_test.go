@@ -10,7 +10,8 @@ import (
 
 // openVerifiedSegment returns a mapped segment that has been read, and its file, opened for writing.
 func openVerifiedSegment(t *testing.T) (*Segment, *os.File) {
-	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSegment(NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 900, 80))}))
+	path := writeTemporaryFile(t, encodeFile(t, Entry{"org",
+		buildSegment(NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 900, 80))}))
 	_, entries, err := OpenFile(path)
 	requireNoError(t, err)
 	requireNoError(t, decodeSegment(entries[0].Segment))

@@ -36,7 +36,8 @@ func buildSmallSegment(t testing.TB) *Segment {
 func TestGoldenFile(t *testing.T) {
 	const path = "testdata/version3.segments"
 	scheme := mustParseScheme(t, "window")
-	orgs, batches := []string{"first", "", "第三"}, [][]Document{generateDocuments(1, 5, 60), nil, slices.Repeat(generateDocuments(2, 1, 9), 130)}
+	orgs, batches := []string{"first", "", "第三"}, [][]Document{generateDocuments(1, 5, 60), nil,
+		slices.Repeat(generateDocuments(2, 1, 9), 130)}
 	var entries []Entry
 	for i, org := range orgs {
 		entries = append(entries, Entry{org, buildSegment(NewBuilder(scheme), batches[i])})

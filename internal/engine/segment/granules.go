@@ -22,7 +22,8 @@ func (g GranuleSet) AddDocument(s *Segment, document uint32) {
 
 // AddExtentAtomically is AddDocument for a set from which other goroutines select.
 func (g GranuleSet) AddExtentAtomically(s *Segment, extent Extent) {
-	for first, last := extent.Start>>s.getGranuleShift(), min(extent.End-1, s.GetPositionCount())>>s.getGranuleShift(); first <= last; first = first | 63 + 1 {
+	for first, last := extent.Start>>s.getGranuleShift(), min(extent.End-1,
+		s.GetPositionCount())>>s.getGranuleShift(); first <= last; first = first | 63 + 1 {
 		atomic.OrUint64(&g[first/64], getWordMask(first, last))
 	}
 }

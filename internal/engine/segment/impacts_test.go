@@ -53,7 +53,8 @@ func checkImpacts(t *testing.T, s *Segment, term string, scheme *analysis.Scheme
 			}
 			combined := float64(completions.GetMaxCombinedImpact())
 			if slices.ContainsFunc(bounds, isTooLow) || (boost*title+chunk)/(boost+1) > combined*tolerance {
-				t.Fatalf("term=%q, totals=%+v: bounds=%+v, combined=%g, expected at least %g and %g", term, totals, bounds, combined, title, chunk)
+				t.Fatalf("term=%q, totals=%+v: bounds=%+v, combined=%g, expected at least %g and %g", term, totals, bounds, combined,
+					title, chunk)
 			}
 		}
 	}
@@ -68,7 +69,8 @@ func TestChampionsOfLargeSegmentsAreRoundedUp(t *testing.T) {
 		w.appendValues([]uint32{encodeChampion(document, impacts, width)}, 32)
 		champions, expected := Champions{w.getBytes(), width}, Impacts{impacts.Title | 0xff>>width, impacts.Chunk | 0xff>>width}
 		if actualDocument, actual := champions.Get(champions.FindIndex(0, document)); actualDocument != document || actual != expected {
-			t.Errorf("documentBits=%d: champion is %d with %+v, expected %d with %+v", documentBits, actualDocument, actual, document, expected)
+			t.Errorf("documentBits=%d: champion is %d with %+v, expected %d with %+v", documentBits, actualDocument, actual, document,
+				expected)
 		}
 	}
 }
@@ -103,7 +105,8 @@ func TestKernelsEqualPortableVersions(t *testing.T) {
 		clear(actualWords)
 		clear(expectedWords)
 		markChampions(actualWords, levels, width, 0.7, 0.3, float32(int(1)<<width)/2)
-		if markChampionsPortable(expectedWords, levels, width, 0.7, 0.3, float32(int(1)<<width)/2); !slices.Equal(actualWords, expectedWords) {
+		if markChampionsPortable(expectedWords, levels, width, 0.7, 0.3, float32(int(1)<<width)/2); !slices.Equal(actualWords,
+			expectedWords) {
 			t.Fatalf("championCount=%d: words=%x, expected %x", championCount, actualWords, expectedWords)
 		}
 	}

@@ -32,7 +32,8 @@ type TermFinder struct {
 
 // AddTerm makes f set location to that of term in s, by the end of FindAll.
 func (f *TermFinder) AddTerm(s *Segment, term []byte, location *Term) {
-	if f.batch = append(f.batch, pendingLookup{s, term, getSortPrefix(term), 0, s.dictionary.blockCount, location}); len(f.batch) == lookupBatchSize {
+	if f.batch = append(f.batch, pendingLookup{s, term, getSortPrefix(term), 0, s.dictionary.blockCount,
+		location}); len(f.batch) == lookupBatchSize {
 		f.FindAll()
 	}
 }

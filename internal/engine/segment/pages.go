@@ -110,7 +110,8 @@ func ReadUnchanged(segments []*Segment, read func() error) error {
 	if err := explainFault(recoverFaults(read), segments...); err != nil {
 		return err
 	}
-	if isMapped && countChanges() != changeCount || slices.ContainsFunc(segments, func(s *Segment) bool { return s.getCorruption() != nil }) {
+	if isMapped && countChanges() != changeCount ||
+		slices.ContainsFunc(segments, func(s *Segment) bool { return s.getCorruption() != nil }) {
 		return ErrMayHaveChanged
 	}
 	return nil

@@ -23,7 +23,8 @@ func newSchemeParameters(scheme *analysis.Scheme) schemeParameters {
 	saturation := NewSaturation(&scheme.Scorer)
 	saturation.Constant, saturation.Slope = float64(float32(saturation.Constant)), float64(float32(saturation.Slope))
 	return schemeParameters{
-		uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap, 1)), saturation, scheme.GetAnalysisVersion(), float64(float32(scheme.Scorer.TitleBoost)),
+		uint32(max(scheme.Chunker.Size-scheme.Chunker.Overlap,
+			1)), saturation, scheme.GetAnalysisVersion(), float64(float32(scheme.Scorer.TitleBoost)),
 	}
 }
 
@@ -47,7 +48,8 @@ func (p *schemeParameters) encodeParameters(data []byte) {
 func decodeParameters(data []byte) schemeParameters {
 	getFloat := func(index int) float64 { return float64(math.Float32frombits(getUint32(data, index))) }
 	scorer := getUint32(data, 1)
-	return schemeParameters{getUint32(data, 0), Saturation{uint16(scorer) != 0, getFloat(2), getFloat(3)}, uint16(scorer >> 16), getFloat(4)}
+	return schemeParameters{getUint32(data, 0), Saturation{uint16(scorer) != 0, getFloat(2), getFloat(3)}, uint16(scorer >> 16),
+		getFloat(4)}
 }
 
 // CheckAnalysisVersion returns a *CorruptionError if an entry holds another analysis than this program gives for scheme.

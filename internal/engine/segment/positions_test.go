@@ -30,7 +30,8 @@ func TestPositionListEqualsSlice(t *testing.T) {
 		list := newPositionList(slices.Clip(w.getBytes()), uint32(len(positions)), positionCount)
 		list.pages = new(pageSet)
 		drawLimit := func() uint32 {
-			return [...]uint32{0, positionCount, random.Uint32N(positionCount), positions[random.IntN(len(positions))] + random.Uint32N(2)}[random.IntN(4)]
+			return [...]uint32{0, positionCount, random.Uint32N(positionCount),
+				positions[random.IntN(len(positions))] + random.Uint32N(2)}[random.IntN(4)]
 		}
 		probes, buckets := make([]uint32, 100), make([]uint32, 100)
 		for i := range probes {
@@ -62,7 +63,8 @@ func TestPositionListEqualsSlice(t *testing.T) {
 			last, _ := slices.BinarySearch(positions, end)
 			actual, hasPosition := list.AppendRange([]uint32{7}, start, end), list.HasPositionIn(start, end)
 			if actual[0] != 7 || !slices.Equal(actual[1:], positions[first:last]) || hasPosition != (first < last) {
-				t.Fatalf("start=%d, end=%d: positions=%v, hasPosition=%t, expected 7 and %v", start, end, actual, hasPosition, positions[first:last])
+				t.Fatalf("start=%d, end=%d: positions=%v, hasPosition=%t, expected 7 and %v", start, end, actual, hasPosition,
+					positions[first:last])
 			}
 		}
 	}

@@ -51,7 +51,8 @@ func (s *Segment) prefetchSlice(part []byte) {
 
 // prefetchIndexes requests the sections that every search reads at scattered offsets.
 func (s *Segment) prefetchIndexes(now int64) {
-	if previous := s.indexPrefetchTime.Load(); time.Duration(now-previous).Abs() < indexPrefetchInterval || !s.indexPrefetchTime.CompareAndSwap(previous, now) {
+	if previous := s.indexPrefetchTime.Load(); time.Duration(now-previous).Abs() < indexPrefetchInterval ||
+		!s.indexPrefetchTime.CompareAndSwap(previous, now) {
 		return
 	}
 	s.prefetchSlice(s.dictionary.prefixes[:s.dictionary.blockCount*termIndexEntrySize])

@@ -7,7 +7,8 @@ import (
 
 func TestPrefetchedRangesAreThoseOfTheTerms(t *testing.T) {
 	builder := NewBuilder(mustParseScheme(t, "window"))
-	content := encodeFile(t, Entry{"empty", buildSegment(builder, nil)}, Entry{"full", buildSegment(builder, generateDocuments(1, 200, 60))})
+	content := encodeFile(t, Entry{"empty", buildSegment(builder, nil)},
+		Entry{"full", buildSegment(builder, generateDocuments(1, 200, 60))})
 	file, entries, err := OpenFile(writeTemporaryFile(t, content))
 	requireNoError(t, err)
 	s := entries[1].Segment

@@ -60,7 +60,8 @@ type FieldSaturations struct{ Title, Chunk Saturation }
 
 // NewFieldSaturations scales the saturation for an average length of 1 to the averages of totals.
 func NewFieldSaturations(unscaled Saturation, totals Counts) FieldSaturations {
-	return FieldSaturations{unscaled.ScaleToAverage(totals.Documents, totals.TitleTokens), unscaled.ScaleToAverage(totals.Chunks, totals.ChunkTokens)}
+	return FieldSaturations{unscaled.ScaleToAverage(totals.Documents, totals.TitleTokens),
+		unscaled.ScaleToAverage(totals.Chunks, totals.ChunkTokens)}
 }
 
 // GetImpactSteps returns the factors that turn the impacts of s into bounds of the given saturations.

@@ -106,6 +106,7 @@ func FindMatchedTokens(scheme *analysis.Scheme, queryText string, matchAny bool,
 		}
 	}
 	return slices.DeleteFunc(flattenTokens(tokens), func(token analysis.Token) bool {
-		return !slices.ContainsFunc(expected[token.Position], func(t termInSequence) bool { return matchesTerm(t.sequence, t.index, token.Term) })
+		return !slices.ContainsFunc(expected[token.Position],
+			func(t termInSequence) bool { return matchesTerm(t.sequence, t.index, token.Term) })
 	})
 }

@@ -46,7 +46,8 @@ func parseGroups(scheme *analysis.Scheme, text string, matchAny bool) (groups []
 	isQuoted := func(item []string) bool { return item[1]+item[5] == "" }
 	for first, last := 0, 0; first < len(items); first = last + 1 {
 		members := [][]string{items[first]}
-		for last = first; last+2 < len(items) && items[last+1][0] == "OR" && !isExcluded(items[last]) && !isExcluded(items[last+2]); last += 2 {
+		for last = first; last+2 < len(items) && items[last+1][0] == "OR" && !isExcluded(items[last]) &&
+			!isExcluded(items[last+2]); last += 2 {
 			members = append(members, items[last+2])
 		}
 		g := group{isExcluded: isExcluded(items[first]), hasPhrase: slices.ContainsFunc(members, isQuoted)}
