@@ -94,6 +94,7 @@ Units without the change and with it, all others on. Medians of three runs.
 | Grouping in assembly with two prefetches | 0.30 units against 0.41: 2% of the worker, too little for another kernel |
 | `GOAMD64=v3`; profile-guided optimization | 5.84 against 5.87; 5.84 against 5.93 |
 | Growing the tables fourfold and allocating occurrences at once; no huge pages for the first 48 MiB | One unit: 22.7 and 22.9 ns against 20.6 |
+| In merges of small segments: decoding short lists inline, and a table from input to output positions | 3 to 10% of a merge in single profiles, under 1% of a serving node. Not kept. |
 | No huge pages | 14.2 ns against 12.2 |
 
 I expected segment version 3 to make the builder cheaper, since it only sorts positions. But the writer then derives chunk frequencies from
