@@ -68,12 +68,13 @@ func TestRegressionSeedWithManyMovesEndsInTime(t *testing.T) {
 }
 
 // Seed 10005 searched a segment with flipped bits. Seeds 10024 and 10032 left a clone behind as a dead member.
+// Seed 10082 retried a repair that had applied a later delete.
 func TestRegressionSeedsWithRepairsBreakNoPromise(t *testing.T) {
 	if !*runsRegressionSeeds {
 		t.Skip("needs the flag -regressions")
 	}
 	t.Parallel()
-	for _, seed := range []uint64{10005, 10024, 10032} {
+	for _, seed := range []uint64{10005, 10024, 10032, 10082} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:41])) })
 	}
 }
