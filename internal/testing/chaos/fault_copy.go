@@ -58,6 +58,26 @@ func (j *injection) migrateDisk(node process) (restore func() error, err error) 
 	return restore, j.waitUntilHealthy(j.ctx)
 }
 
+// copyDiskAfterShutdown is a diskCopier for a planned reboot, so the copy looks like a disk that needs no proof from every voter.
+// restore is another reboot.
+func (j *injection) copyDiskAfterShutdown(node process) (restore func() error, err error) {
+	restore = func() error {
+		j.logger.Info("restoring the disk of an earlier shutdown", "target", node.Name)
+		return errors.Join(restoreDirectory(node.DataDirectory), removeMark(node))
+	}
+	return restore, runInOrder(
+		func() error { return j.applyToAll("terminating", process.Terminate, node) },
+		func() error {
+			return errors.Join(copyDataDirectory(node, node.DataDirectory+copySuffix), removeMark(node))
+		},
+		func() error { return j.applyToAll("starting", process.Restart, node) },
+		func() error { return j.waitUntilHealthy(j.ctx) })
+}
+
+func formMajorityWithEarlierShutdown(j *injection) error {
+	return j.formMajorityWithCopy(j.copyDiskAfterShutdown)
+}
+
 func restoreOldDisk(j *injection) error             { return j.restoreCopy(j.copyDisk) }
 func migrateNodeAndBack(j *injection) error         { return j.restoreCopy(j.migrateDisk) }
 func formMajorityWithOldDisk(j *injection) error    { return j.formMajorityWithCopy(j.copyDisk) }

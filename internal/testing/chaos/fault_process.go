@@ -101,6 +101,19 @@ func restartNode(j *injection) error {
 		func() error { return j.applyToAll("starting", process.Restart, node) })
 }
 
+// rebootNodesGracefully shuts nodes down before their reboot. In half of the draws, one node is cut off meanwhile.
+func rebootNodesGracefully(j *injection) error {
+	targets := j.drawNodes()
+	defer j.lockProcesses(targets...)()
+	return j.isolateNodes(func() error {
+		return runInOrder(
+			func() error { return j.applyToAll("terminating", process.Terminate, targets...) },
+			func() error { return j.applyToAll("removing the mark", removeMark, targets...) },
+			func() error { return j.applyToAll("starting", process.Restart, targets...) },
+			j.holdFault)
+	}, j.shuffleProcesses(j.cluster.Nodes)[:j.random.IntN(2)]...)
+}
+
 func disableControlLeader(j *injection) error {
 	return j.disableNodes(j.holdFault, j.findNodes(j.lastStatus.Load().ControlLeader)...)
 }

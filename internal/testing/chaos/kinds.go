@@ -83,6 +83,8 @@ var allKinds = []*Kind{
 	{"flip_durable_bits", 2, RiskLostIdentity, flipDurableBits},
 	{"short_pauses", 4, RiskAvailability, pauseNodeBriefly},
 	{"short_pauses_after_reload", 3, RiskAvailability, pauseReloadedNodeBriefly},
+	{"planned_reboot", 3, RiskUnprovenDisk, rebootNodesGracefully},
+	{"old_shutdown_majority", 2, RiskOldDisk, formMajorityWithEarlierShutdown},
 }
 
 // GetKindNames returns the names of all kinds of fault.
