@@ -25,8 +25,7 @@ const (
 // searchPartition answers the query of an organization that has one partition, with one call.
 func (s *server) searchPartition(ctx context.Context, partition *clustermap.Partition, query *pb.SearchRequest,
 ) (*pb.SearchResponse, error) {
-	targets := []dispatch.Target{{PartitionID: partition.ID, OrgHash: keyspace.HashName(query.Org)}}
-	answers, err := dispatch.CallReplicas(ctx, s.dispatcher, targets, isFresh[*pb.SearchResponse],
+	answers, err := dispatch.CallReplicas(ctx, s.dispatcher, []dispatch.Target{{PartitionID: partition.ID}}, isFresh[*pb.SearchResponse],
 		func(ctx context.Context, attempt dispatch.Attempt) (dispatch.Batch[*pb.SearchResponse], error) {
 			request := query.CloneVT()
 			request.PartitionId, request.IsHedge = uint32(partition.ID), attempt.IsHedge

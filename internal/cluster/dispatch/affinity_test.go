@@ -45,28 +45,11 @@ func TestPagingReplicasShareNoPartition(t *testing.T) {
 		expectOnlyNode(1, 2)
 		expectOnlyNode(2, 3)
 		expectOnlyNode(3, 1)
-		f.getPeer(2).runningCount.Store(pagingLoadMargin)
+		f.getPeer(2).runningCount.Store(affinityLoadMargin)
 		expectOnlyNode(1, 2)
-		f.getPeer(2).runningCount.Store(pagingLoadMargin + 1)
+		f.getPeer(2).runningCount.Store(affinityLoadMargin + 1)
 		expectOnlyNode(1, 3)
 		f.getPeer(3).suspected.Store(true)
 		expectOnlyNode(1, 1)
 	})
-}
-
-func TestOrganizationStaysOnOneReplicaUnlessThatIsBusy(t *testing.T) {
-	f := startFixture(t)
-	for _, test := range []struct {
-		orgHash      uint64
-		runningCount int64
-		expectedID   clustermap.NodeID
-	}{{1, 0, 3}, {2, 0, 1}, {3, 0, 2}, {3, affinityLoadMargin, 2}, {3, affinityLoadMargin + 1, 3}} {
-		f.getPeer(2).runningCount.Store(test.runningCount)
-		for range 20 {
-			assignments, err := f.assignTargets([]Target{{PartitionID: 1, OrgHash: test.orgHash}})
-			if err != nil || assignments[0].node.ID != test.expectedID {
-				t.Fatalf("%+v: assignments = %v, error = %v", test, assignments, err)
-			}
-		}
-	}
 }

@@ -59,7 +59,7 @@ func (d *Dispatcher) chooseFirstNode(replicas []clustermap.Node, target Target, 
 		return replicas[index]
 	}
 	best, _ := d.chooseNode(replicas, nil, nil)
-	best, isCaching := d.chooseCachingNode(target, replicas, best)
+	best, isCaching := d.chooseCachingNode(target.PartitionID, replicas, best)
 	if isCaching || len(assignments) == 0 {
 		return best
 	}

@@ -28,8 +28,6 @@ const (
 // Target is one partition of a read.
 type Target struct {
 	PartitionID keyspace.PartitionID
-	// OrgHash, if not 0, makes the reads of one organization prefer one replica.
-	OrgHash uint64
 	// NodeID, if not 0, is tried first unless it is suspected. CallReplicas sets it to the node that replied.
 	NodeID clustermap.NodeID
 }
