@@ -13,7 +13,7 @@ which ACL writes do not advance: 33 of 40,491 answers held a revoked document wi
 | --- | --- |
 | Raise each loaded revision to the partition's clock | Closes both known cases, but every future way of building a catalog must keep an unwritten rule. |
 | Record in each view the position of the change that superseded it, and accept the view if that is after the first round's position | Sound. Not built: the shortcut [had no measurable gain](fan-out.md#what-each-change-gains-by-itself) (16.5 ms of CPU with it, 15.6 without). |
-| **Delete the shortcut.** Every round pins the replica's current catalog, and the only token is the partition's clock | Chosen. It also replaces the Raft index, so one value is compared where there were three. |
+| **Delete the shortcut.** Every round pins the replica's current catalog, and the only token is the partition's clock | Chosen; a [local form](query-protocol.md#after-a-profile-on-nine-machines) of the shortcut returned later. It also replaces the Raft index, so one value is compared where there were three. |
 
 ## Audit
 

@@ -79,6 +79,19 @@ Smaller frames would save a third of the zstd time [for 4% more disk](request-pa
 ten cold texts take 0.25 to 0.29 ms in place of 1.13 to 1.28 (`BenchmarkColdPage`, three runs). With `strip_html` a snippet still decompresses the whole body: whether a script is hidden
 depends on an end tag anywhere after it, so a prefix of the body could show its text.
 
+Against 0.1.0, with the other changes of the same hour, the load took 1.20, 1.17 and 1.14 cores in place of 1.37, 1.45 and 1.37.
+
+## After a profile on nine machines
+
+There, a search outside the engine took 16% of a node: zstd 3.3, highlighting 1.7, parsing 1.7, reading texts 1.7, finding them in Pebble 1.6, the result cache 0.9 and barriers 0.9.
+
+| Change | Result |
+| --- | --- |
+| **Scoring reuses the first round's view.** A replica notes which revision of its *own* catalog it had at a log position, so only the position crosses the network. | Kept, not timed. Edits are now indexed when a query needs them, so a second round would force and await a second indexing. |
+| **Seven text locations in a cache set, not five,** by halving the tags | Kept, not timed. A wrong tag fails the record's checksum. |
+| Each organization of one partition prefers one replica, so caches fill once and the others index in batches | Nodes 1.44; 1.51; 1.51 cores against 1.51; 1.48; 1.54, and the router 0.01 more, on one machine with 80,000 documents and 600 queries a second. Removed by the commit "Choose the least loaded replica for every organization again". Separate machines may differ. |
+| The same for every partition | 1.50; 1.51; 1.49. Dropped. |
+
 ## Facets
 
 Counts are exact, so each partition returns every distinct value, up to a limit at which the search is refused. Returning only each partition's best values would be cheaper, but approximate.
