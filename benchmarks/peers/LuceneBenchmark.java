@@ -129,6 +129,7 @@ public class LuceneBenchmark {
       throws IOException {
     Query query = switch (record.get("type")) {
       case "phrase" -> builder.createPhraseQuery("body", record.get("words"));
+      case "prefix" -> new PrefixQuery(new Term("body", record.get("words")));
       case "or" -> builder.createBooleanQuery("body", record.get("words"), BooleanClause.Occur.SHOULD);
       default -> builder.createBooleanQuery("body", record.get("words"), BooleanClause.Occur.MUST);
     };
@@ -169,7 +170,7 @@ public class LuceneBenchmark {
       System.err.printf("warm-up round=%d queries=%d compilation_ms=%d%n", round, queryIndex, compilationMilliseconds);
       if (round >= MIN_WARM_UP_ROUND_COUNT && compilationMilliseconds < WARM_COMPILATION_MILLISECONDS) break;
     }
-    for (String type : List.of("or", "and", "phrase")) {
+    for (String type : List.of("or", "and", "phrase", "prefix")) {
       List<Map<String, String>> queries = allQueries.stream().filter(query -> query.get("type").equals(type)).toList();
       double queryCount = 0, hitCount = 0, start = getCpuSeconds();
       do {

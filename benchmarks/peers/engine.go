@@ -33,7 +33,7 @@ const (
 //go:embed LuceneBenchmark.java
 var luceneSource []byte
 
-var queryTypes = []string{"or", "and", "phrase"}
+var queryTypes = []string{"or", "and", "phrase", "prefix"}
 
 // engineQuery asks for the top 10 of one organization.
 type engineQuery struct {
@@ -113,6 +113,9 @@ func drawQueries(source corpus.Source, seed uint64, count int) ([]engineQuery, e
 		} else {
 			words, wordCount = slices.Compact(slices.Sorted(slices.Values(slices.DeleteFunc(words, isNotWord)))), 1+random.IntN(4)
 			random.Shuffle(len(words), func(i, j int) { words[i], words[j] = words[j], words[i] })
+		}
+		if queryType == "prefix" && len(words) > 0 {
+			words[0], wordCount = words[0][:min(2+random.IntN(7), len(words[0]))], 1
 		}
 		if len(words) >= wordCount && !slices.ContainsFunc(words[:wordCount], isNotWord) {
 			queries = append(queries, engineQuery{queryType, document.Org, strings.Join(words[:wordCount], " ")})

@@ -145,8 +145,11 @@ func runMerges(indexes map[string]*search.Index) error {
 }
 
 func executeQuery(ctx context.Context, scheme *analysis.Scheme, view *search.View, q engineQuery) (hitCount int, err error) {
-	if q.Type == "phrase" {
+	switch q.Type {
+	case "phrase":
 		q.Words = `"` + q.Words + `"`
+	case "prefix":
+		q.Words += "*"
 	}
 	query := search.ParseQuery(scheme, q.Words, q.Type == "or")
 	lookup := view.NewLookup(query)

@@ -143,6 +143,10 @@ func (e *evaluator) loadLayout(s *segment.Segment, document uint32) *segment.Lay
 // addAllTerms replaces the terms' bounds by their weights, the rarest first. It drops a document, before
 // it reads the frequent terms, once they cannot lift it to threshold.
 func (e *evaluator) addAllTerms(threshold float64) {
+	for _, next := range e.remaining {
+		e.reader.prefetcher.AddChunkTable(next.source.segment, next.document)
+	}
+	e.reader.prefetcher.LoadAll()
 	for _, term := range e.ranked {
 		if len(e.remaining) == 0 {
 			break
@@ -155,7 +159,8 @@ func (e *evaluator) addAllTerms(threshold float64) {
 			} else if term.isRequired {
 				continue
 			}
-			if next.remainingBound -= float64(next.occurrences[term.index].bound); next.score+next.remainingBound >= threshold-roundingSlack {
+			next.remainingBound -= float64(next.occurrences[term.index].bound)
+			if next.score+next.remainingBound >= threshold-roundingSlack {
 				kept = append(kept, next)
 			}
 		}

@@ -22,7 +22,9 @@ func (s *searcher) probeDocuments(lists []*termList, known *termList) []pendingD
 	documents, minScore := s.bounded, s.getMinTermScore()
 	for _, index := range s.query.excludedTerms {
 		if levels := s.postings[index].Levels; levels != nil {
-			documents = slices.DeleteFunc(documents, func(next pendingDocument) bool { return levels.Get(next.document) != segment.AbsentLevel })
+			documents = slices.DeleteFunc(documents, func(next pendingDocument) bool {
+				return levels.Get(next.document) != segment.AbsentLevel
+			})
 		}
 	}
 	documents = selectCompetitive(documents, minScore)

@@ -90,7 +90,7 @@ type searcher struct {
 	// usesMatchSet means that ranking applies prefixes or Query.minWordCount to each band, which must be in one segment.
 	usesMatchSet bool
 	selection    selection
-	batch        []uint32  // documents of a listing
+	batch        []uint32  // documents
 	matched      []Ordinal // for Options.VisitMatch
 	phraseTokens []sequenceToken
 

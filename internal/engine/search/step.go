@@ -119,10 +119,11 @@ func (s *searcher) searchPositions(list *termList) error {
 // the document of each of the term's positions.
 func (s *searcher) weighDocuments(list *termList, documents []pendingDocument, positions []uint32) {
 	r, source := &s.reader, s.source.segment
+	s.batch = s.batch[:0]
 	for _, next := range documents {
-		r.prefetcher.AddRow(source, next.document)
+		s.batch = append(s.batch, next.document)
 	}
-	r.prefetcher.LoadAll()
+	r.prefetcher.LoadRows(source, s.batch)
 	for i := range documents {
 		next := &documents[i]
 		start := countBelow(r.documents, next.document)

@@ -29,13 +29,30 @@ func (p *Prefetcher) AddRow(s *Segment, document uint32) {
 	p.addresses = append(p.addresses, &s.documents.lengths[lengthsSize*int(document)], &s.documents.starts[startSize*int(document)])
 }
 
-// LoadRows is AddRow and LoadAll for documents that FindDocuments has returned.
+// LoadRows loads what a Layout reads of documents that FindDocuments has returned.
 func (p *Prefetcher) LoadRows(s *Segment, documents []uint32) {
-	rows, loadedBits := viewRows[lengthsRow](s.documents.lengths), byte(0)
+	rows, irregularMask := viewRows[lengthsRow](s.documents.lengths), 0
 	for _, document := range documents {
-		loadedBits |= rows[document][0][0]
+		irregularMask |= maskBelow(rows[document][regularLengthField].get(), 1)
 	}
-	p.loadedBits = loadedBits
+	if irregularMask == 0 {
+		return
+	}
+	for _, document := range documents {
+		p.AddRecordOffset(s, document)
+	}
+	p.LoadAll()
+	for _, document := range documents {
+		p.AddChunkTable(s, document)
+	}
+	p.LoadAll()
+}
+
+// AddChunkTable is AddRecord if a Layout needs the document's record.
+func (p *Prefetcher) AddChunkTable(s *Segment, document uint32) {
+	if viewRows[lengthsRow](s.documents.lengths)[document][regularLengthField].get() == 0 {
+		p.AddRecord(s, document)
+	}
 }
 
 // AddRecordOffset adds what AddRecord reads.

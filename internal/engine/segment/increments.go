@@ -61,6 +61,7 @@ func (s *Segment) findChunks(buffer []Increment, documents, positions []uint32) 
 	t := &s.documents
 	s.pages.addRows(t.lengths, lengthsSize, documents, 0)
 	increments, count, stride := resize(buffer[:0], 2*len(positions)), 0, t.chunkStride
+	var layout Layout
 	rows, starts := viewRows[lengthsRow](t.lengths), viewRows[uint32Row](t.starts)
 	for i, position := range positions {
 		document := documents[i]
@@ -68,7 +69,10 @@ func (s *Segment) findChunks(buffer []Increment, documents, positions []uint32) 
 		bodyStart, size := starts[document].get()+row[titleLengthField].get(), row[maxChunkLengthField].get()
 		bodyLength, lastChunk := row[regularLengthField].get(), row[chunkCountField].get()-1
 		if bodyLength == 0 || position < bodyStart || size > 2*stride && lastChunk > 1 {
-			increments = s.appendChunks(increments[:count], document, position)
+			if layout.table == nil || layout.document != document {
+				layout.Reset(s, document)
+			}
+			increments = layout.appendChunks(increments[:count], position)
 			count = len(increments)
 			increments = resize(increments, count+2*(len(positions)-i))
 			continue
@@ -83,14 +87,13 @@ func (s *Segment) findChunks(buffer []Increment, documents, positions []uint32) 
 }
 
 // appendChunks is findChunks for any position.
-func (s *Segment) appendChunks(increments []Increment, document, position uint32) []Increment {
-	var layout Layout
-	if layout.Reset(s, document); position < layout.BodyStart {
+func (l *Layout) appendChunks(increments []Increment, position uint32) []Increment {
+	if position < l.BodyStart {
 		return increments
 	}
-	for chunk, end := layout.findChunkRange(position); chunk < end; chunk++ {
-		start, _ := layout.GetPositionRange(chunk)
-		increments = append(increments, Increment{Document: document, ChunkStart: start, length: layout.getChunkLength(chunk)})
+	for chunk, end := l.findChunkRange(position); chunk < end; chunk++ {
+		start, _ := l.GetPositionRange(chunk)
+		increments = append(increments, Increment{Document: l.document, ChunkStart: start, length: l.getChunkLength(chunk)})
 	}
 	return increments
 }

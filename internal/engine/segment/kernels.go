@@ -57,7 +57,8 @@ func markSumsPortable(words []uint64, sums []float32, minSum float32) {
 
 func markChampionsPortable(words []uint64, entries []byte, width uint8, titleStep, chunkStep, minBound float32) {
 	for i, mask := 0, uint32(1)<<width-1; i < len(entries)/championSize; i++ {
-		if entry := getUint32(entries, i); float32(float32(entry>>width&mask)*titleStep)+float32(float32(entry&mask)*chunkStep) >= minBound {
+		entry := getUint32(entries, i)
+		if float32(float32(entry>>width&mask)*titleStep)+float32(float32(entry&mask)*chunkStep) >= minBound {
 			words[i/64] |= 1 << (i % 64)
 		}
 	}

@@ -187,18 +187,27 @@ func (l *Layout) GetPositionRange(chunk uint32) (start, end uint32) {
 
 // FindChunk returns the first chunk that contains a position of a token of the body.
 func (l *Layout) FindChunk(position uint32) uint32 {
-	chunk := 0
-	for count := l.chunkCount - 1; count > 0; count /= 2 {
-		_, end := l.GetPositionRange(uint32(chunk + count/2))
-		chunk += (count - count/2) &^ maskBelow(position, end)
+	if l.regularLength != 0 {
+		stride := l.table.chunkStride
+		return (max(position-l.BodyStart+stride, l.maxChunkLength) - l.maxChunkLength) / stride
 	}
-	return uint32(chunk)
+	return l.searchChunk(0, position)
+}
+
+// searchChunk is FindChunk in an irregular document, for a position that is in no chunk before first.
+func (l *Layout) searchChunk(first int, position uint32) uint32 {
+	data, width, offset := l.chunkPositions.data, l.chunkPositions.width&63, position-l.start
+	ends, mask := l.chunkPositions.bitOffset+uint(chunkEndColumn*l.chunkCount)*width, uint32(uint64(1)<<width-1)
+	for count := l.chunkCount - 1 - first; count > 0; count >>= 1 {
+		first += (count - count>>1) &^ maskBelow(offset, uint32(loadBits(data, ends+uint(first+count>>1)*width))&mask)
+	}
+	return uint32(first)
 }
 
 // findChunkRange returns the half-open range of the chunks that contain the position of a token.
 func (l *Layout) findChunkRange(position uint32) (first, end uint32) {
 	first = l.FindChunk(position)
-	for end = first; int(end) < l.chunkCount; end++ {
+	for end = first + 1; int(end) < l.chunkCount; end++ {
 		if start, _ := l.GetPositionRange(end); start > position {
 			break
 		}
@@ -306,23 +315,21 @@ func (l *Layout) countSparseRuns(runs []chunkRun) []ChunkFrequency {
 
 func (l *Layout) computeIrregularFrequencies(positions []uint32) []ChunkFrequency {
 	frequencies := l.frequencies[:0]
-	first, last := 0, 0 // positions[first:last] are in the current chunk
-	for chunk := l.FindChunk(positions[0]); int(chunk) < l.chunkCount; chunk++ {
-		start, end := l.GetPositionRange(chunk)
-		for first < len(positions) && positions[first] < start {
-			first++
+	for chunk := uint32(0); len(positions) > 0; {
+		chunk = l.searchChunk(int(chunk), positions[0])
+		end, count := l.start+l.getChunkField(chunkEndColumn, chunk), 1
+		for count < len(positions) && positions[count] < end {
+			count++
 		}
-		if first == len(positions) {
+		frequencies = append(frequencies, ChunkFrequency{chunk, l.getChunkField(chunkLengthColumn, chunk), uint32(count)})
+		if chunk++; int(chunk) >= l.chunkCount {
 			break
 		}
-		for last < len(positions) && positions[last] < end {
-			last++
+		// The next chunk may overlap this one.
+		for start := l.start + l.getChunkField(chunkStartColumn, chunk); count > 0 && positions[count-1] >= start; {
+			count--
 		}
-		if last > first {
-			frequencies = append(frequencies, ChunkFrequency{chunk, l.getChunkLength(chunk), uint32(last - first)})
-		} else {
-			chunk = max(l.FindChunk(positions[first]), chunk+1) - 1
-		}
+		positions = positions[count:]
 	}
 	return frequencies
 }
