@@ -107,8 +107,8 @@ type Index struct {
 	locations        locationTable
 	view             *View // nil after a change
 	lookups          *lookupCounter
-	// unpaidLookupCount is the last count of lookups at which no merge had paid for itself.
-	unpaidLookupCount uint64
+	// lastCheckedLookupCount is the last count of lookups at which planCostBasedMerge found no merge.
+	lastCheckedLookupCount uint64
 }
 
 // NewIndex returns an empty index.

@@ -71,7 +71,7 @@ func (x *Index) PlanMerge() *Merge {
 		}
 	}
 	if sparse == nil {
-		return x.planPaidMerge()
+		return x.planCostBasedMerge()
 	}
 	merge := &Merge{}
 	merge.addInput(sparse)

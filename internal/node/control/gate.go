@@ -46,8 +46,8 @@ const (
 var allChecks = []checkName{checkBuilt, checkLag, checkDocuments, checkPermissions}
 
 var (
-	errGateVoid   = errors.New("the route, the generation or the partitions changed while the gate ran")
-	errGateFailed = errors.New("the gate failed")
+	errGateInvalidated = errors.New("the route, the generation or the partitions changed while the gate ran")
+	errGateFailed      = errors.New("the gate failed")
 )
 
 // gate is one verification of a candidate against the active generation. It belongs to one term.
@@ -95,7 +95,7 @@ func (s *Service) VerifyGeneration(ctx context.Context, request *pb.VerifyGenera
 }
 
 // runInGateSlot calls use with a new gate for the named generation, again for as long as it
-// returns errGateVoid. Gates run one at a time because each one reads every document table.
+// returns errGateInvalidated. Gates run one at a time because each one reads every document table.
 func (c *controller) runInGateSlot(ctx context.Context, name string, use func(*gate) error) error {
 	select {
 	case c.gateSlot <- struct{}{}:
@@ -113,7 +113,7 @@ func (c *controller) runInGateSlot(ctx context.Context, name string, use func(*g
 			return err
 		}
 		g := &gate{controller: c, startMap: current, route: current.Configuration.Route, candidate: candidate, failures: map[checkName][]string{}}
-		if err := use(g); !errors.Is(err, errGateVoid) {
+		if err := use(g); !errors.Is(err, errGateInvalidated) {
 			return err
 		}
 	}
@@ -137,7 +137,7 @@ func (g *gate) runChecks(ctx context.Context) error {
 	defer cancel(nil)
 	monitors.Go(func() {
 		if _, err := g.waitForMap(ctx, g.isVoid); err == nil {
-			cancel(errGateVoid)
+			cancel(errGateInvalidated)
 		}
 	})
 	g.monitors = map[clustermap.NodeID]*nodeMonitor{}
@@ -164,7 +164,7 @@ func (g *gate) runChecks(ctx context.Context) error {
 	}
 	// An earlier controller may have split a partition, and ended before it changed the map.
 	if len(g.failures) > 0 && g.recordMissingSplits(ctx, g.surveyNodes(ctx)) {
-		return errGateVoid
+		return errGateInvalidated
 	}
 	return context.Cause(ctx)
 }

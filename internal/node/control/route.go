@@ -146,7 +146,7 @@ func (c *controller) attemptCutover(ctx context.Context, g *gate, request *pb.Cu
 			return gateErr
 		}
 		if g.isVoid(next) {
-			return errGateVoid
+			return errGateInvalidated
 		}
 		if !isSkipped && !g.buildResult().Passed {
 			return errGateFailed

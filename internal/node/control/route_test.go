@@ -136,7 +136,7 @@ func TestPassedLagCheckExpires(t *testing.T) {
 	}
 }
 
-func TestChangeDuringGateVoidsIt(t *testing.T) {
+func TestChangeDuringGateInvalidatesIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		interrupt func(*fixture)
 		expected  apierror.Code

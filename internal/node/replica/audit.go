@@ -9,7 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -28,7 +28,7 @@ type audit struct {
 	permissionsDigest      catalog.Digest
 	documentCount          uint64
 	isCatalogDamaged       bool
-	yielder                pacer.Yielder
+	yielder                pressure.Yielder
 }
 
 type mismatchList struct {

@@ -42,8 +42,8 @@ type ResizeResult struct {
 	Steps []ResizeStep `json:"steps"`
 	// BuildCount is the number of generations that were built during the steps.
 	BuildCount int `json:"build_count"`
-	// MaxBuildSetback is the greatest fall in the completed share of a build.
-	MaxBuildSetback float64 `json:"max_build_setback"`
+	// MaxProgressRegression is the greatest fall in the completed share of a build.
+	MaxProgressRegression float64 `json:"max_build_setback"`
 	ServingResult
 }
 
@@ -127,7 +127,7 @@ func (r *resizeRun) buildAndDropGeneration(ctx context.Context, name string) err
 		if progress := generation.Progress; progress.BytesTotal > 0 {
 			share := float64(progress.BytesDone) / float64(progress.BytesTotal)
 			greatestShare = max(greatestShare, share)
-			r.result.MaxBuildSetback = max(r.result.MaxBuildSetback, greatestShare-share)
+			r.result.MaxProgressRegression = max(r.result.MaxProgressRegression, greatestShare-share)
 		}
 	})
 	if err != nil {
@@ -247,7 +247,7 @@ func (r *ResizeResult) WriteText(w io.Writer) error {
 			slices.Min(step.ReplicaCounts), slices.Max(step.ReplicaCounts), 100*computeDeviation(step.ReplicaCounts),
 			slices.Min(step.LeaderCounts), slices.Max(step.LeaderCounts))
 	}
-	text += fmt.Sprintf("\nBuilds during the steps: %d; greatest setback of one: %.1f%%\nFailed requests, after retries: %d of %d\n",
-		r.BuildCount, 100*r.MaxBuildSetback, r.Report.Figures.FailedCount, r.Report.Figures.RequestCount)
+	text += fmt.Sprintf("\nBuilds during the steps: %d; greatest regression of progress: %.1f%%\nFailed requests, after retries: %d of %d\n",
+		r.BuildCount, 100*r.MaxProgressRegression, r.Report.Figures.FailedCount, r.Report.Figures.RequestCount)
 	return r.writeText(w, text)
 }

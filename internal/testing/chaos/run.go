@@ -41,7 +41,7 @@ const (
 func (s Schedule) getTraffic() workload.Traffic {
 	return workload.Traffic{
 		QueriesPerSecond: 60, EditsPerSecond: 50, PermissionChangesPerSecond: 25, HelpdeskQueriesPerSecond: s.HelpdeskQueriesPerSecond,
-		ProbeShare: 1, MaxInFlight: 256, StillPeriod: 2 * time.Second,
+		ProbeShare: 1, MaxInFlight: 256, SuspensionPeriod: 2 * time.Second,
 	}
 }
 

@@ -16,8 +16,8 @@ import (
 // maxReferenceIndexes bounds the memory of the comparison: an index is many times its text.
 const maxReferenceIndexes = 8
 
-// stillPeriod identifies one state of an organization's documents under one scheme.
-type stillPeriod struct {
+// editFreePeriod identifies one state of an organization's documents under one scheme.
+type editFreePeriod struct {
 	org      OrgIndex
 	gapIndex int
 	scheme   *analysis.Scheme
@@ -49,15 +49,15 @@ func (c *checker) findChangingPeriods(org OrgIndex) intervalSet {
 // compareWithReference compares those searches during which no document changed.
 func (c *checker) compareWithReference(searches []*Search, total tally) error {
 	changingPeriods := map[OrgIndex]intervalSet{}
-	groups := map[stillPeriod][]*Search{}
+	groups := map[editFreePeriod][]*Search{}
 	for _, search := range searches {
 		if _, found := changingPeriods[search.Org]; !found {
 			changingPeriods[search.Org] = c.findChangingPeriods(search.Org)
 		}
-		gapIndex, isStill := changingPeriods[search.Org].findGap(search.getSpanStart(), search.End)
+		gapIndex, isEditFree := changingPeriods[search.Org].findGap(search.getSpanStart(), search.End)
 		scheme := c.timeline.findScheme(search.Generation, search.End)
-		if isStill && scheme != nil && scheme == c.timeline.findScheme(search.Generation, search.Start) {
-			key := stillPeriod{search.Org, gapIndex, scheme}
+		if isEditFree && scheme != nil && scheme == c.timeline.findScheme(search.Generation, search.Start) {
+			key := editFreePeriod{search.Org, gapIndex, scheme}
 			groups[key] = append(groups[key], search)
 		}
 	}
@@ -80,7 +80,7 @@ func (c *checker) compareWithReference(searches []*Search, total tally) error {
 	return workers.Wait()
 }
 
-func (c *checker) compareGroup(source corpus.Source, period stillPeriod, searches []*Search) tally {
+func (c *checker) compareGroup(source corpus.Source, period editFreePeriod, searches []*Search) tally {
 	bounds := c.header.Orgs[period.org]
 	var documents []reference.Document
 	indexes, attributes := map[string]DocumentIndex{}, map[string]Attributes{}

@@ -12,8 +12,8 @@ import (
 // The mix of helpdesk queries. Those that are no marker probes have each feature independently.
 const (
 	markerPrefixShare = 0.25
-	// stillOrgShare go to the organization that is held still, for a comparison with the reference.
-	stillOrgShare         = 0.7
+	// suspendedOrgShare go to the organization whose edits are suspended, for a comparison with the reference.
+	suspendedOrgShare     = 0.7
 	prefixShare           = 0.6
 	sortShare             = 0.5
 	totalShare            = 0.4
@@ -40,12 +40,12 @@ func (r *trafficRun) runHelpdeskQuery(random *rand.Rand) {
 		r.runProbe(r.requestCtx, probe)
 		return
 	}
-	stillOrg := r.stillOrg.Load()
-	if drawChance(random, stillOrgShare) && stillOrg != nil {
-		org = stillOrg
+	suspendedOrg := r.suspendedOrg.Load()
+	if drawChance(random, suspendedOrgShare) && suspendedOrg != nil {
+		org = suspendedOrg
 	}
 	search := r.drawSearch(random, org)
-	search.Compare, search.RequestedGeneration, search.CountsTotal = org == stillOrg, generation, drawChance(random, totalShare)
+	search.Compare, search.RequestedGeneration, search.CountsTotal = org == suspendedOrg, generation, drawChance(random, totalShare)
 	if drawChance(random, prefixShare) {
 		search.Query = truncateLastWord(random, search.Query)
 	}

@@ -72,7 +72,7 @@ func checkMainJob(t *testing.T, followerCount int) {
 	if progress, err := w.Load(ctx, LoadOptions{}); err != nil || progress.DocumentsDone != config.DocumentCount {
 		t.Fatalf("load: progress %+v, error %v", progress, err)
 	}
-	stop := w.StartTraffic(Traffic{QueriesPerSecond: 80, EditsPerSecond: 50, PermissionChangesPerSecond: 20, ProbeShare: 1, StillPeriod: 2 * time.Second})
+	stop := w.StartTraffic(Traffic{QueriesPerSecond: 80, EditsPerSecond: 50, PermissionChangesPerSecond: 20, ProbeShare: 1, SuspensionPeriod: 2 * time.Second})
 	timings, err := w.RunMainJob(ctx, Job{
 		ProbeGate: true, ServeDuration: 2 * time.Second, Stages: []history.Stage{{Orgs: []string{largestOrg}}, {Percent: 30}, {Percent: 70}},
 	})

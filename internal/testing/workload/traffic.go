@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	defaultMaxInFlight = 2048
-	defaultStillPeriod = 4 * time.Second
+	defaultMaxInFlight      = 2048
+	defaultSuspensionPeriod = 4 * time.Second
 
 	// duplicateShare is the share of acknowledged events that are delivered again.
 	duplicateShare = 0.03
@@ -42,9 +42,9 @@ type Traffic struct {
 	// MaxInFlight bounds queries, edits, permission changes and probes, each by itself. Arrivals
 	// beyond it are dropped and count as failed. The default is 2048.
 	MaxInFlight int
-	// StillPeriod is how long each organization in turn gets no edit, so that its answers can be
+	// SuspensionPeriod is how long each organization in turn gets no edit, so that its answers can be
 	// compared with the reference search. The default is 4 s. It is multiplied by the number of generators.
-	StillPeriod time.Duration
+	SuspensionPeriod time.Duration
 }
 
 // GetLiveTraffic returns the load that a cluster of coreCount cores must carry during the main job.
@@ -101,7 +101,7 @@ type trafficRun struct {
 	tasks                  sync.WaitGroup
 	querySlots, probeSlots chan struct{}
 	edits, permissions     writeStream
-	stillOrg               atomic.Pointer[orgLayout]
+	suspendedOrg           atomic.Pointer[orgLayout]
 }
 
 // StartTraffic starts traffic in the background. stop ends the arrivals and waits for the requests
@@ -112,7 +112,7 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 		*rate *= w.events.ownShare
 	}
 	w.events.mix = traffic.Mix
-	traffic.StillPeriod = cmp.Or(traffic.StillPeriod, defaultStillPeriod)
+	traffic.SuspensionPeriod = cmp.Or(traffic.SuspensionPeriod, defaultSuspensionPeriod)
 	newSlots := func() chan struct{} { return make(chan struct{}, cmp.Or(traffic.MaxInFlight, defaultMaxInFlight)) }
 	arrivalCtx, stopArrivals := context.WithCancel(context.Background())
 	requestCtx, cancelRequests := context.WithCancel(context.Background())
@@ -120,8 +120,8 @@ func (w *Workload) StartTraffic(traffic Traffic) (stop func()) {
 	r.edits = writeStream{slots: newSlots(), drawEvent: func() (event, *event) { return w.events.drawEdit(r.drawEditedOrg()) }}
 	r.permissions = writeStream{slots: newSlots(), drawEvent: func() (event, *event) { return w.events.drawPermissionChange(w.events.drawOrg()) }}
 
-	stillRandom := forkRandom(w.events.random)
-	r.tasks.Go(func() { r.holdOrgsStill(arrivalCtx, stillRandom) })
+	suspensionRandom := forkRandom(w.events.random)
+	r.tasks.Go(func() { r.suspendOrgEdits(arrivalCtx, suspensionRandom) })
 	if traffic.HelpdeskQueriesPerSecond > 0 {
 		r.tasks.Go(func() { r.scheduleHelpdeskQueries(arrivalCtx) })
 	}

@@ -4,7 +4,7 @@ import (
 	"math/bits"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -101,7 +101,7 @@ func (v *View) DigestACLs(yield func(Entry, Digest) bool) {
 
 // ComputeDigests summarizes what queries enforce, from the entries themselves.
 func (v *View) ComputeDigests() (digests Digests) {
-	var yielder pacer.Yielder
+	var yielder pressure.Yielder
 	for entry, acl := range v.DigestACLs {
 		yielder.Yield()
 		digests.Documents += digestDocument(entry)

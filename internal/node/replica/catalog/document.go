@@ -43,14 +43,14 @@ func (d *Document) getACL() (allow, deny principalList) {
 	return allow, deny
 }
 
-// halves is a uint64 with an alignment of 4, which makes a document's slot 20 bytes in place of 24.
-type halves struct{ low, high uint32 }
+// packedUint64 is a uint64 with an alignment of 4, which makes a document's slot 20 bytes in place of 24.
+type packedUint64 struct{ low, high uint32 }
 
-func newHalves(value uint64) halves { return halves{uint32(value), uint32(value >> 32)} }
-func (h halves) getValue() uint64   { return uint64(h.low) | uint64(h.high)<<32 }
+func packUint64(value uint64) packedUint64 { return packedUint64{uint32(value), uint32(value >> 32)} }
+func (p packedUint64) getValue() uint64    { return uint64(p.low) | uint64(p.high)<<32 }
 
 // identity is the fixed-size part of a document.
-type identity struct{ documentHash, textTimestamp halves }
+type identity struct{ documentHash, textTimestamp packedUint64 }
 
 func (i identity) getTextTimestamp() keyspace.Timestamp {
 	return keyspace.Timestamp(i.textTimestamp.getValue())
@@ -71,7 +71,7 @@ func (o *Org) encodeDocumentLocked(output payload, document store.Document) (ide
 	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.GetVisibleVersion()), writeOffset} {
 		output = binary.AppendUvarint(output, number)
 	}
-	return identity{newHalves(document.Key.DocumentHash), newHalves(document.TextTimestamp)},
+	return identity{packUint64(document.Key.DocumentHash), packUint64(document.TextTimestamp)},
 		o.dictionary.AppendPacked(output, document.GetVisibleAttributes())
 }
 

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
 const (
@@ -118,7 +118,7 @@ func (o *Org) buildGrants(index *grantIndex) {
 }
 
 func (v *View) visitGrants(visit func(grant)) {
-	var yielder pacer.Yielder
+	var yielder pressure.Yielder
 	for ordinal := range Ordinal(v.documents.length) {
 		yielder.Yield()
 		_, encoded := v.documents.getSlot(uint32(ordinal))

@@ -12,7 +12,7 @@ const maxGroupListBytes = 128
 // groupNode is a node of a binary trie over the bits of group IDs, from the lowest. A leaf's payload is a principalList.
 type groupNode struct {
 	// lastWrite, in a root, is the timestamp of the member's last membership write.
-	lastWrite halves
+	lastWrite packedUint64
 	// childEnd is 0 for a leaf. Otherwise the children are the two nodes before this index of the descendants.
 	childEnd uint32
 }
@@ -35,7 +35,7 @@ func (m *membershipTable) recordWrite(member principalID, timestamp keyspace.Tim
 		m.roots.setSlot(m.roots.length, groupNode{}, nil)
 	}
 	root, groups := m.roots.getSlot(uint32(member))
-	root.lastWrite = newHalves(max(root.lastWrite.getValue(), uint64(timestamp)))
+	root.lastWrite = packUint64(max(root.lastWrite.getValue(), uint64(timestamp)))
 	m.roots.setSlot(uint32(member), root, groups)
 }
 

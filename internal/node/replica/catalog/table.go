@@ -101,14 +101,14 @@ func (t *table[T]) setSlot(index uint32, value T, payload []byte) {
 		return
 	}
 	neededBytes := len(payload) + binary.MaxVarintLen32
-	hasRoom := len(current.payloads)+neededBytes <= cap(current.payloads)
+	hasCapacity := len(current.payloads)+neededBytes <= cap(current.payloads)
 	switch {
 	case isNew && len(current.slots) == pageSlots:
 		// Most pages are never written again once they are full.
 		current.compactPayloads(neededBytes)
-	case !hasRoom && isNew:
+	case !hasCapacity && isNew:
 		current.compactPayloads(neededBytes + len(current.payloads)/2)
-	case !hasRoom:
+	case !hasCapacity:
 		current.compactPayloads(neededBytes + len(current.payloads)/16)
 	}
 	target.start, current.payloads = uint32(len(current.payloads)+1), appendSized(current.payloads, payload)

@@ -9,7 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 )
 
@@ -57,7 +57,7 @@ func (g *Generation) attachFiles(files []*storedFile) {
 }
 
 // attachFile takes a nil yielder if requests wait for it.
-func (g *Generation) attachFile(file *storedFile, yielder *pacer.Yielder) {
+func (g *Generation) attachFile(file *storedFile, yielder *pressure.Yielder) {
 	var attached catalog.Size
 	for _, entry := range file.entries {
 		if org := g.catalog.GetOrg(entry.Org); org != nil {
@@ -77,7 +77,7 @@ type currentDocument struct {
 }
 
 // findDocuments needs no lock: a document that changes afterwards is pending in the subscription.
-func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pacer.Yielder) []currentDocument {
+func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pressure.Yielder) []currentDocument {
 	documents := make([]currentDocument, loaded.GetDocumentCount())
 	err := loaded.ReadTable(func() {
 		for i := range documents {
@@ -98,7 +98,7 @@ func (o *orgIndex) findDocuments(loaded *segment.Segment, yielder *pacer.Yielder
 
 // attachSegment adds those documents of a segment that are current and not yet indexed. It does
 // nothing once the organization's rounds have started, because only they may change its documents.
-func (o *orgIndex) attachSegment(loaded *segment.Segment, yielder *pacer.Yielder) (attached catalog.Size) {
+func (o *orgIndex) attachSegment(loaded *segment.Segment, yielder *pressure.Yielder) (attached catalog.Size) {
 	documents := o.findDocuments(loaded, yielder)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()

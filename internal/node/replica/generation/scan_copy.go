@@ -13,7 +13,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pacer"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
@@ -154,7 +153,7 @@ func (g *Generation) receiveFile(input io.Reader) error {
 		err = g.files.commitFile(file, pressure.Build)
 	}
 	if err == nil {
-		g.attachFile(file, &pacer.Yielder{})
+		g.attachFile(file, &pressure.Yielder{})
 	}
 	return err
 }

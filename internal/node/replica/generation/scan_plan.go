@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -114,7 +114,7 @@ func planUnits(orgs []plannedOrg) (units []*unit) {
 // cutPieces divides the range of the documents' hashes evenly. That needs no sort, and the pieces do not
 // depend on ordinals, which differ between replicas.
 func (p plannedOrg) cutPieces(pieceCount int) (units []*unit) {
-	var yielder pacer.Yielder
+	var yielder pressure.Yielder
 	minHash, maxHash := uint64(math.MaxUint64), uint64(0)
 	for _, ordinal := range p.ordinals {
 		hash, _ := p.view.GetIdentity(ordinal)
@@ -165,7 +165,7 @@ func (o *orgIndex) isMissing(ordinal catalog.Ordinal, entry catalog.Entry) bool 
 // countMissingBytes returns the cost of the part's current documents that the index lacks.
 func (p unitPart) countMissingBytes() (count int64) {
 	view := p.orgIndex.org.GetView()
-	var yielder pacer.Yielder
+	var yielder pressure.Yielder
 	for _, ordinal := range p.ordinals {
 		yielder.Yield()
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && p.orgIndex.isMissing(ordinal, entry) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pacer"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -80,7 +79,7 @@ func (a *unitAttempts) indexUnit() (err error) {
 		return err
 	}
 	if err = a.generation.files.commitFile(file, pressure.Build); err == nil {
-		a.generation.attachFile(file, &pacer.Yielder{})
+		a.generation.attachFile(file, &pressure.Yielder{})
 	}
 	return err
 }

@@ -9,7 +9,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pacer"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
@@ -29,7 +29,7 @@ func (r Reader) ListTexts(keys []TextKey) (*pb.TextList, error) {
 	}
 	list := &pb.TextList{Directory: r.store.texts.GetDirectory(), Fields: make([]uint64, 0, fieldsPerText*len(keys))}
 	var encodedKey []byte
-	var yielder pacer.Yielder
+	var yielder pressure.Yielder
 	for _, key := range keys {
 		yielder.Yield()
 		encodedKey = key.appendEncoded(encodedKey[:0], tableTexts)

@@ -10,20 +10,20 @@ import (
 )
 
 const (
-	// maxStillDocumentCount bounds the cost of the brute-force reference.
-	maxStillDocumentCount = 6000
-	// comparisonsPerPeriod is the number of queries that are compared in each still period.
+	// maxSuspendedDocumentCount bounds the cost of the brute-force reference.
+	maxSuspendedDocumentCount = 6000
+	// comparisonsPerPeriod is the number of queries that are compared in each Traffic.SuspensionPeriod.
 	comparisonsPerPeriod = 24
 	// largestOrgStride says how often the largest organization, which spans partitions, is chosen.
 	largestOrgStride = 4
 )
 
-// holdOrgsStill exempts one organization after another from edits, and queries it for the
+// suspendOrgEdits exempts one organization after another from edits, and queries it for the
 // comparison with the reference, until ctx ends. Its permissions keep changing. The checker finds
 // out by itself whether an earlier edit was still in flight.
-func (r *trafficRun) holdOrgsStill(ctx context.Context, random *rand.Rand) {
+func (r *trafficRun) suspendOrgEdits(ctx context.Context, random *rand.Rand) {
 	orgs := r.events.ownOrgs
-	first := slices.IndexFunc(orgs, func(org *orgLayout) bool { return org.DocumentCount <= maxStillDocumentCount })
+	first := slices.IndexFunc(orgs, func(org *orgLayout) bool { return org.DocumentCount <= maxSuspendedDocumentCount })
 	if first < 0 {
 		return
 	}
@@ -32,11 +32,11 @@ func (r *trafficRun) holdOrgsStill(ctx context.Context, random *rand.Rand) {
 		if first == 0 && period%largestOrgStride == 0 {
 			org = orgs[0]
 		}
-		r.stillOrg.Store(org)
+		r.suspendedOrg.Store(org)
 		// The checker indexes each organization by brute force, which is most of its time. So more
 		// generators compare more queries, but not more organizations.
 		for range comparisonsPerPeriod * r.events.shardCount {
-			if ctxtime.Sleep(ctx, r.traffic.StillPeriod/time.Duration(comparisonsPerPeriod)) != nil {
+			if ctxtime.Sleep(ctx, r.traffic.SuspensionPeriod/time.Duration(comparisonsPerPeriod)) != nil {
 				return
 			}
 			search := r.drawSearch(random, org)
@@ -48,11 +48,11 @@ func (r *trafficRun) holdOrgsStill(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// drawEditedOrg avoids the organization that is held still, unless it has nearly all documents.
+// drawEditedOrg avoids the organization whose edits are suspended, unless it has nearly all documents.
 func (r *trafficRun) drawEditedOrg() *orgLayout {
 	const maxDrawCount = 64
 	org := r.events.drawOrg()
-	for count := 1; count < maxDrawCount && org == r.stillOrg.Load(); count++ {
+	for count := 1; count < maxDrawCount && org == r.suspendedOrg.Load(); count++ {
 		org = r.events.drawOrg()
 	}
 	return org

@@ -1,5 +1,4 @@
-// Package pacer makes long loops in a node's process leave the cores to requests.
-package pacer
+package pressure
 
 import (
 	"bytes"

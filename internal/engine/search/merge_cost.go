@@ -29,11 +29,11 @@ func (v *View) ClaimMergeCheck() bool {
 	return count >= checkedCount+lookupsPerMergeCheck && v.lookups.checkedCount.CompareAndSwap(checkedCount, count)
 }
 
-// planPaidMerge returns the merge of the smallest segments whose savings since they were added would
+// planCostBasedMerge returns the merge of the smallest segments whose savings since they were added would
 // have exceeded its cost by most, or nil if there is none.
-func (x *Index) planPaidMerge() *Merge {
+func (x *Index) planCostBasedMerge() *Merge {
 	lookupCount := x.lookups.count.Load()
-	if lookupCount == x.unpaidLookupCount {
+	if lookupCount == x.lastCheckedLookupCount {
 		return nil
 	}
 	members := slices.DeleteFunc(slices.Clone(x.slots), func(m *member) bool { return m == nil || m.isMerging })
@@ -50,7 +50,7 @@ func (x *Index) planPaidMerge() *Merge {
 		}
 	}
 	if bestCount == 0 {
-		x.unpaidLookupCount = lookupCount
+		x.lastCheckedLookupCount = lookupCount
 		return nil
 	}
 	merge := &Merge{}
