@@ -106,6 +106,9 @@ func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestam
 	case version == operation.Version:
 		// A retry. If the register holds the same write, it is a duplicate.
 		return b.mergeOperation(operation, timestamp, nil)
+	case current.isRemoval && current.history.GetRepair() != nil && operation.Version < version && version < operation.StuckVersion:
+		// A retry, after the first attempt applied a later removal in its place.
+		return b.mergeOperation(operation, timestamp, nil)
 	case version != operation.StuckVersion:
 		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_VERSION_CONFLICT, Version: version}, nil
 	}

@@ -194,3 +194,15 @@ func TestReplayDoesNotUndoResetWithoutPosition(t *testing.T) {
 		t.Fatalf("the feed has %v, expected a put without acl and acl_repair", put)
 	}
 }
+
+func TestRetriedRepairThatAppliedARemovalIsSuperseded(t *testing.T) {
+	for kind := range 3 {
+		writer, target := storetest.OpenWriter(t, vfs.NewMem()), testRegister{kind, "org", "d"}
+		writer.ApplyOperation(target.newWrite(firstMistakenVersion))
+		writer.ApplyOperation(target.newWrite(9))
+		first, _ := writer.ApplyOperation(target.newRepair(8, firstMistakenVersion))
+		if retry, _ := writer.ApplyOperation(target.newRepair(8, firstMistakenVersion)); retry.Outcome != first.Outcome || retry.Version != 9 {
+			t.Errorf("register kind %d: the retry gives %v, expected %v", kind, retry, first)
+		}
+	}
+}
