@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/rollout"
@@ -17,6 +18,8 @@ const (
 	// A large record is acknowledged once this replica has indexed it, or after a second for each slowIndexingBytes,
 	// from one second to maxLagForEdits. That paces a bulk load to the indexer, and keeps the next query fresh.
 	slowIndexingBytes = 2 << 20
+	// capacityPollInterval is long enough for an admitted record to reach the queue before most other waiters look.
+	capacityPollInterval = 250 * time.Millisecond
 
 	// Text is refused for an organization whose active generation lags by more than this.
 	maxLagForBulk  = 2 * time.Second
@@ -45,6 +48,9 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 				return nil, err
 			}
 			defer release()
+			if cost > largeRecordBytes && class != changelog.ClassUrgent && !s.waitForIndexingCapacity(ctx, r.state.Load(), cost) {
+				return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for a record of %d bytes", cost)
+			}
 		}
 		if cost <= largeRecordBytes {
 			defer s.config.Pressure.StartWait().End()
@@ -61,6 +67,17 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 		}
 		return &pb.WriteResponse{Results: result.writes}, nil
 	})
+}
+
+// waitForIndexingCapacity returns false after maxLargeRecordWait. It covers organizations that are each within
+// their lag, but together have queued more text than can become visible in time.
+func (s *Service) waitForIndexingCapacity(ctx context.Context, current *state, cost int64) bool {
+	for start := time.Now(); current != nil && !s.indexer.HasCapacityForText(cost*int64(len(current.generations))); {
+		if time.Since(start) > maxLargeRecordWait || !ctxtime.TrySleep(ctx, capacityPollInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 // Append implements pb.DataServer.

@@ -111,6 +111,12 @@ func (x *Indexer) RunInBackground(work func()) {
 	_ = x.scheduler.runJob(context.Background(), job{class: backgroundClass, run: work}) // The context never ends.
 }
 
+// HasCapacityForText reports whether a new text of textBytes would wait behind little other text. A small one overtakes
+// the large ones, so a flood of those does not refuse it.
+func (x *Indexer) HasCapacityForText(textBytes int64) bool {
+	return x.scheduler.getCostAhead(taskClass, textBytes) <= taskBytesPerCore
+}
+
 func (x *Indexer) maintainGenerations() {
 	generations := x.getGenerations()
 	x.isHeapFull.Store(x.limitHeap(generations) > 2*x.maxHeapBytes)

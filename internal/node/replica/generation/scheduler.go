@@ -156,6 +156,19 @@ func (s *scheduler) hasCapacity(class jobClass) bool {
 	return queue.runningCount+len(queue.jobs) < s.getRunningLimit(queue)
 }
 
+// getCostAhead returns the cost, for each worker of class, of the queued jobs that would start before a new flow's job of cost.
+func (s *scheduler) getCostAhead(class jobClass, cost int64) (costAhead int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	queue := &s.queues[class]
+	for _, queued := range queue.jobs {
+		if queued.finishTime <= queue.virtualTime+cost {
+			costAhead += queued.cost
+		}
+	}
+	return costAhead / int64(s.getRunningLimit(queue))
+}
+
 func (s *scheduler) getRunningLimit(queue *fairQueue) int {
 	if queue.usesWorkers {
 		return min(queue.maxRunningCount, max(1, s.getWorkerLimit()))

@@ -58,3 +58,19 @@ func TestOrganizationsGetEqualSharesWhateverTheirTaskSizes(t *testing.T) {
 		}
 	})
 }
+
+func TestQueuedLargeTasksRefuseOnlyLargeTexts(t *testing.T) {
+	f := newFixture(t)
+	f.reopenGeneration(true)
+	f.occupyClasses(taskClass)
+	const largeBytes = 2 * taskBytesPerCore
+	if !f.indexer.HasCapacityForText(largeBytes) {
+		t.Error("a large text is refused while no task is queued")
+	}
+	for i := range f.indexer.scheduler.queues[taskClass].maxRunningCount {
+		f.indexer.scheduler.submitJob(job{taskClass, fmt.Sprint(i), largeBytes, func() {}})
+	}
+	if large, small := f.indexer.HasCapacityForText(largeBytes), f.indexer.HasCapacityForText(largeBytes/8); large || !small {
+		t.Errorf("HasCapacityForText is %t for a large text and %t for a small one, expected false and true", large, small)
+	}
+}
