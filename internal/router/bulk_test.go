@@ -43,7 +43,8 @@ func TestBulkOfSeveralWindowsKeepsOrderAndLineNumbers(t *testing.T) {
 	}
 	for i := range repeatCount {
 		invalid, valid := reply.Items[2*i], reply.Items[2*i+1]
-		if invalid.Line != 3*i+2 || !strings.Contains(invalid.Detail, "JSON object") || valid.Line != 3*i+3 || valid.Version != int64(valid.Line) {
+		if invalid.Line != 3*i+2 || !strings.Contains(invalid.Detail, "JSON object") ||
+			valid.Line != 3*i+3 || valid.Version != int64(valid.Line) {
 			t.Fatalf("items of repetition %d are %+v and %+v", i, invalid, valid)
 		}
 	}
@@ -98,7 +99,8 @@ func TestRefusedBulkCountsItsPermissionChanges(t *testing.T) {
 		return metric.Counter.GetValue()
 	}
 	for body, expectedCount := range map[string]float64{
-		put + put: 0, longPut + put: 0, put + formatBulkLine("delete", 2): 1, longPut + formatBulkLine("set_acl", 2) + put: 1, put + wideACL: 1,
+		put + put: 0, longPut + put: 0,
+		put + formatBulkLine("delete", 2): 1, longPut + formatBulkLine("set_acl", 2) + put: 1, put + wideACL: 1,
 	} {
 		request, recorder := httptest.NewRequestWithContext(t.Context(), "POST", "/v1/bulk", strings.NewReader(body)), httptest.NewRecorder()
 		request.Header.Set("Authorization", "Bearer "+f.token)

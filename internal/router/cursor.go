@@ -76,7 +76,7 @@ func (c cursorCodec) decodeCursor(org, query, text string) (cursor, error) {
 	if err != nil || len(data) <= cursorMACBytes || data[0] == 0 || data[0] > cursorVersion {
 		return cursor{}, errInvalidCursor
 	} else if data[0] < cursorVersion {
-		return cursor{}, apierror.New(apierror.GenerationGone, "cursor is from an earlier version of genswitch: start again at the first page")
+		return cursor{}, apierror.New(apierror.GenerationGone, "cursor is from an earlier version: start again at the first page")
 	}
 	mac, fields := data[1:1+cursorMACBytes], data[1+cursorMACBytes:]
 	cipher.NewCTR(c.block, mac).XORKeyStream(fields, fields)
