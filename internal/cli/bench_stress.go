@@ -100,6 +100,8 @@ These steps start at once:
 
   traffic CORES         send the live load of that many cores; 0 stops it
   fault DURATION TEXT   excuse slow and stale answers while another program injects a fault
+  impair DURATION KIND  kill, pause or throttle the next node; with a binary built with the tag
+                        "faults", also slow_disk, isolate (from other nodes) or cut_half (of its links)
   cancel                cancel the running and the queued operations
   end                   wait for the operations and faults, as the end of the input does
 

@@ -104,7 +104,7 @@ func (r *BacklogResult) measureBacklog(ctx context.Context, e *environment) (err
 }
 
 func (r *BacklogResult) writeBacklog(ctx context.Context, e *environment) error {
-	sequence := editSequence{newTextPool(r.Seed+2, shortDocumentBytes), "note", r.Backlog.DocumentCount, floodOrgCount, backlogBatchSize, 1}
+	sequence := editSequence{newTextPool(r.Seed+2, shortDocumentBytes), "note", r.Backlog.DocumentCount, floodOrgs{0, floodOrgCount}, backlogBatchSize, 1}
 	writers, ctx := errgroup.WithContext(ctx)
 	writers.SetLimit(max(minLoadParallelism, r.Profile.CoreCount))
 	var writtenCount atomic.Uint64

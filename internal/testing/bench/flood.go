@@ -18,6 +18,8 @@ type floodStream struct {
 	clientCount int
 	// maxInFlight bounds the memory of the load generator. It exceeds what the routers admit.
 	maxInFlight int
+	// prepare, unless it is nil, runs before the first request.
+	prepare func(context.Context) error
 	// send returns the share of the request that was served. number is never repeated.
 	send       func(ctx context.Context, number int64) float64
 	lastNumber atomic.Int64

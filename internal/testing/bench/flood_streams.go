@@ -38,8 +38,11 @@ const (
 	hugeDocumentCount   = 8
 )
 
-func getFloodOrg(number int64, orgCount int) string {
-	return fmt.Sprintf("flood-%d", number%int64(orgCount))
+// floodOrgs is a range of flooding organizations.
+type floodOrgs struct{ first, count int64 }
+
+func (o floodOrgs) getName(number int64) string {
+	return fmt.Sprintf("flood-%d", o.first+number%o.count)
 }
 
 // textPool holds texts that were generated beforehand, to keep the load generator cheap.
@@ -62,10 +65,11 @@ func newTextPool(seed uint64, meanBytes int) *textPool {
 
 // editSequence is an endless sequence of bulk puts that goes round documentCount documents.
 type editSequence struct {
-	texts                   *textPool
-	idPrefix                string
-	documentCount, orgCount int
-	batchSize               int
+	texts         *textPool
+	idPrefix      string
+	documentCount int
+	orgs          floodOrgs
+	batchSize     int
 	// firstVersion keeps the versions above those of an earlier sequence.
 	firstVersion int64
 }
@@ -74,7 +78,7 @@ type editSequence struct {
 func (s editSequence) encodeBatch(number int64) []byte {
 	batchCount := int64((s.documentCount + s.batchSize - 1) / s.batchSize)
 	slot, round := number%batchCount, number/batchCount
-	org := getFloodOrg(slot, s.orgCount)
+	org := s.orgs.getName(slot)
 	lines := make([]byte, 0, bulkRequestBytes)
 	for index := slot * int64(s.batchSize); index < (slot+1)*int64(s.batchSize); index++ {
 		lines = fmt.Appendf(lines, `{"op":"put","org":%q,"id":"%s-%d","version":%d,%s,"acl":{"version":1,"allow":["everyone"]}}`+"\n",
@@ -120,6 +124,8 @@ type streamFactory struct {
 	workload          *workload.Workload
 	random            *rand.Rand
 	texts, shortTexts *textPool
+	// orgs receive the next stream.
+	orgs floodOrgs
 }
 
 func getServedShare(_ any, err error) float64 {
@@ -133,7 +139,7 @@ func getServedShare(_ any, err error) float64 {
 func newVersionBase() int64 { return time.Now().UnixMicro() }
 
 // newQueryStream repeats the live traffic's mix of queries.
-func (f *streamFactory) newQueryStream() *floodStream {
+func (f streamFactory) newQueryStream() *floodStream {
 	orgs, requests := make([]string, queryPoolSize), make([]client.SearchRequest, queryPoolSize)
 	for index := range requests {
 		orgs[index], requests[index] = f.workload.DrawSearchRequest(f.random)
@@ -143,72 +149,77 @@ func (f *streamFactory) newQueryStream() *floodStream {
 	}}
 }
 
-func (f *streamFactory) newEditStream(orgCount int) *floodStream {
+func (f streamFactory) newEditStream() *floodStream {
 	firstVersion := newVersionBase()
 	return &floodStream{name: "edits", clientCount: 384, maxInFlight: 6000, send: func(ctx context.Context, number int64) float64 {
 		text := f.texts.documents[number%textPoolSize]
-		return getServedShare(f.api.PutDocument(ctx, getFloodOrg(number, orgCount), fmt.Sprint("mail-", number%floodDocumentCount), client.Document{
+		return getServedShare(f.api.PutDocument(ctx, f.orgs.getName(number), fmt.Sprint("mail-", number%floodDocumentCount), client.Document{
 			Version: firstVersion + number, Title: text.Title, Body: text.Body, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}},
 		}))
 	}}
 }
 
-func (f *streamFactory) newArticleSequence(orgCount int) editSequence {
-	return editSequence{f.texts, "article", floodDocumentCount, orgCount, bulkRequestBytes / corpus.DefaultMeanBytes, newVersionBase()}
+func (f streamFactory) newArticleSequence() editSequence {
+	return editSequence{f.texts, "article", floodDocumentCount, f.orgs, bulkRequestBytes / corpus.DefaultMeanBytes, newVersionBase()}
 }
 
-func (f *streamFactory) newLineStream(name string, encodeBatch func(number int64) []byte) *floodStream {
+func (f streamFactory) newLineStream(name string, encodeBatch func(number int64) []byte) *floodStream {
 	return &floodStream{name: name, clientCount: 16, maxInFlight: 600, send: func(ctx context.Context, number int64) float64 {
 		share, _ := writeLines(ctx, f.api, encodeBatch(number))
 		return share
 	}}
 }
 
-func (f *streamFactory) newBulkStream(orgCount int) *floodStream {
-	return f.newLineStream("bulk requests of 2 MiB", f.newArticleSequence(orgCount).encodeBatch)
+func (f streamFactory) newBulkStream() *floodStream {
+	return f.newLineStream("bulk requests of 2 MiB", f.newArticleSequence().encodeBatch)
 }
 
 // newShortBulkStream costs the most work for each byte.
-func (f *streamFactory) newShortBulkStream() *floodStream {
-	sequence := editSequence{f.shortTexts, "note", 16 * shortBatchSize, 1, shortBatchSize, newVersionBase()}
+func (f streamFactory) newShortBulkStream() *floodStream {
+	sequence := editSequence{f.shortTexts, "note", 16 * shortBatchSize, f.orgs, shortBatchSize, newVersionBase()}
 	return f.newLineStream("bulk requests of short documents", sequence.encodeBatch)
 }
 
 // newACLStream is a permission synchronization, which has the same class as a revocation.
-func (f *streamFactory) newACLStream() *floodStream {
+func (f streamFactory) newACLStream() *floodStream {
 	firstVersion := newVersionBase()
 	return f.newLineStream("bulk requests of ACLs", func(number int64) (lines []byte) {
 		for index := range int64(shortBatchSize) {
 			lines = fmt.Appendf(lines, `{"op":"set_acl","org":%q,"id":"record-%d","version":%d,"allow":["group:team-%d"]}`+"\n",
-				getFloodOrg(0, 1), number%16*shortBatchSize+index, firstVersion+number, (number+index)%100)
+				f.orgs.getName(0), number%16*shortBatchSize+index, firstVersion+number, (number+index)%100)
 		}
 		return lines
 	})
 }
 
-// newExpensiveQueryStream loads one organization, and asks it for the most hits of the longest query.
-func (f *streamFactory) newExpensiveQueryStream(ctx context.Context) (*floodStream, error) {
-	sequence := f.newArticleSequence(1)
+func (f streamFactory) loadArticles(ctx context.Context) error {
+	sequence := f.newArticleSequence()
 	for number := range int64(floodDocumentCount / sequence.batchSize) {
 		if err := writeAllLines(ctx, f.api, sequence.encodeBatch(number)); err != nil {
-			return nil, fmt.Errorf("load the flooding organization: %w", err)
+			return fmt.Errorf("load the flooding organization: %w", err)
 		}
 	}
+	return nil
+}
+
+// newExpensiveQueryStream loads one organization, and asks it for the most hits of the longest query.
+func (f streamFactory) newExpensiveQueryStream() *floodStream {
 	removeOperators := strings.NewReplacer(`"`, " ", "-", " ", "*", " ")
-	return &floodStream{name: "expensive queries", clientCount: 16, maxInFlight: 6000, send: func(ctx context.Context, number int64) float64 {
+	send := func(ctx context.Context, number int64) float64 {
 		var query strings.Builder
 		for index := number; query.Len() < expensiveQueryBytes; index++ {
 			query.WriteString(f.texts.documents[index%textPoolSize].Body)
 		}
-		return getServedShare(f.api.Search(ctx, getFloodOrg(0, 1), client.SearchRequest{
+		return getServedShare(f.api.Search(ctx, f.orgs.getName(0), client.SearchRequest{
 			Query: strings.ToValidUTF8(removeOperators.Replace(query.String()[:expensiveQueryBytes]), ""), User: fmt.Sprint(number),
 			Operator: client.OperatorOr, Limit: expensiveQueryLimit,
 		}))
-	}}, nil
+	}
+	return &floodStream{name: "expensive queries", clientCount: 16, maxInFlight: 6000, prepare: f.loadArticles, send: send}
 }
 
 // newHugeDocumentStream writes documents of the largest size that are one run of random letters.
-func (f *streamFactory) newHugeDocumentStream() *floodStream {
+func (f streamFactory) newHugeDocumentStream() *floodStream {
 	const maxOffset = 1 << 10
 	letters := bytes.Repeat([]byte{'a'}, document.MaxTextBytes+maxOffset)
 	for index := range letters {
@@ -216,7 +227,7 @@ func (f *streamFactory) newHugeDocumentStream() *floodStream {
 	}
 	text, firstVersion := string(letters), newVersionBase()
 	return &floodStream{name: "documents of 8 MiB", clientCount: 6, maxInFlight: 128, send: func(ctx context.Context, number int64) float64 {
-		return getServedShare(f.api.PutDocument(ctx, getFloodOrg(0, 1), fmt.Sprint("attachment-", number%hugeDocumentCount),
+		return getServedShare(f.api.PutDocument(ctx, f.orgs.getName(0), fmt.Sprint("attachment-", number%hugeDocumentCount),
 			client.Document{Version: firstVersion + number, Body: text[number%maxOffset:][:document.MaxTextBytes]}))
 	}}
 }

@@ -24,34 +24,51 @@ const (
 	minCapacity = 1
 )
 
+type streamBuilder func(streamFactory) *floodStream
+
 // overloadScenario is one flood.
 type overloadScenario struct {
 	name string
-	// isOneOrg means that the live traffic, which belongs to other organizations, must not be degraded.
-	isOneOrg     bool
-	buildStreams func(context.Context, *streamFactory) ([]*floodStream, error)
+	// isIsolated means that each stream has one organization of its own, and that the live traffic must not be degraded.
+	isIsolated bool
+	builders   []streamBuilder
 }
 
-func defineScenario(name string, isOneOrg bool, buildStreams func(*streamFactory) []*floodStream) overloadScenario {
-	return overloadScenario{name, isOneOrg, func(_ context.Context, f *streamFactory) ([]*floodStream, error) { return buildStreams(f), nil }}
+func defineScenario(name string, isIsolated bool, builders ...streamBuilder) overloadScenario {
+	return overloadScenario{name, isIsolated, builders}
 }
 
 var overloadScenarios = []overloadScenario{
-	defineScenario("mixed", false, func(f *streamFactory) []*floodStream {
-		return []*floodStream{f.newQueryStream(), f.newEditStream(floodOrgCount), f.newBulkStream(floodOrgCount)}
-	}),
-	defineScenario("queries", false, func(f *streamFactory) []*floodStream { return []*floodStream{f.newQueryStream()} }),
-	defineScenario("edits", false, func(f *streamFactory) []*floodStream { return []*floodStream{f.newEditStream(floodOrgCount)} }),
-	defineScenario("bulk", false, func(f *streamFactory) []*floodStream { return []*floodStream{f.newBulkStream(floodOrgCount)} }),
-	defineScenario("mail_loop", true, func(f *streamFactory) []*floodStream { return []*floodStream{f.newEditStream(1)} }),
-	defineScenario("import", true, func(f *streamFactory) []*floodStream { return []*floodStream{f.newBulkStream(1)} }),
-	defineScenario("short_import", true, func(f *streamFactory) []*floodStream { return []*floodStream{f.newShortBulkStream()} }),
-	defineScenario("acl_import", true, func(f *streamFactory) []*floodStream { return []*floodStream{f.newACLStream()} }),
-	defineScenario("huge_documents", true, func(f *streamFactory) []*floodStream { return []*floodStream{f.newHugeDocumentStream()} }),
-	{"expensive_queries", true, func(ctx context.Context, f *streamFactory) ([]*floodStream, error) {
-		stream, err := f.newExpensiveQueryStream(ctx)
-		return []*floodStream{stream}, err
-	}},
+	defineScenario("mixed", false, streamFactory.newQueryStream, streamFactory.newEditStream, streamFactory.newBulkStream),
+	defineScenario("queries", false, streamFactory.newQueryStream),
+	defineScenario("edits", false, streamFactory.newEditStream),
+	defineScenario("bulk", false, streamFactory.newBulkStream),
+	defineScenario("mail_loop", true, streamFactory.newEditStream),
+	defineScenario("import", true, streamFactory.newBulkStream),
+	defineScenario("short_import", true, streamFactory.newShortBulkStream),
+	defineScenario("acl_import", true, streamFactory.newACLStream),
+	defineScenario("huge_documents", true, streamFactory.newHugeDocumentStream),
+	defineScenario("expensive_queries", true, streamFactory.newExpensiveQueryStream),
+	defineScenario("four_kinds", true,
+		streamFactory.newExpensiveQueryStream, streamFactory.newEditStream, streamFactory.newBulkStream, streamFactory.newACLStream),
+	defineScenario("four_writers", true,
+		streamFactory.newShortBulkStream, streamFactory.newHugeDocumentStream, streamFactory.newEditStream, streamFactory.newEditStream),
+	defineScenario("four_searchers", true, slices.Repeat([]streamBuilder{streamFactory.newExpensiveQueryStream}, 4)...),
+	defineScenario("four_acl_imports", true, slices.Repeat([]streamBuilder{streamFactory.newACLStream}, 4)...),
+}
+
+func (s overloadScenario) buildStreams(ctx context.Context, factory streamFactory) (streams []*floodStream, err error) {
+	for i, build := range s.builders {
+		if factory.orgs = (floodOrgs{0, floodOrgCount}); s.isIsolated {
+			factory.orgs = floodOrgs{int64(i), 1}
+		}
+		if streams = append(streams, build(factory)); streams[i].prepare != nil {
+			if err := streams[i].prepare(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return streams, nil
 }
 
 // GetScenarioNames returns the names of the floods of RunOverload.
@@ -89,7 +106,7 @@ type ScenarioResult struct {
 	// degraded or the query p99 was over its limit.
 	RecoverySeconds int `json:"recovery_seconds"`
 
-	isOneOrg bool
+	isIsolated bool
 }
 
 // OverloadResult is the outcome of RunOverload.
@@ -103,7 +120,7 @@ type OverloadResult struct {
 func RunOverload(ctx context.Context, config Config, options OverloadOptions) (*OverloadResult, error) {
 	result := new(OverloadResult)
 	err := result.runUnderTraffic(ctx, config, liveProbeShare, func(ctx context.Context, e *environment) error {
-		factory := &streamFactory{api: e.singleAttemptClient, workload: e.workload, random: rand.New(rand.NewPCG(config.Seed, 1)),
+		factory := streamFactory{api: e.singleAttemptClient, workload: e.workload, random: rand.New(rand.NewPCG(config.Seed, 1)),
 			texts: newTextPool(config.Seed+1, corpus.DefaultMeanBytes), shortTexts: newTextPool(config.Seed+2, shortDocumentBytes)}
 		for _, scenario := range overloadScenarios {
 			if slices.Contains(options.Scenarios, scenario.name) {
@@ -127,10 +144,10 @@ func getRecoveryPhase(scenario string, second int) string {
 	return fmt.Sprintf("%s/recovery/%d", scenario, second)
 }
 
-func (e *environment) runScenario(ctx context.Context, scenario overloadScenario, factory *streamFactory, options OverloadOptions) (ScenarioResult, error) {
-	result := ScenarioResult{Name: scenario.name, isOneOrg: scenario.isOneOrg}
+func (e *environment) runScenario(ctx context.Context, scenario overloadScenario, factory streamFactory, options OverloadOptions) (ScenarioResult, error) {
+	result := ScenarioResult{Name: scenario.name, isIsolated: scenario.isIsolated}
 	endFault := func() {}
-	if !scenario.isOneOrg {
+	if !scenario.isIsolated {
 		endFault = e.workload.BeginFault(scenario.name)
 	}
 	e.progress.printStep("%s: measuring the capacity", scenario.name)
@@ -189,7 +206,7 @@ func startFloodProbe(ctx context.Context, api *client.Client) (stop func() Revoc
 	return startProbe(ctx, revocationsPerSecond, func(number int64) (err error) {
 		org, version := getProbeOrg(number), firstVersion+number
 		if number%4 == 0 {
-			org = getFloodOrg(0, 1)
+			org = floodOrgs{0, 1}.getName(0)
 		}
 		if number%3 != 0 {
 			_, err = api.RemoveMember(ctx, org, "agents", "user:probe", version)
@@ -210,7 +227,7 @@ func (r *OverloadResult) computeVerdict() {
 		}
 		live := findPhase(r.Report, scenario.Name)
 		r.addGuards(newRevocationGuards(scenario.Name, scenario.Revocations, live)...)
-		if scenario.isOneOrg {
+		if scenario.isIsolated {
 			r.addGuards(newServiceGuards(scenario.Name+"_others", scenario.Name+", other organizations", live)...)
 		}
 		r.addGuards(newServiceGuards(scenario.Name+"_after", scenario.Name+", 10 s later", findPhase(r.Report, scenario.Name+"/after"))...)

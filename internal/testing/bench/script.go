@@ -8,6 +8,7 @@ import (
 	"io"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
@@ -29,6 +30,8 @@ type ScriptStepResult struct {
 	Start history.Time `json:"start_ns"`
 	End   history.Time `json:"end_ns"`
 	Error string       `json:"error,omitempty"`
+	// RecoveryDuration after Start, the query p99 of each second was within its limit until End.
+	RecoveryDuration time.Duration `json:"recovery_ns"`
 }
 
 // GenerationSample is the state of a generation at one time, as the cluster reports it.
@@ -49,10 +52,11 @@ type scriptRun struct {
 	mutex  sync.Mutex
 	result *ScriptResult
 
-	faults        sync.WaitGroup
-	endTraffic    func()
-	operationCtx  context.Context
-	endOperations context.CancelFunc
+	faults          sync.WaitGroup
+	impairmentCount atomic.Int64
+	endTraffic      func()
+	operationCtx    context.Context
+	endOperations   context.CancelFunc
 	// lastOperation is closed when the last queued operation has returned.
 	lastOperation chan struct{}
 }
@@ -79,7 +83,8 @@ func RunScript(ctx context.Context, config Config, script io.Reader) (*ScriptRes
 		return nil, err
 	}
 	var failedCount int64
-	for _, step := range result.Steps {
+	for i, step := range result.Steps {
+		result.Steps[i].RecoveryDuration = computeRecoveryDuration(step, result.Report.Seconds)
 		if step.Error != "" {
 			failedCount++
 		}
@@ -139,6 +144,8 @@ func (r *scriptRun) acceptLine(ctx context.Context, line string) bool {
 			r.replaceTraffic(step)
 			return nil
 		})
+	case step.kind == stepImpair:
+		r.faults.Go(func() { r.recordStep(step, func() error { return r.impairNode(ctx, step) }) })
 	case step.kind == StepFault:
 		r.faults.Go(func() {
 			r.recordStep(step, func() error { return r.excuseFault(ctx, step.line, step.duration) })
@@ -222,9 +229,10 @@ func (r *scriptRun) sampleGenerations(ctx context.Context) {
 // WriteText writes the result as tables.
 func (r *ScriptResult) WriteText(w io.Writer) error {
 	var text strings.Builder
-	fmt.Fprintf(&text, "Step\tFrom\tTo\tError\nload of %s\t\t%.1f s\n", formatMegabytes(r.Load.TextBytes), r.Load.Duration.Seconds())
+	fmt.Fprintf(&text, "Step\tFrom\tTo\tSlow until\tError\nload of %s\t\t%.1f s\n", formatMegabytes(r.Load.TextBytes), r.Load.Duration.Seconds())
 	for _, step := range r.Steps {
-		fmt.Fprintf(&text, "%s\t%.1f s\t%.1f s\t%s\n", step.Line, step.Start.Seconds(), step.End.Seconds(), step.Error)
+		fmt.Fprintf(&text, "%s\t%.1f s\t%.1f s\t+%.1f s\t%s\n",
+			step.Line, step.Start.Seconds(), step.End.Seconds(), step.RecoveryDuration.Seconds(), step.Error)
 	}
 	return r.writeText(w, r.Report.Phases, text.String())
 }

@@ -11,6 +11,7 @@ import (
 // The kinds of step that only a script has.
 const (
 	stepTraffic StepKind = "traffic"
+	stepImpair  StepKind = "impair"
 	stepDrop    StepKind = "drop"
 	stepWait    StepKind = "wait"
 	stepRecover StepKind = "recover"
@@ -25,6 +26,7 @@ type scriptStep struct {
 	generation string
 	coreCount  int
 	duration   time.Duration
+	impairment impairment
 }
 
 // parseScriptStep returns a step without a kind for a line that is empty or a comment.
@@ -43,12 +45,15 @@ func parseScriptStep(line string) (step scriptStep, err error) {
 		if step.coreCount, err = strconv.Atoi(arguments[0]); err == nil && step.coreCount < 0 {
 			err = errors.New("the core count is negative")
 		}
+	case len(arguments) == 2 && kind == stepImpair && impairmentsByName[arguments[1]] != nil:
+		step.impairment = impairmentsByName[arguments[1]]
+		fallthrough
 	case len(arguments) >= 1 && kind == stepWait, len(arguments) >= 2 && kind == StepFault:
 		if step.duration, err = time.ParseDuration(arguments[0]); err == nil && step.duration <= 0 {
 			err = errors.New("the duration is not positive")
 		}
 	default:
-		err = errors.New("unknown step or wrong number of arguments")
+		err = errors.New("unknown step or impairment, or wrong number of arguments")
 	}
 	if err != nil {
 		return step, fmt.Errorf("step %q: %w", step.line, err)
