@@ -146,7 +146,10 @@ func listReads(parts []*part) []*pb.PartitionRead {
 // acceptAnswer takes the range and the read token of an answer.
 func (s *Search) acceptAnswer(p *part, covered *pb.KeyRange, token uint64) error {
 	if p.token = keyspace.Timestamp(token); token != 0 {
-		s.positions.RecordPosition(p.ID, p.token)
+		if s.positions.RecordPosition(p.ID, p.token); p.token < p.baseline {
+			// A forced recovery has discarded the record at baseline, so new writes can get earlier positions.
+			p.baseline = 0
+		}
 	}
 	return CheckRange(p.Partition, covered)
 }

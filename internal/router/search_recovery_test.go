@@ -1,0 +1,26 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestPositionsFromBeforeAForcedRecoveryAreNotBaselines(t *testing.T) {
+	m := newSearchModel()
+	m.aclVersion = 100
+	f := startFixture(t, &m.fakeNode)
+	_, err := f.client.Search(t.Context(), splitOrg, splitQuery)
+	requireNoError(t, err)
+	m.runLocked(func() {
+		// The logs resume at position 1. During the search, the user leaves the group, and then the ACLs change.
+		m.aclVersion = 1
+		m.onSearch = func(request *fakeSearch) (*pb.SearchResponse, error) {
+			m.isMember, m.membershipTimestamp, m.aclVersion = false, 2, 3
+			return m.answerSearch(request)
+		}
+	})
+	if page, err := f.client.Search(t.Context(), splitOrg, splitQuery); err != nil || len(page.Hits) != 0 {
+		t.Errorf("page = %+v, %v, expected no hits", page, err)
+	}
+}
