@@ -41,7 +41,7 @@ func (d *Dispatcher) assignTargets(targets []Target) ([]assignment, error) {
 		if err != nil {
 			return nil, err
 		}
-		node := d.chooseFirstNode(replicas, targets[index], assignments, limit)
+		node := d.chooseFirstNode(d.omitStaleReplicas(targets[index].PartitionID, replicas), targets[index], assignments, limit)
 		if open := findOpenAssignment(assignments, node.ID, limit); open != nil {
 			open.indexes = append(open.indexes, index)
 		} else {

@@ -5,6 +5,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,6 +41,8 @@ type peer struct {
 	reportTime   atomic.Int64
 	// pagingUntil is when the last report of paging expires, since processStartTime.
 	pagingUntil atomic.Int64
+	// stalePartitions has the IDs of the partitions that markStale has marked.
+	stalePartitions sync.Map
 }
 
 var processStartTime = time.Now()

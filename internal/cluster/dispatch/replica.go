@@ -224,7 +224,7 @@ func (c *readCall[Reply]) handleResult(ctx context.Context, result batchResult[R
 		case state.isDone:
 		case state.heldNode.ID != 0:
 			if result.err == nil && c.isPreferred(result.reply.Replies[i]) {
-				c.dispatcher.suspectNode(state.heldNode)
+				c.dispatcher.getPeer(state.heldNode.ID).markStale(c.targets[index].PartitionID)
 				c.replies[index], c.targets[index].NodeID = result.reply.Replies[i], result.node.ID
 			}
 			c.finishTarget(state)
