@@ -21,6 +21,8 @@ type Transition struct {
 type ExpectedDocument struct {
 	Version int64    `json:"v"`
 	Readers []string `json:"r,omitempty"`
+	// Attribute is the value of the document's only attribute, or 0 if it has none.
+	Attribute int64 `json:"a,omitempty"`
 }
 
 // Listing is a search that matches every document of an organization with Transition records.
@@ -31,6 +33,10 @@ type Listing struct {
 	Stale bool   `json:"stale,omitempty"`
 	// Versions maps the ID of each hit to its version.
 	Versions map[string]int64 `json:"versions,omitempty"`
+	// If ShowsAttribute, Attributes maps the ID of each hit to its attribute, and FacetCounts maps each value to its count.
+	ShowsAttribute bool             `json:"shows_attribute,omitempty"`
+	Attributes     map[string]int64 `json:"attributes,omitempty"`
+	FacetCounts    map[int64]int    `json:"facet_counts,omitempty"`
 }
 
 // sequence holds the transitions of one organization.
@@ -75,11 +81,50 @@ func (c *checker) checkListing(l *Listing, counts tally) {
 		if checkDocument(RuleNoDeletedDocument, id, countStates(id, func(ExpectedDocument) bool { return true }) > 0) &&
 			checkDocument(RuleNoOlderVersion, id, countStates(id, func(d ExpectedDocument) bool { return d.Version == version }) > 0) {
 			checkDocument(RuleNoLeak, id, countStates(id, func(d ExpectedDocument) bool { return d.Version == version && isReadable(d) }) > 0)
+			hasAttribute := func(d ExpectedDocument) bool { return d.Version == version && d.Attribute == l.Attributes[id] }
+			if l.ShowsAttribute {
+				checkDocument(RuleHitMatchesVersion, id, countStates(id, hasAttribute) > 0)
+			}
 		}
 	}
 	for id := range floor.Documents {
 		if !l.Stale && countStates(id, isReadable) == len(possible) {
 			checkDocument(RuleFreshComplete, id, l.Versions[id] != 0)
+		}
+	}
+	if l.ShowsAttribute {
+		possible.checkFacetCounts(l, s)
+	}
+}
+
+// checkFacetCounts bounds the count of each value by the readable documents that have it in all of s, and in any.
+func (s sequence) checkFacetCounts(l *Listing, search subject) {
+	type match struct {
+		id        string
+		attribute int64
+	}
+	stateCounts := map[match]int{}
+	for _, transition := range s {
+		for id, document := range transition.Documents {
+			if document.Attribute != 0 && slices.Contains(document.Readers, l.User) {
+				stateCounts[match{id, document.Attribute}]++
+			}
+		}
+	}
+	minCounts, maxCounts := map[int64]int{}, map[int64]int{}
+	for m, stateCount := range stateCounts {
+		if maxCounts[m.attribute]++; stateCount == len(s) && !l.Stale {
+			minCounts[m.attribute]++
+		}
+	}
+	for _, counts := range []map[int64]int{l.FacetCounts, minCounts} {
+		for value := range counts {
+			count := l.FacetCounts[value]
+			describe := func() string {
+				return fmt.Sprintf("facet value %d has the count %d, expected %d to %d", value, count, minCounts[value], maxCounts[value])
+			}
+			search.checkRule(RuleNoLeak, count <= maxCounts[value], describe)
+			search.checkRule(RuleFreshComplete, count >= minCounts[value], describe)
 		}
 	}
 }

@@ -6,7 +6,7 @@ import "testing"
 func newTransition(call Call, version int64, readers ...string) Record {
 	transition := &Transition{Call: call, Org: "repaired"}
 	if version != 0 {
-		transition.Documents = map[string]ExpectedDocument{"t-1": {version, readers}}
+		transition.Documents = map[string]ExpectedDocument{"t-1": {version, readers, version}}
 	}
 	return Record{Transition: transition}
 }
@@ -38,5 +38,22 @@ func TestSequenceRules(t *testing.T) {
 		{"readable document is missing", RuleFreshComplete, nil,
 			listRecords(newListing(newCall(5, 6), 0, true)),
 			listRecords(newListing(newCall(5, 6), 0, false))},
+	})
+}
+
+func TestAttributeUpdateRules(t *testing.T) {
+	listAttributes := func(version, attribute int64, facetCounts map[int64]int) []Record {
+		record := newListing(newCall(20, 21), version, false)
+		record.Listing.ShowsAttribute, record.Listing.FacetCounts = true, facetCounts
+		record.Listing.Attributes = map[string]int64{"t-1": attribute}
+		return listRecords(record)
+	}
+	current := listAttributes(4, 4, map[int64]int{4: 1})
+	runRuleCases(t, listRecords(newTransition(newCall(3, 4), 2, testUser), newTransition(newCall(5, 6), 4, testUser)), []ruleCase{
+		{"hit has the replaced attribute", RuleHitMatchesVersion, nil, current, listAttributes(4, 2, map[int64]int{4: 1})},
+		{"facet counts the replaced attribute", RuleNoLeak, nil, current, listAttributes(4, 4, map[int64]int{2: 1, 4: 1})},
+		{"facet lacks the update", RuleFreshComplete, nil, current, listAttributes(4, 4, nil)},
+		{"facet counts a revoked document", RuleNoLeak, listRecords(newTransition(newCall(10, 11), 4)),
+			listAttributes(0, 0, nil), listAttributes(0, 0, map[int64]int{4: 1})},
 	})
 }

@@ -56,6 +56,7 @@ func (m orgRegisters) listDocuments() map[string]history.ExpectedDocument {
 			continue
 		}
 		document := history.ExpectedDocument{Version: max(content.current.Version, content.attributesVersion)}
+		document.Attribute = content.attributesVersion
 		acl := m.getRegister(registerKey{resetOp: client.OpResetACL, id: key.id}).current
 		for _, user := range repairUsers {
 			principals := m.listPrincipals(user)

@@ -113,7 +113,7 @@ func (r *repairWriter) changeRegister(ctx context.Context, key registerKey) erro
 	case !register.isStuck() && drawChance(r.random, 0.3):
 		write.Version += stuckVersionOffset
 	case !register.isStuck() && key.resetOp == client.OpResetContent && drawChance(r.random, 0.4):
-		write.Op, write.Body, write.Attributes = client.OpSetAttributes, "", client.Attributes{"updated": write.Version}
+		write.Op, write.Body, write.Attributes = client.OpSetAttributes, "", client.Attributes{listingAttribute: write.Version}
 	}
 	return r.sendLine(ctx, key, write)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	// listingQuery is a word of every document that Repairs writes.
 	listingQuery = "ticket"
 	listingLimit = 1000
+	// listingAttribute is written only by attribute updates, with their version as its value.
+	listingAttribute = "updated"
 
 	repairInterval  = 50 * time.Millisecond
 	listingInterval = 70 * time.Millisecond
@@ -123,18 +126,42 @@ func (w *Workload) sendTransition(
 }
 
 func (w *Workload) listDocuments(ctx context.Context, org string) {
-	for _, user := range repairUsers {
+	for index, user := range repairUsers {
 		listing := &history.Listing{Call: history.Call{Router: w.chooseRouter()}, Org: org, User: user, Versions: map[string]int64{}}
+		request := client.SearchRequest{Query: listingQuery, User: user, Limit: listingLimit}
+		// Counts select another path of the query protocol, so the first user does without.
+		if listing.ShowsAttribute = index > 0; listing.ShowsAttribute {
+			request.Attributes, request.Facets, request.FacetLimit = []string{listingAttribute}, []string{listingAttribute}, listingLimit
+		}
 		w.runDataCall(ctx, &listing.Call, false, func(ctx context.Context, router *client.Client) error {
-			response, err := router.Search(ctx, org, client.SearchRequest{Query: listingQuery, User: user, Limit: listingLimit})
+			response, err := router.Search(ctx, org, request)
 			if err == nil {
-				listing.Stale = response.Stale
-				for _, hit := range response.Hits {
-					listing.Versions[hit.ID] = hit.Version
-				}
+				fillListing(listing, response)
 			}
 			return err
 		})
 		w.recorder.AddRecord(history.Record{Listing: listing})
 	}
+}
+
+func fillListing(listing *history.Listing, response *client.SearchResponse) {
+	listing.Stale, listing.Attributes, listing.FacetCounts = response.Stale, map[string]int64{}, map[int64]int{}
+	for _, hit := range response.Hits {
+		listing.Versions[hit.ID] = hit.Version
+		if value, isPresent := hit.Attributes[listingAttribute]; isPresent {
+			listing.Attributes[hit.ID] = parseListingAttribute(value)
+		}
+	}
+	for _, counted := range response.Facets[listingAttribute].Values {
+		listing.FacetCounts[parseListingAttribute(counted.Value)] += int(counted.Count)
+	}
+}
+
+// parseListingAttribute returns -1, which the checker rejects, if value is no integer.
+func parseListingAttribute(value any) int64 {
+	parsed, err := strconv.ParseInt(fmt.Sprint(value), 10, 64)
+	if err != nil {
+		return -1
+	}
+	return parsed
 }
