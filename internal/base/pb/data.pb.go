@@ -1469,7 +1469,7 @@ type ReplicaStatus struct {
 	// Operations applied plus searches served, since the replica was opened.
 	RequestCount uint64 `protobuf:"varint,20,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
 	IsDiverged   bool   `protobuf:"varint,30,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
-	// The memory of the documents' ACLs and attributes.
+	// The memory of the documents' ACLs and attributes, and the weight of the memberships.
 	PayloadBytes  uint64 `protobuf:"varint,31,opt,name=payload_bytes,json=payloadBytes,proto3" json:"payload_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -73,9 +73,11 @@ func (p splitPolicy) planSplits(s *survey, now time.Time) (requests []*pb.SplitP
 			continue
 		}
 		largest := slices.MaxFunc(replicas, func(a, b *pb.ReplicaStatus) int { return cmp.Compare(a.DocumentCount, b.DocumentCount) })
-		isLarge := largest.TextBytes+largest.PayloadBytes > cmp.Or(limits.GetTextBytes(), defaultSplitTextBytes) ||
+		maxBytes := cmp.Or(limits.GetTextBytes(), defaultSplitTextBytes)
+		isLarge := largest.TextBytes+largest.PayloadBytes > maxBytes ||
 			largest.DocumentCount > cmp.Or(limits.GetDocumentCount(), defaultSplitDocumentCount)
-		if largest.DocumentCount >= minSplitDocumentCount && (isLarge || now.Sub(load.idleTime) >= sustainedLoadDuration) {
+		isDivisible := largest.DocumentCount >= minSplitDocumentCount || largest.PayloadBytes > maxBytes
+		if isDivisible && (isLarge || now.Sub(load.idleTime) >= sustainedLoadDuration) {
 			request := newSplitRequest(partition)
 			request.ByLoad, load.attemptTime = !isLarge, now
 			requests = append(requests, request)

@@ -55,11 +55,12 @@ func (l *loadSampler) getSamples(keys keyspace.Range) (samples []keyspace.Key) {
 func sampleSize(current *state) (samples []keyspace.Key) {
 	orgs := current.catalog.GetOrgs()
 	slices.SortFunc(orgs, func(a, b *catalog.Org) int { return cmp.Compare(a.Hash, b.Hash) })
-	weights := make([]float64, len(orgs))
+	weights, homeWeights := make([]float64, len(orgs)), make([]float64, len(orgs))
 	var total, start float64
 	for i, org := range orgs {
 		view := org.GetView()
 		weights[i] = float64(view.Size.TextBytes + view.PayloadBytes + view.Size.DocumentCount*documentWeightBytes)
+		homeWeights[i] = float64(view.MembershipBytes)
 		total += weights[i]
 	}
 	for i, org := range orgs {
@@ -69,7 +70,8 @@ func sampleSize(current *state) (samples []keyspace.Key) {
 			if offset >= weights[i] {
 				break
 			}
-			samples = append(samples, keyspace.Key{OrgHash: org.Hash, DocumentHash: first + uint64(offset/weights[i]*float64((last-first)/2))*2})
+			share := max(0, offset-homeWeights[i]) / max(1, weights[i]-homeWeights[i])
+			samples = append(samples, keyspace.Key{OrgHash: org.Hash, DocumentHash: first + uint64(share*float64((last-first)/2))*2})
 		}
 		start += weights[i]
 	}

@@ -1,10 +1,14 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 func TestChooseFirstKey(t *testing.T) {
@@ -46,5 +50,35 @@ func TestLoadSamplesAreRecentAndInRange(t *testing.T) {
 	recordRequests(keyspace.Key{OrgHash: 5}, 1)
 	if samples, expected := sampler.getSamples(keys), []keyspace.Key{keys.First, {OrgHash: 7}}; !slices.Equal(samples, expected) {
 		t.Fatalf("the samples are %v, expected %v", samples, expected)
+	}
+}
+
+func TestMembershipsWeighAtTheHomeKey(t *testing.T) {
+	current := &state{keys: keyspace.FullRange, catalog: catalog.New()}
+	setMembers := func(org string, isRemoved bool) {
+		for i := range 1000 {
+			stored := &pb.StoredMembership{Timestamp: 1, Removed: isRemoved}
+			membership := store.Membership{Org: org, Group: "g", Principal: fmt.Sprint("user:", i), StoredMembership: stored}
+			current.catalog.ApplyUpdate(store.Update{Membership: membership})
+		}
+	}
+	setMembers("a", false)
+	byteCount := current.catalog.GetPayloadBytes()
+	if setMembers("a", false); byteCount == 0 || current.catalog.GetPayloadBytes() != byteCount {
+		t.Errorf("1000 memberships weigh %d bytes, and %d if written twice", byteCount, current.catalog.GetPayloadBytes())
+	}
+	if first, isFound := chooseFirstKey(sampleSize(current)); isFound {
+		t.Errorf("the key %s divides the memberships of one organization", first)
+	}
+	setMembers("b", false)
+	expected := keyspace.Key{OrgHash: max(keyspace.HashName("a"), keyspace.HashName("b"))}
+	if first, _ := chooseFirstKey(sampleSize(current)); first != expected {
+		t.Errorf("the key is %s, expected %s", first, expected)
+	}
+	if copiedBytes := current.catalog.CopySuffix(expected).GetPayloadBytes(); copiedBytes != byteCount {
+		t.Errorf("the child weighs %d bytes, expected %d", copiedBytes, byteCount)
+	}
+	if setMembers("a", true); current.catalog.GetPayloadBytes() != byteCount {
+		t.Errorf("the weight is %d after the removals, expected %d", current.catalog.GetPayloadBytes(), byteCount)
 	}
 }

@@ -9,6 +9,9 @@ import (
 // maxGroupListBytes bounds what one membership write copies.
 const maxGroupListBytes = 128
 
+// membershipWeightBytes is what a membership counts toward a partition's size: 4 million reach the default limit.
+const membershipWeightBytes = 256
+
 // groupNode is a node of a binary trie over the bits of group IDs, from the lowest. A leaf's payload is a principalList.
 type groupNode struct {
 	// lastWrite, in a root, is the timestamp of the member's last membership write.
@@ -39,8 +42,8 @@ func (m *membershipTable) recordWrite(member principalID, timestamp keyspace.Tim
 	m.roots.setSlot(uint32(member), root, groups)
 }
 
-// setGroup must follow recordWrite.
-func (m *membershipTable) setGroup(member, group principalID, isMember bool) {
+// setGroup must follow recordWrite. It returns the change in the number of memberships.
+func (m *membershipTable) setGroup(member, group principalID, isMember bool) (addedCount int64) {
 	nodes, index, depth := &m.roots, uint32(member), 0
 	node, previous := nodes.getSlot(index)
 	for ; node.childEnd != 0; depth++ {
@@ -48,8 +51,12 @@ func (m *membershipTable) setGroup(member, group principalID, isMember bool) {
 		node, previous = nodes.getSlot(index)
 	}
 	groups := make(principalList, 0, 2*maxGroupListBytes).appendIf(previous, func(id principalID) bool { return id != group })
+	if len(groups) < len(previous) {
+		addedCount--
+	}
 	if isMember {
 		groups = groups.appendID(group)
+		addedCount++
 	}
 	if len(groups) > maxGroupListBytes {
 		for bit := range principalID(2) {
@@ -59,6 +66,7 @@ func (m *membershipTable) setGroup(member, group principalID, isMember bool) {
 		node.childEnd, groups = m.descendants.length, nil
 	}
 	nodes.setSlot(index, node, groups)
+	return addedCount
 }
 
 func (v *membershipView) getLastWrite(member principalID) keyspace.Timestamp {

@@ -34,6 +34,7 @@ type Org struct {
 	principals       principalNames
 	memberships      membershipTable
 	payloadBytes     int64
+	membershipBytes  int64
 	size             Size
 	isErased         bool
 	revision         keyspace.Timestamp
@@ -67,7 +68,8 @@ func (o *Org) GetView() *View {
 func (o *Org) getViewLocked() *View {
 	if o.view == nil {
 		o.view = &View{
-			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision, Size: o.size, PayloadBytes: o.payloadBytes,
+			Revision: o.revision, TextRevision: o.textRevision, ACLRevision: o.aclRevision,
+			Size: o.size, PayloadBytes: o.payloadBytes, MembershipBytes: o.membershipBytes,
 			org: o, documents: o.documents.takeSnapshot(), memberships: o.memberships.takeSnapshot(), principals: o.principals.takeSnapshot(),
 		}
 	}
@@ -178,7 +180,9 @@ func (o *Org) setMembership(membership store.Membership) {
 	o.view, o.revision = nil, max(o.revision, timestamp)
 	o.memberships.recordWrite(member, timestamp)
 	if !membership.Removed || !fault.IsPlanted(fault.IgnoreMemberRemovals) {
-		o.memberships.setGroup(member, group, !membership.Removed)
+		addedBytes := membershipWeightBytes * o.memberships.setGroup(member, group, !membership.Removed)
+		o.membershipBytes += addedBytes
+		o.addPayloadBytesLocked(addedBytes)
 	}
 }
 

@@ -59,6 +59,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 		copied.documents, copied.freeOrdinals, copied.size = o.documents.fork(), slices.Clone(o.freeOrdinals), o.size
 		copied.ordinals = hashIndex{slices.Clone(o.ordinals.buckets), slices.Clone(o.ordinals.next)}
 		copied.memberships = membershipTable{o.memberships.roots.fork(), o.memberships.descendants.fork()}
+		copied.membershipBytes = o.membershipBytes
 		copied.addPayloadBytesLocked(o.payloadBytes)
 		return copied
 	}
@@ -109,7 +110,7 @@ func (o *Org) clearLocked(timestamp keyspace.Timestamp) (added Size) {
 	}
 	added = Size{DocumentCount: -o.size.DocumentCount, TextBytes: -o.size.TextBytes}
 	o.documents, o.memberships, o.freeOrdinals, o.ordinals = table[identity]{}, membershipTable{}, nil, hashIndex{}
-	o.principals = principalNames{}
+	o.principals, o.membershipBytes = principalNames{}, 0
 	o.addPayloadBytesLocked(-o.payloadBytes)
 	o.size, o.grants, o.view, o.revision = Size{}, nil, nil, timestamp
 	return added

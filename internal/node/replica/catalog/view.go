@@ -16,8 +16,10 @@ type View struct {
 	// ACLRevision is at or after the last ACL write of every live document.
 	ACLRevision keyspace.Timestamp
 	Size        Size
-	// PayloadBytes is the memory of the documents' ACLs and attributes. It differs slightly between replicas.
+	// PayloadBytes is the memory of the documents' ACLs and attributes, plus MembershipBytes. It differs slightly between replicas.
 	PayloadBytes int64
+	// MembershipBytes is the weight of the memberships, which are all at the home key.
+	MembershipBytes int64
 
 	org         *Org
 	documents   tableView[identity]
