@@ -2,9 +2,11 @@ package router
 
 import (
 	"context"
+	"iter"
 	"net/http"
 	"strconv"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	"google.golang.org/grpc"
 
@@ -141,8 +143,24 @@ type analyzeRequestJSON struct {
 }
 
 type analyzeResponseJSON struct {
-	Tokens []analysis.Token `json:"tokens"`
+	Tokens tokenSequence    `json:"tokens"`
 	Chunks []analysis.Chunk `json:"chunks"`
+}
+
+// tokenSequence is encoded as an array, one token at a time.
+type tokenSequence iter.Seq[analysis.Token]
+
+func (s tokenSequence) MarshalJSONTo(encoder *jsontext.Encoder) error {
+	if err := encoder.WriteToken(jsontext.BeginArray); err != nil {
+		return err
+	}
+	var token analysis.Token
+	for token = range s {
+		if err := json.MarshalEncode(encoder, &token); err != nil {
+			return err
+		}
+	}
+	return encoder.WriteToken(jsontext.EndArray)
 }
 
 func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error) {
@@ -169,5 +187,5 @@ func (s *server) handleAnalyze(_ context.Context, x *exchange) (response, error)
 	if err := x.ticket.ReserveBytes(variantBytes * int64(len(field.Variants))); err != nil {
 		return response{}, err
 	}
-	return response{body: &analyzeResponseJSON{analyzer.GetTokens(field), field.Chunks}, isStreamed: true}, nil
+	return response{body: &analyzeResponseJSON{tokenSequence(analyzer.IterateTokens(field)), field.Chunks}, isStreamed: true}, nil
 }

@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"slices"
 )
@@ -147,18 +148,25 @@ func (a *Analyzer) AnalyzeField(text []byte, field *Field) {
 
 // GetTokens converts field, a result of AnalyzeField, to the form that Scheme.Analyze returns.
 func (a *Analyzer) GetTokens(field *Field) []Token {
+	return slices.AppendSeq(make([]Token, 0, len(field.Terms)), a.IterateTokens(field))
+}
+
+// IterateTokens yields the elements of GetTokens without holding them all in memory.
+func (a *Analyzer) IterateTokens(field *Field) iter.Seq[Token] {
 	termText, offsets := string(a.vocabulary.termBytes), a.vocabulary.termOffsets
 	getTerm := func(id TermID) string { return termText[offsets[id]:offsets[id+1]] }
-	tokens, variants := make([]Token, len(field.Terms)), make([]Variant, len(field.Variants))
-	for i, id := range field.Terms {
-		tokens[i] = Token{Term: getTerm(id), Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
+	return func(yield func(Token) bool) {
+		variants := field.Variants
+		for i, id := range field.Terms {
+			token := Token{Term: getTerm(id), Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
+			for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
+				token.Variants = append(token.Variants, Variant{getTerm(variants[0].Term), int(variants[0].Start), int(variants[0].End)})
+			}
+			if !yield(token) {
+				return
+			}
+		}
 	}
-	for i, variant := range field.Variants {
-		token := &tokens[variant.TokenIndex]
-		variants[i] = Variant{getTerm(variant.Term), int(variant.Start), int(variant.End)}
-		token.Variants = variants[i-len(token.Variants) : i+1 : i+1]
-	}
-	return tokens
 }
 
 func (a *Analyzer) analyzePlainText(text []byte, field *Field) {
