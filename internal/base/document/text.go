@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -109,8 +110,8 @@ func DecodeText(text, bodyBuffer []byte) (title, body []byte, err error) {
 	if err != nil || len(compressedBody) == 0 {
 		return title, bodyBuffer, err
 	}
-	if body, err = decompressFrames(compressedBody, bodyBuffer); err != nil {
-		return nil, nil, fmt.Errorf("decompress stored body: %w", err)
+	if body, _, err = DecodeExcerpt(compressedBody, 0, math.MaxInt, bodyBuffer); err != nil {
+		return nil, nil, err
 	}
 	return title, body, nil
 }
@@ -119,7 +120,8 @@ func DecodeText(text, bodyBuffer []byte) (title, body []byte, err error) {
 // start to end. It appends them to buffer, and returns the offset in the body at which they begin.
 func DecodeExcerpt(compressedBody []byte, start, end int, buffer []byte) (excerpt []byte, excerptStart int, err error) {
 	first, limit := 0, 0 // the frames, in compressedBody
-	for offset := 0; limit < len(compressedBody) && offset < end; {
+	offset := 0
+	for limit < len(compressedBody) && offset < end {
 		if offset <= start {
 			first, excerptStart = limit, offset
 		}
@@ -134,6 +136,8 @@ func DecodeExcerpt(compressedBody []byte, start, end int, buffer []byte) (excerp
 		limit = min(limit+header.HeaderSize+blockHeaderBytes+header.FirstBlock.CompressedSize, len(compressedBody))
 		offset += int(header.FrameContentSize)
 	}
+	// The decoder would grow buffer by one frame at a time, and copy it each time.
+	buffer = slices.Grow(buffer, min(max(offset-excerptStart, 0), MaxTextBytes))
 	if excerpt, err = decompressFrames(compressedBody[first:limit], buffer); err != nil {
 		return nil, 0, fmt.Errorf("decompress stored body: %w", err)
 	}

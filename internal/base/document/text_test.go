@@ -66,3 +66,11 @@ func TestBodiesAroundTheRawLimitAreRestored(t *testing.T) {
 		}
 	}
 }
+
+func TestDecodingDoesNotAllocateForEachFrame(t *testing.T) {
+	const frameCount = 128
+	text := EncodeContent(nil, make([]byte, frameCount*maxFrameBytes), nil).Text
+	if count := testing.AllocsPerRun(5, func() { _, _, _ = DecodeText(text, nil) }); count > frameCount/2 {
+		t.Errorf("%d frames take %g allocations, so the copied bytes are quadratic", frameCount, count)
+	}
+}

@@ -46,7 +46,8 @@ func (s *Scheme) WithoutHTML() *Scheme {
 func (v *VisibleText) Extract(source []byte) { v.ExtractPrefix(source, len(source), math.MaxInt) }
 
 // ExtractPrefix is Extract, but may stop once it has marginBytes of text from after sourceOffset.
-func (v *VisibleText) ExtractPrefix(source []byte, sourceOffset, marginBytes int) {
+// The first finalLength bytes of Text are the same for any longer source that starts with this one.
+func (v *VisibleText) ExtractPrefix(source []byte, sourceOffset, marginBytes int) (finalLength int) {
 	*v = VisibleText{Text: v.Text[:0], runs: v.runs[:0]}
 	scanner := markupScanner{source: source}
 	templateDepth, requiredLength := 0, 0
@@ -75,7 +76,12 @@ func (v *VisibleText) ExtractPrefix(source []byte, sourceOffset, marginBytes int
 		if start <= sourceOffset {
 			requiredLength = len(v.Text)
 		}
+		if !scanner.isInconclusive {
+			finalLength = len(v.Text)
+		}
 	}
+	// The last word can be an incomplete character reference.
+	return min(finalLength, int(v.FindOffset(uint32(bytes.LastIndexAny(source, " \n<>")+1))))
 }
 
 func isHiddenRawText(element atom.Atom) bool {

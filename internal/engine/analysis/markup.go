@@ -30,7 +30,9 @@ type markupScanner struct {
 	lastEndTags map[string]int
 	// hasNoCommentEnd is set once a search for "-->" has failed, so that none is repeated.
 	hasNoCommentEnd bool
-	nameBuffer      [maxElementNameBytes]byte
+	// isInconclusive is set once a result could differ if source were longer.
+	isInconclusive bool
+	nameBuffer     [maxElementNameBytes]byte
 }
 
 // tagAttributes summarizes what follows the name of a tag.
@@ -77,10 +79,11 @@ func (s *markupScanner) scanDeclaration(start int) (kind markupKind, end int) {
 				return markupComment, start + 2 + index + len("-->")
 			}
 		}
-		s.hasNoCommentEnd = true
+		s.hasNoCommentEnd, s.isInconclusive = true, true
 		return markupNone, start + 1
 	}
 	index := bytes.IndexAny(rest, "<>")
+	s.isInconclusive = s.isInconclusive || index < 0
 	if index < 0 || rest[index] == '<' || !isASCIILetter(rest[0]) && rest[0] != '[' || bytes.HasPrefix(rest, []byte("[CDATA[")) {
 		return markupNone, start + 1
 	}
@@ -92,6 +95,7 @@ func (s *markupScanner) getByte(offset int) byte {
 	if offset < len(s.source) {
 		return s.source[offset]
 	}
+	s.isInconclusive = true
 	return 0
 }
 
@@ -144,6 +148,7 @@ func (s *markupScanner) scanAttributes(offset int) (attributes tagAttributes, en
 				attributes.hasQuotedValue, offset = true, offset+index+2
 				continue
 			}
+			s.isInconclusive = true
 		}
 		for offset < len(source) && !isDelimiter(source[offset]) {
 			offset++
@@ -161,6 +166,7 @@ func isAttributeName(name []byte) bool {
 
 // hasEndTag reports whether an end tag follows for the element whose name is at nameStart.
 func (s *markupScanner) hasEndTag(nameStart int) bool {
+	wasInconclusive := s.isInconclusive
 	if s.lastEndTags == nil {
 		s.lastEndTags = map[string]int{}
 		for offset := len(s.source); len(s.lastEndTags) < maxElementNameCount; {
@@ -175,7 +181,9 @@ func (s *markupScanner) hasEndTag(nameStart int) bool {
 			}
 		}
 	}
-	return s.lastEndTags[string(s.readName(nameStart))] > nameStart
+	isFound := s.lastEndTags[string(s.readName(nameStart))] > nameStart
+	s.isInconclusive = wasInconclusive || !isFound
+	return isFound
 }
 
 // findEndTag returns the offset of the first end tag of element from offset on, or the length of the source.

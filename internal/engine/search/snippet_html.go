@@ -2,9 +2,27 @@ package search
 
 import "github.com/genswitch/genswitch/internal/engine/analysis"
 
-// NeedsWholeBody reports whether the excerpt of BuildSnippet must be the whole body: what HTML
-// displays at an offset depends on everything before it.
-func (q *Query) NeedsWholeBody() bool { return q.scheme.Analyzer.StripHTML }
+// markupMarginBytes of source usually hold the visible text that follows a match in its snippet.
+const markupMarginBytes = 32 << 10
+
+// GetSourceRange returns the part of the body that probably suffices for BuildSnippet. With strip_html it starts at 0,
+// because what HTML displays at an offset depends on everything before it.
+func (q *Query) GetSourceRange(hit Hit) (start, end int) {
+	if start, end = hit.GetExcerptRange(); q.scheme.Analyzer.StripHTML {
+		return 0, end + markupMarginBytes
+	}
+	return start, end
+}
+
+// NeedsWholeBody reports whether the snippet can depend on more of the body than excerpt, which covers GetSourceRange.
+func (q *Query) NeedsWholeBody(hit Hit, excerpt []byte) bool {
+	if _, end := q.GetSourceRange(hit); !q.scheme.Analyzer.StripHTML || len(excerpt) < end {
+		return false
+	}
+	var visible analysis.VisibleText
+	finalLength := visible.ExtractPrefix(excerpt, int(hit.ChunkEnd), 2*(maxMatchBytes+maxContextSearch))
+	return finalLength < int(visible.FindOffset(hit.ChunkEnd))+maxMatchBytes+maxContextSearch
+}
 
 // extractVisibleText returns the visible text of body at least to the end of the excerpt range of
 // hit, and hit with offsets in that text.

@@ -93,11 +93,12 @@ func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
 
 func fillSnippet(text *pb.HitText, query *search.Query, match search.Hit, compressedBody []byte) (err error) {
 	buffer := excerptPool.Get().(*[]byte)
-	start, end := match.GetExcerptRange()
-	if query.NeedsWholeBody() {
-		start, end = 0, document.MaxTextBytes
+	start, end := query.GetSourceRange(match)
+	*buffer, start, err = document.DecodeExcerpt(compressedBody, start, end, (*buffer)[:0])
+	if err == nil && query.NeedsWholeBody(match, *buffer) {
+		*buffer, start, err = document.DecodeExcerpt(compressedBody, 0, document.MaxTextBytes, (*buffer)[:0])
 	}
-	if *buffer, start, err = document.DecodeExcerpt(compressedBody, start, end, (*buffer)[:0]); err != nil {
+	if err != nil {
 		return err
 	}
 	snippet, highlights := query.BuildSnippet(match, *buffer, start)

@@ -1,0 +1,65 @@
+package query
+
+import (
+	"encoding/base64"
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// htmlEmail is a body with an inline image of 1 MB, and a match in it.
+type htmlEmail struct {
+	query                *search.Query
+	match                search.Hit
+	body, compressedBody []byte
+}
+
+func newHTMLEmail(t testing.TB, template string) htmlEmail {
+	scheme, err := analysis.ParseScheme([]byte(`{"analyzer": {"tokenizer": "unicode", "strip_html": true}}`))
+	storetest.Check(t, err)
+	image := make([]byte, 750_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(image)
+	body := strings.NewReplacer(
+		"IMAGE", `<img src="data:image/png;base64,`+base64.StdEncoding.EncodeToString(image)+`">`, "TEXT", strings.Repeat("more words ", 100),
+	).Replace(template)
+	start := uint32(strings.Index(body, "printer "))
+	_, compressedBody, err := document.DecodeTitle(document.EncodeContent(nil, []byte(body), nil).Text)
+	storetest.Check(t, err)
+	return htmlEmail{search.ParseQuery(scheme, "printer", false), search.Hit{ChunkStart: start, ChunkEnd: start + 7}, []byte(body), compressedBody}
+}
+
+func TestHTMLSnippetReadsTheWholeBodyOnlyIfItDependsOnIt(t *testing.T) {
+	for template, expectedNeed := range map[string]bool{
+		"<style>p {}</style><p>printer TEXT</p>IMAGE": false,
+		"<p>printer </p>IMAGE TEXT":                   true,
+		"printer <script>TEXT IMAGE</script> end":     true,
+		"printer <!-- TEXT IMAGE --> end":             true,
+	} {
+		email, text := newHTMLEmail(t, template), &pb.HitText{}
+		storetest.Check(t, fillSnippet(text, email.query, email.match, email.compressedBody))
+		if expected, _ := email.query.BuildSnippet(email.match, email.body, 0); text.Snippet != expected {
+			t.Errorf("%s: snippet is %q, expected %q", template, text.Snippet, expected)
+		}
+		if _, end := email.query.GetSourceRange(email.match); email.query.NeedsWholeBody(email.match, email.body[:end]) != expectedNeed {
+			t.Errorf("%s: NeedsWholeBody is %t, expected %t", template, !expectedNeed, expectedNeed)
+		}
+	}
+}
+
+func BenchmarkHTMLSnippet(b *testing.B) {
+	for name, template := range map[string]string{"prefix": "<p>printer TEXT</p>IMAGE", "whole": "<p>printer </p>IMAGE TEXT"} {
+		b.Run(name, func(b *testing.B) {
+			email := newHTMLEmail(b, template)
+			b.ReportAllocs()
+			for b.Loop() {
+				storetest.Check(b, fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody))
+			}
+		})
+	}
+}
