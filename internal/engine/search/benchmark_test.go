@@ -178,6 +178,10 @@ var queryKinds = []queryKind{
 	{"phrase", false, func(words []string, random *rand.Rand) string {
 		return `"` + drawConsecutiveWords(words, random, 2+random.IntN(3)) + `"`
 	}},
+	{"prefix", false, func(words []string, random *rand.Rand) string {
+		word := selectOne(random, slices.Compact(slices.Sorted(slices.Values(words)))...)
+		return word[:min(2+random.IntN(7), len(word))] + "*"
+	}},
 	{"paragraph", true, func(words []string, random *rand.Rand) string { return drawConsecutiveWords(words, random, 60) }},
 }
 

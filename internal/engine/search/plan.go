@@ -8,9 +8,9 @@ import (
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
-// Ranking takes steps in all segments, and scores what they have proposed before it takes further ones. A step
-// reads the champions of one term, which lowers the term's bound for all other documents. A segment is finished
-// once the sum of its bounds is below the threshold, or by a last step that reads whole lists.
+// Ranking takes a step in each segment, and scores what they have proposed before it takes further ones. A step reads
+// the champions of one term, or all of a short list, which lowers the term's bound for all other documents. A segment
+// is finished once the sum of its bounds is below the threshold, or by a last step that reads whole lists.
 
 // Costs are in nanoseconds, roughly.
 const (
@@ -18,6 +18,8 @@ const (
 	prunedChampionCost, championCost = 2, 30
 	positionCost                     = 8
 	levelCost                        = 0.1
+	// A probe costs as much as documentsPerProbe documents of a window.
+	documentsPerProbe = 4
 	// Levels rule out most documents if the threshold is above prunedShare of the terms' bounds.
 	prunedShare = 0.6
 	// With more terms, probing them for a champion costs more than its list saves.

@@ -10,6 +10,11 @@ func (s *searcher) takeStep() error {
 	if list := s.selectChampions(); list != nil {
 		return s.searchChampions(list)
 	}
+	if rarest := s.lists[0]; s.isRarestSearchedAlone() {
+		err := s.searchPositions(rarest)
+		s.lists = s.lists[1:]
+		return err
+	}
 	s.isFinished = true
 	switch {
 	case len(s.listed) > 0:
@@ -20,6 +25,12 @@ func (s *searcher) takeStep() error {
 	return s.searchWindows()
 }
 
+// isRarestSearchedAlone reports whether probing the other lists for the documents of an optional one costs less than windows.
+func (s *searcher) isRarestSearchedAlone() bool {
+	return !s.isConjunctive() && len(s.listed) == 0 && len(s.lists) <= maxSteppedTermCount && s.lists[0].Levels == nil &&
+		s.lists[0].DocumentCount*len(s.lists)*documentsPerProbe <= s.source.segment.GetDocumentCount()
+}
+
 // selectChampions returns the list whose champions lower the bound most for their cost, or nil if finishing is cheaper.
 func (s *searcher) selectChampions() (best *termList) {
 	if len(s.lists) > maxSteppedTermCount || len(s.listed) > 0 {
@@ -27,7 +38,7 @@ func (s *searcher) selectChampions() (best *termList) {
 	}
 	var restBound, finishCost, bestGain float64
 	for i, list := range s.lists {
-		if restBound += list.getRestBound(); i == 0 || !s.isConjunctive() {
+		if restBound += list.getRestBound(); i == 0 || !s.isConjunctive() && !s.isRarestSearchedAlone() {
 			finishCost += positionCost * float64(list.GetCount())
 		}
 		if gain := (list.bound - list.getRestBound()) / float64(list.Champions.GetCount()); !list.readChampions && gain >= bestGain {
@@ -87,7 +98,7 @@ func (s *searcher) collectChampions(list *termList, first int, otherBound, minSc
 	return first + count
 }
 
-// searchPositions considers every document of list, which is required.
+// searchPositions considers every document of list.
 func (s *searcher) searchPositions(list *termList) error {
 	r, source, totalBound := &s.reader, s.source.segment, sumBounds(s.lists)
 	phrase := s.query.findRequiredPhrase(list.term.index)
