@@ -2,10 +2,17 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
+)
+
+const (
+	// Guesses fall by guessRatio, from firstGuessShare of the best possible score to lastGuessShare, and then to 0.
+	firstGuessShare, guessRatio, lastGuessShare = 0.9, 0.8, 0.2
+	longListCount                               = 256
 )
 
 // findStem returns the location of the one completion that may not start with p.text, or segment.NoTerm.
@@ -72,7 +79,9 @@ func (p *prefixScores) setScore(document uint32, score termScore) {
 type prefixScorer struct {
 	weight     termWeight
 	sums, best prefixScores // of all prefixes, and of one
-	champions  []uint32
+	documents  []uint32     // in which a completion may be competitive
+	// maxUnreadBound is the highest rest bound of the long lists of which only champions have been read.
+	maxUnreadBound float64
 }
 
 // getMaxScore bounds the score of one prefix.
@@ -122,64 +131,87 @@ func (s *searcher) scoreCompletion(list *termList, minScore float64) error {
 			p.best.setScore(document, next)
 		}
 	}
-	if list.getRestBound() >= minScore {
-		return s.visitSelected(list.Postings, raiseScore)
-	}
 	if list.computeBound(list.MaxImpacts) < minScore {
 		return s.lookup.addWork(0)
 	}
-	p.champions = p.champions[:0]
-	for first := 0; first < list.Champions.GetCount(); {
+	readsRest := list.getRestBound() >= minScore
+	if readsRest && (list.Levels == nil || list.computeBound(list.GetLevelImpacts(1)) >= minScore) {
+		return s.visitSelected(list.Postings, raiseScore)
+	}
+	p.documents = p.documents[:0]
+	if readsRest {
+		var isCompetitive [segment.LevelCount]bool
+		for level := byte(1); level < segment.LevelCount; level++ {
+			isCompetitive[level] = list.computeBound(list.GetLevelImpacts(level)) >= minScore
+		}
+		for document := range s.selection.documents.listDocuments {
+			if isCompetitive[list.Levels.Get(document)] && s.filter.isPlausible(s.source, document) {
+				p.documents = append(p.documents, document)
+			}
+		}
+	} else if list.GetCount() > longListCount {
+		p.maxUnreadBound = max(p.maxUnreadBound, list.getRestBound())
+	}
+	for first := 0; !readsRest && first < list.Champions.GetCount(); {
 		first = s.collectChampions(list, first, 0, minScore)
 		for _, next := range s.filter.selectPlausible(s.source, s.bounded) {
 			if s.selection.documents.getBit(next.document) != 0 {
-				p.champions = append(p.champions, next.document)
+				p.documents = append(p.documents, next.document)
 			}
 		}
 	}
-	s.reader.visitDocuments(source, &list.PositionList, p.champions, raiseScore)
-	return s.lookup.addWork(positionsPerSeek * len(p.champions))
+	s.reader.visitDocuments(source, &list.PositionList, p.documents, raiseScore)
+	return s.lookup.addWork(positionsPerSeek * len(p.documents))
 }
 
-// searchPrefixesAlone offers the documents that have a scored prefix and no scored term.
+// searchPrefixesAlone offers the documents that have a scored prefix and no scored term. For a lone prefix it guesses
+// ever lower last scores of the page, since the higher a guess is, the fewer postings a search above it reads.
 func (s *searcher) searchPrefixesAlone() error {
-	q, maxPrefixScore, guesses := s.query, s.prefixBound, []float64{0}
-	if q.scoredPrefixCount == 0 || slices.ContainsFunc(q.terms, func(term queryTerm) bool { return term.isRequired }) {
+	q, p, bestScore := s.query, &s.prefixes, s.prefixBound
+	hasRequiredTerm := slices.ContainsFunc(q.terms, func(term queryTerm) bool { return term.isRequired })
+	if q.scoredPrefixCount == 0 || hasRequiredTerm || bestScore < s.collector.threshold {
 		return nil
 	}
 	for i := range s.plans {
-		s.plans[i].maxScore = maxPrefixScore
+		s.plans[i].maxScore = bestScore
 	}
-	if len(q.prefixes) == 1 && maxPrefixScore > s.collector.threshold {
-		guesses = s.guessLastScores()
+	guess := 0.0
+	if len(q.prefixes) == 1 {
+		bestScore = s.boundLonePrefix()
+		guess = firstGuessShare * bestScore
 	}
 	s.prefixBound, s.evaluator.expectsTerm = 0, false
-	for maxScore := 2 * maxPrefixScore; min(maxScore, maxPrefixScore) > s.collector.threshold; maxScore, guesses = guesses[0], guesses[1:] {
-		if err := s.visitSegments(func() error {
-			return s.searchScoreRange(max(guesses[0], s.collector.threshold),
-				maxScore)
-		}); err != nil {
+	for maxScore := math.Inf(1); maxScore > s.collector.threshold; {
+		p.maxUnreadBound = 0
+		if err := s.visitSegments(func() error { return s.searchScoreRange(max(guess, s.collector.threshold), maxScore) }); err != nil {
 			return err
+		}
+		// The champions of a long list may fill the page, so one guess is just above its other documents.
+		next := guessRatio * guess
+		if aboveUnread := boundMargin * p.maxUnreadBound; aboveUnread < guess {
+			next = max(next, aboveUnread)
+		}
+		if maxScore, guess = guess, next; guess < lastGuessShare*bestScore {
+			guess = 0
 		}
 	}
 	return nil
 }
 
-// guessLastScores returns falling guesses of the page's last score for a lone prefix, which end with 0. The higher a
-// guess is, the fewer postings a search above it reads.
-func (s *searcher) guessLastScores() []float64 {
-	maxScore, prefix := 0.0, s.query.prefixes[0]
-	_ = s.visitSegments(func() error { // The function never fails.
+// boundLonePrefix sets the maxScore of each plan, and returns the highest.
+func (s *searcher) boundLonePrefix() (maxScore float64) {
+	prefix := s.query.prefixes[0]
+	for i := range s.plans {
+		s.segmentPlan = &s.plans[i]
 		list, combinedStep := s.newCompletionList()
 		var stem segment.Postings
 		stem.Reset(s.source.segment, prefix.findStem(s.source.segment))
 		completions := s.source.segment.FindCompletions([]byte(prefix.text))
 		s.maxScore = max(combinedStep*float64(completions.GetMaxCombinedImpact()), list.computeBound(stem.MaxImpacts))
 		maxScore = max(maxScore, s.maxScore)
-		return nil
-	})
+	}
 	s.sortPlans()
-	return []float64{0.85 * maxScore, 0.7 * maxScore, 0.5 * maxScore, 0.3 * maxScore, 0}
+	return maxScore
 }
 
 // searchTerms offers the competitive documents of s.source that have a scored term.
