@@ -121,18 +121,22 @@ func TestPagesKeepTheStatisticsOfTheFirst(t *testing.T) {
 }
 
 func TestInconsistentRepliesAreNotMerged(t *testing.T) {
+	t.Parallel()
 	for name, corrupt := range map[string]func(*pb.SearchResponse){
 		"generation": func(reply *pb.SearchResponse) { reply.GenerationId = 1 },
 		"range":      func(reply *pb.SearchResponse) { reply.Range.Last.DocumentHash-- },
 	} {
-		m := newSearchModel()
-		m.afterScoring = func(partitionID uint32, reply *pb.SearchResponse) error {
-			if partitionID == 2 {
-				corrupt(reply)
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := newSearchModel()
+			m.afterScoring = func(partitionID uint32, reply *pb.SearchResponse) error {
+				if partitionID == 2 {
+					corrupt(reply)
+				}
+				return nil
 			}
-			return nil
-		}
-		startFixture(t, &m.fakeNode).expectProblem("POST /v1/orgs/split/search", strings.NewReader(`{"query":"q","user":"u"}`), 503, name)
+			startFixture(t, &m.fakeNode).expectProblem("POST /v1/orgs/split/search", strings.NewReader(`{"query":"q","user":"u"}`), 503, name)
+		})
 	}
 }
 

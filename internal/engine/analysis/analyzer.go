@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"unsafe"
 )
 
 const (
@@ -153,14 +154,17 @@ func (a *Analyzer) GetTokens(field *Field) []Token {
 
 // IterateTokens yields the elements of GetTokens without holding them all in memory.
 func (a *Analyzer) IterateTokens(field *Field) iter.Seq[Token] {
-	termText, offsets := string(a.vocabulary.termBytes), a.vocabulary.termOffsets
-	getTerm := func(id TermID) string { return termText[offsets[id]:offsets[id+1]] }
+	// The bytes of a term never change, so its string shares them.
+	getTerm := func(id TermID) string {
+		term := a.GetTerm(id)
+		return unsafe.String(unsafe.SliceData(term), len(term))
+	}
 	return func(yield func(Token) bool) {
 		variants := field.Variants
 		for i, id := range field.Terms {
 			token := Token{Term: getTerm(id), Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
 			for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
-				token.Variants = append(token.Variants, Variant{getTerm(variants[0].Term), int(variants[0].Start), int(variants[0].End)})
+				token.Variants = append(token.Variants, Variant{Term: getTerm(variants[0].Term), Start: int(variants[0].Start), End: int(variants[0].End)})
 			}
 			if !yield(token) {
 				return

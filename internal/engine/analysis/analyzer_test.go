@@ -184,7 +184,7 @@ func TestUnicodeTokenizerEqualsLibrary(t *testing.T) {
 			word := strings.TrimLeftFunc(segments.Value(), func(r rune) bool { return !isAlphanumeric(r) && !unicode.Is(unicode.Pc, r) })
 			start := segments.End() - len(word)
 			word = strings.TrimRightFunc(word, func(r rune) bool { return unicode.In(r, unicode.Cf, unicode.White_Space) })
-			expected = append(expected, Token{string(cutTerm([]byte(word))), start, start + len(word), len(expected), nil})
+			expected = append(expected, Token{Term: string(cutTerm([]byte(word))), Start: start, End: start + len(word), Position: len(expected)})
 		}
 		if actual := scheme.Analyze([]byte(text)); !slices.EqualFunc(actual, expected, isEqualToken) {
 			t.Fatalf("tokens of %+q are %v, expected %v", text, actual, expected)

@@ -5,6 +5,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/blevesearch/snowballstem"
+
+	"github.com/genswitch/genswitch/api"
 )
 
 // MaxTermBytes is the length to which terms are cut, at a rune boundary.
@@ -12,22 +14,12 @@ const MaxTermBytes = 255
 
 // Token is one occurrence of a term. Start and End are byte offsets in the analyzed text, and End is exclusive.
 // Within one text, Start never decreases and Position strictly increases.
-type Token struct {
-	Term     string `json:"term"`
-	Start    int    `json:"start"`
-	End      int    `json:"end"`
-	Position int    `json:"position"`
-	// Variants are distinct from each other and from Term.
-	Variants []Variant `json:"variants,omitempty"`
-}
+// Its variants are distinct from each other and from its term.
+type Token = api.Token
 
 // Variant is a further term at the position of a token, such as a part of an identifier or the form before stemming.
 // It counts in the frequencies of its own term, but in no length and no window.
-type Variant struct {
-	Term  string `json:"term"`
-	Start int    `json:"start"`
-	End   int    `json:"end"`
-}
+type Variant = api.Variant
 
 // Analyze returns the tokens of text, which must be shorter than 1 GiB. Invalid UTF-8 separates tokens, so every
 // term is valid UTF-8. Analyze keeps no state and is safe for concurrent use.
@@ -45,7 +37,7 @@ func (s *Scheme) Analyze(text []byte) []Token {
 		for _, t := range group[1:] {
 			term := string(cutTerm(p.getTerm(t)))
 			if term != "" && term != token.Term && !slices.ContainsFunc(token.Variants, func(v Variant) bool { return v.Term == term }) {
-				token.Variants = append(token.Variants, Variant{term, int(t.start), int(t.end)})
+				token.Variants = append(token.Variants, Variant{Term: term, Start: int(t.start), End: int(t.end)})
 			}
 		}
 		if token.Term != "" {
