@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
@@ -15,8 +17,8 @@ func TestNodeRestartsAtNewAddress(t *testing.T) {
 		t.Run(fmt.Sprint(nodeCount, " nodes"), func(t *testing.T) {
 			c := startCluster(t, nodeCount)
 			ports, err := localcluster.ReservePorts(1)
-			requireSuccess(t, err)
-			t.Cleanup(func() { requireSuccess(t, ports.Release()) })
+			require.NoError(t, err)
+			t.Cleanup(func() { require.NoError(t, ports.Release()) })
 			moved := c.nodes[0]
 			moved.stopNode()
 			moved.Listen = fmt.Sprintf("127.0.0.1:%d", ports.BasePort)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/batching"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -13,8 +15,8 @@ import (
 func TestClusterServesWhileCallersRequestBatching(t *testing.T) {
 	c := startCluster(t, 3)
 	clock, err := batching.NewClock()
-	requireSuccess(t, err)
-	defer func() { requireSuccess(t, clock.Close()) }()
+	require.NoError(t, err)
+	defer func() { require.NoError(t, clock.Close()) }()
 	pool := transport.NewPool(c.credentials)
 	defer pool.Close()
 	pool.EnableBatching(clock, batching.MaxInterval)
@@ -23,7 +25,7 @@ func TestClusterServesWhileCallersRequestBatching(t *testing.T) {
 	end := time.Now().Add(2 * time.Second)
 	for _, address := range c.addresses {
 		connection, err := pool.DialMultiplexed(address, transport.InteractiveTraffic)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		calls.Go(func() {
 			for ; time.Now().Before(end); time.Sleep(4 * time.Millisecond) {
 				calls.Go(func() {

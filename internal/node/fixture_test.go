@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -56,14 +58,14 @@ func (n *testNode) stopNode() {
 func (n *testNode) restartWith(change func(dataDirectory string) error) {
 	n.t.Helper()
 	n.stopNode()
-	requireSuccess(n.t, change(n.DataDirectory))
+	require.NoError(n.t, change(n.DataDirectory))
 	n.startNode()
 }
 
 // copyData returns a function that restores the stopped node's data as it is now.
 func (n *testNode) copyData() func(dataDirectory string) error {
 	backup := n.t.TempDir()
-	requireSuccess(n.t, os.CopyFS(backup, os.DirFS(n.DataDirectory)))
+	require.NoError(n.t, os.CopyFS(backup, os.DirFS(n.DataDirectory)))
 	return func(dataDirectory string) error {
 		return errors.Join(os.RemoveAll(dataDirectory), os.CopyFS(dataDirectory, os.DirFS(backup)))
 	}
@@ -86,8 +88,8 @@ func startNodes(t *testing.T, nodeCount int) *testCluster {
 	c := &testCluster{t: t, credentials: transporttest.CreateCredentials(t)}
 	// An ephemeral port could go to an outgoing connection while its node is stopped.
 	ports, err := localcluster.ReservePorts(nodeCount)
-	requireSuccess(t, err)
-	t.Cleanup(func() { requireSuccess(t, ports.Release()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, ports.Release()) })
 	for i := range nodeCount {
 		c.addresses = append(c.addresses, fmt.Sprintf("127.0.0.1:%d", ports.BasePort+i))
 	}
@@ -129,13 +131,13 @@ func (c *testCluster) newContext() context.Context {
 func (c *testCluster) initializeCluster() *InitializeResult {
 	c.t.Helper()
 	result, err := InitializeCluster(c.newContext(), InitializeConfig{Join: c.addresses, Credentials: c.credentials, PartitionCount: 2})
-	requireSuccess(c.t, err)
+	require.NoError(c.t, err)
 	return result
 }
 
 func (c *testCluster) waitUntil(attempt func() error) {
 	c.t.Helper()
-	requireSuccess(c.t, ctxtime.RetryUntilSuccess(c.newContext(), commandRetryDelay, attempt))
+	require.NoError(c.t, ctxtime.RetryUntilSuccess(c.newContext(), commandRetryDelay, attempt))
 }
 
 // waitUntilHealthy waits until retiredCount identities are retired, the status is healthy,
@@ -205,12 +207,5 @@ func (c *testCluster) checkReplicas() {
 	c.writeMembership()
 	for _, node := range c.getHomePartition().Replicas {
 		c.waitUntil(func() error { return c.readMemberships(node.Address) })
-	}
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

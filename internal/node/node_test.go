@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
@@ -90,7 +92,7 @@ func TestTwoRetiredDisksAreNoMajority(t *testing.T) {
 		node.restartWith(os.RemoveAll)
 	}
 	_, err := RecoverCluster(c.newContext(), RecoverConfig{Join: c.addresses, LostAddresses: c.addresses[:2], Credentials: c.credentials})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	c.waitUntil(func() error { return c.checkMemberCount(3, 2) })
 	c.waitUntilHealthy(2)
 	c.writeMembership()
@@ -189,7 +191,7 @@ func TestRecoverEndsWaitForLostVoter(t *testing.T) {
 		return nil
 	})
 	_, err := RecoverCluster(c.newContext(), RecoverConfig{Join: c.addresses, LostAddresses: c.addresses[:1], Credentials: c.credentials})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	c.waitUntilHealthy(1)
 	c.checkReplicas()
 }

@@ -6,6 +6,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestTwoOldDisksServeNothingUntilRecovery(t *testing.T) {
@@ -21,8 +23,8 @@ func TestTwoOldDisksServeNothingUntilRecovery(t *testing.T) {
 	c.writeMembership()
 	for _, node := range c.nodes[:2] {
 		node.stopNode()
-		requireSuccess(t, os.RemoveAll(node.DataDirectory))
-		requireSuccess(t, os.Rename(filepath.Join(backups, node.Listen), node.DataDirectory))
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.Rename(filepath.Join(backups, node.Listen), node.DataDirectory))
 	}
 	for _, node := range c.nodes {
 		node.startNode()
@@ -41,14 +43,14 @@ func TestTwoOldDisksServeNothingUntilRecovery(t *testing.T) {
 
 	config := RecoverConfig{Join: c.addresses, Credentials: c.credentials}
 	report, err := PreviewRecovery(c.newContext(), config)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	for _, expected := range []string{"erasures", "token revocations", "Organizations: " + testOrg} {
 		if !strings.Contains(report.String(), expected) {
 			t.Errorf("the report lacks %q:\n%s", expected, report)
 		}
 	}
 	_, err = RecoverCluster(c.newContext(), config)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	c.groupCount--
 	c.waitUntilHealthy(0)
 	c.checkReplicas()
@@ -68,13 +70,13 @@ func TestCorruptLogAndRebootOfAllNodesNeedsNoRecovery(t *testing.T) {
 	c.checkReplicas()
 	for _, node := range c.nodes {
 		node.stopNode()
-		requireSuccess(t, os.RemoveAll(node.MarkDirectory))
+		require.NoError(t, os.RemoveAll(node.MarkDirectory))
 	}
 	path := filepath.Join(c.nodes[0].DataDirectory, stateName, logName, "0000000000000001.wal")
 	content, err := os.ReadFile(path)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	content[len(content)/2] ^= 0xff
-	requireSuccess(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	for _, node := range c.nodes {
 		node.startNode()
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/control"
@@ -22,7 +23,7 @@ func TestMapIsStoredAsDeltaUntilMuchHasChanged(t *testing.T) {
 		}
 	}
 	current, err := control.BuildFirstMap([]*pb.NodeInfo{{Id: 1}}, control.Layout{PartitionCount: 100})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	var lastDelta []byte
 	for _, step := range []struct {
 		changedCount int
@@ -33,7 +34,7 @@ func TestMapIsStoredAsDeltaUntilMuchHasChanged(t *testing.T) {
 		for _, partition := range current.Partitions[:step.changedCount] {
 			partition.Placement.Version = current.Version
 		}
-		requireSuccess(t, directory.saveMap(current))
+		require.NoError(t, directory.saveMap(current))
 		requireStoredMap(current)
 		delta, err := os.ReadFile(deltaPath)
 		if (err == nil) != step.isDelta {
@@ -44,7 +45,7 @@ func TestMapIsStoredAsDeltaUntilMuchHasChanged(t *testing.T) {
 	}
 	// An outdated delta and a corrupt one are ignored.
 	for _, content := range [][]byte{lastDelta, lastDelta[1:]} {
-		requireSuccess(t, os.WriteFile(deltaPath, content, 0o600))
+		require.NoError(t, os.WriteFile(deltaPath, content, 0o600))
 		requireStoredMap(current)
 	}
 }

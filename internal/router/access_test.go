@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
@@ -60,7 +62,7 @@ func (f *fixture) useClaims(claims *pb.TokenClaims) {
 	claims.Id, claims.MapVersion = "t1", 2
 	var err error
 	f.token, err = f.server.signer.SignClaims(claims)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func startAccessFixture(t *testing.T) *fixture {
@@ -123,7 +125,7 @@ func TestMapBehindAPartitionConfirmsNothing(t *testing.T) {
 	next := f.server.watcher.GetMap().Encoded.CloneVT()
 	next.Version, next.Configuration.Revision = 3, 1
 	next.Tokens = []*pb.TokenRecord{{Claims: &pb.TokenClaims{Id: "t1"}, RevocationRevision: 1}}
-	requireNoError(t, f.server.watcher.OfferMap(next))
+	require.NoError(t, f.server.watcher.OfferMap(next))
 	f.server.lease.WaitUntilValid(t.Context(), time.Minute)
 	f.expectProblem("GET /v1/openapi.json", nil, 401, "revoked")
 }
@@ -143,9 +145,9 @@ func BenchmarkAuthorization(b *testing.B) {
 		index, _ := access.FindRecord(encoded.Tokens, id)
 		encoded.Tokens = slices.Insert(encoded.Tokens, index, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id, Role: pb.Role_ROLE_SEARCH, Orgs: []string{"acme"}, User: "u1"}})
 	}
-	requireNoError(b, s.watcher.OfferMap(encoded))
+	require.NoError(b, s.watcher.OfferMap(encoded))
 	userToken, err := s.signer.SignClaims(encoded.Tokens[0].Claims)
-	requireNoError(b, err)
+	require.NoError(b, err)
 	x := &exchange{request: httptest.NewRequest("POST", "/", nil), org: "acme", endpoint: endpoints[0], startTime: time.Now()}
 	for name, token := range map[string]string{"root": "ROOT", "user": userToken} {
 		b.Run(name, func(b *testing.B) {

@@ -5,6 +5,8 @@ import (
 	standardjson "encoding/json"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
@@ -19,7 +21,7 @@ func BenchmarkBulkLine(b *testing.B) {
 		generated := source.GetDocument(i, 0)
 		line, err := standardjson.Marshal(client.Operation{Op: client.OpPut, Org: generated.Org, ID: generated.ID, Version: 1, Title: generated.Title,
 			Body: generated.Body, Attributes: client.Attributes{"status": "open", "updated": i}, ACL: &client.ACL{Version: 1, Allow: []string{"group:agents"}}})
-		requireNoError(b, err)
+		require.NoError(b, err)
 		lines, byteCount = append(lines, line), byteCount+len(line)
 	}
 	for name, process := range map[string]func([]byte) error{

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/admission"
@@ -63,7 +64,7 @@ func TestErasureFollowsAllWindows(t *testing.T) {
 	const erasure = `{"op":"erase_org","org":"o","version":1}` + "\n"
 	body := strings.Repeat("[]\n", maxWindowLines-1) + erasure + formatBulkLine("delete", 1) + erasure
 	reply, err := startFixture(t, node).client.WriteBulkLines(t.Context(), []byte(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, expected := summarizeItems(reply.Items[maxWindowLines-2:]), "49999:400 50000:200 50001:200 50002:200"; actual != expected {
 		t.Errorf("items = %s, expected %s", actual, expected)
 	}
@@ -80,7 +81,7 @@ func TestRefusalExtendsToLaterWindows(t *testing.T) {
 	body := strings.Repeat("[]\n", maxWindowLines-1) + formatBulkLine("put", 1) +
 		formatBulkLine("put", 2) + formatBulkLine("delete", 3) + formatBulkLine("reset_content", 4) + formatBulkLine("delete", 5)
 	reply, err := f.client.WriteBulkLines(t.Context(), []byte(body))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const expected = "50000:429 50001:429 50002:200 50003:429 50004:429"
 	if actual := summarizeItems(reply.Items[maxWindowLines-1:]); actual != expected {
 		t.Errorf("items = %s, expected %s", actual, expected)
@@ -95,7 +96,7 @@ func TestRefusedBulkCountsItsPermissionChanges(t *testing.T) {
 	wideACL := `{"deny":[` + strings.Repeat(`"user:u",`, peekBytes) + `"everyone"],"op":"set_acl","org":"o","id":"d","version":1}`
 	getFailureCount := func() float64 {
 		var metric dto.Metric
-		requireNoError(t, f.server.metrics.failures.WithLabelValues(string(classPermissionBulk), "429").Write(&metric))
+		require.NoError(t, f.server.metrics.failures.WithLabelValues(string(classPermissionBulk), "429").Write(&metric))
 		return metric.Counter.GetValue()
 	}
 	for body, expectedCount := range map[string]float64{

@@ -6,6 +6,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
@@ -72,13 +73,13 @@ func TestRevokedUserNeverReadsLaterContent(t *testing.T) {
 		version := 2*cycle + 1
 		putDocuments(version)
 		_, err := api.AddMember(t.Context(), splitOrg, "agents", "user:u", version)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = api.GetDocumentAsUser(t.Context(), splitOrg, "0", "u")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = api.RemoveMember(t.Context(), splitOrg, "agents", "user:u", version)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		putDocuments(version + 1)
 	}
 	stopReaders()
-	requireNoError(t, readers.Wait())
+	require.NoError(t, readers.Wait())
 }

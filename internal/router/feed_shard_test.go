@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
@@ -12,7 +14,7 @@ func TestShardsCoverEveryKeyOnce(t *testing.T) {
 		var shards []keyspace.Range
 		for index := range count {
 			keys, err := parseShard(fmt.Sprintf("%d/%d", index, count))
-			requireNoError(t, err)
+			require.NoError(t, err)
 			shards = append(shards, keys)
 		}
 		if !keyspace.FullRange.IsCoveredBy(shards) {

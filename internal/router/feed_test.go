@@ -7,6 +7,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -75,7 +77,7 @@ func TestFeedMissesNothing(t *testing.T) {
 			var acknowledged map[string]int64
 			m.runLocked(func() { acknowledged = maps.Clone(m.versions) })
 			page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{After: after, Limit: limit})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for _, change := range page.Changes {
 				if change.Position <= after || change.Version <= seen[change.ID] {
 					t.Fatalf("seed %d: change %+v follows position %s and version %d", seed, change, after, seen[change.ID])

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -117,20 +118,13 @@ type fixture struct {
 	client *client.Client
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *fixture {
 	directory := t.TempDir()
-	requireNoError(t, transport.CreateCredentials(directory))
+	require.NoError(t, transport.CreateCredentials(directory))
 	credentials, err := transport.LoadCredentials(directory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	nodeServer := transport.NewServer(credentials)
 	pb.RegisterDataServer(nodeServer, node)
 	pb.RegisterQueryServer(nodeServer, node)
@@ -147,7 +141,7 @@ func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *
 	}
 	f := &fixture{t: t, token: credentials.AdminToken, server: newServer(Config{Credentials: credentials, Logger: slog.New(slog.DiscardHandler)}, nil)}
 	t.Cleanup(f.server.close)
-	requireNoError(t, f.server.watcher.OfferMap(encoded))
+	require.NoError(t, f.server.watcher.OfferMap(encoded))
 	httpServer := httptest.NewServer(f.server)
 	t.Cleanup(httpServer.Close)
 	f.url = httpServer.URL
@@ -161,13 +155,13 @@ func (f *fixture) sendRequest(target string, body io.Reader) (*http.Response, st
 	f.t.Helper()
 	method, path, _ := strings.Cut(target, " ")
 	request, err := http.NewRequestWithContext(f.t.Context(), method, f.url+path, body)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	request.Header.Set("Authorization", "Bearer "+f.token)
 	reply, err := http.DefaultClient.Do(request)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	defer func() { _ = reply.Body.Close() }()
 	text, err := io.ReadAll(reply.Body)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	if reply.Header.Get("Cache-Control") != "no-store" {
 		f.t.Errorf("%.80s: Cache-Control is %q", target, reply.Header.Get("Cache-Control"))
 	}

@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
@@ -23,7 +25,7 @@ func TestPlainHTTPStaysOnLoopback(t *testing.T) {
 		}
 		for _, config := range []Config{{Listen: address, AllowsPlainHTTP: true}, {Listen: address, CertificateFile: "certificate.pem"}} {
 			_, err := resolveListenAddress(config)
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 }
@@ -31,9 +33,9 @@ func TestPlainHTTPStaysOnLoopback(t *testing.T) {
 // createCertificate returns a Config with a new certificate, and the client's side of it.
 func createCertificate(t *testing.T) (Config, *tls.Config) {
 	directory := t.TempDir()
-	requireNoError(t, transport.CreateCredentials(directory))
+	require.NoError(t, transport.CreateCredentials(directory))
 	authority, err := os.ReadFile(filepath.Join(directory, "ca.pem"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	clientConfig := &tls.Config{ServerName: "member.genswitch.invalid", RootCAs: x509.NewCertPool()}
 	clientConfig.RootCAs.AppendCertsFromPEM(authority)
 	return Config{Listen: ":0", CertificateFile: filepath.Join(directory, "certificate.pem"), KeyFile: filepath.Join(directory, "key.pem")}, clientConfig
@@ -42,14 +44,14 @@ func createCertificate(t *testing.T) (Config, *tls.Config) {
 func TestAPIIsServedOverTLS(t *testing.T) {
 	config, clientConfig := createCertificate(t)
 	listener, err := openListener(config)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	httpServer := &httptest.Server{Listener: listener, Config: &http.Server{Handler: startFixture(t, &fakeNode{}).server}}
 	httpServer.Start()
 	defer httpServer.Close()
 	httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: clientConfig, DisableKeepAlives: true}}
 	for scheme, expected := range map[string]int{"https": http.StatusOK, "http": http.StatusBadRequest} {
 		reply, err := httpClient.Get(scheme + "://" + listener.Addr().String() + "/healthz")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if _ = reply.Body.Close(); reply.StatusCode != expected {
 			t.Errorf("%s: status is %d, expected %d", scheme, reply.StatusCode, expected)
 		}
@@ -63,15 +65,15 @@ func TestCertificateIsReloadedOnlyWithItsKey(t *testing.T) {
 	reload := func() *x509.Certificate {
 		source.loadTime = time.Time{}
 		certificate, err := source.getCertificate(nil)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return certificate.Leaf
 	}
 	original := reload()
-	requireNoError(t, os.Rename(second.CertificateFile, first.CertificateFile))
+	require.NoError(t, os.Rename(second.CertificateFile, first.CertificateFile))
 	if !reload().Equal(original) {
 		t.Error("a certificate without its key replaced the previous one")
 	}
-	requireNoError(t, os.Rename(second.KeyFile, first.KeyFile))
+	require.NoError(t, os.Rename(second.KeyFile, first.KeyFile))
 	if reload().Equal(original) {
 		t.Error("the new certificate was not loaded")
 	}

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -23,7 +25,7 @@ func TestMirrorRepeatsFewQueriesOnReadyStandby(t *testing.T) {
 			t.Fatalf("%d queries were mirrored, expected 3", mirroredCount)
 		}
 		_, err := f.client.Search(t.Context(), "small", client.SearchRequest{Query: "vpn", User: "u", Limit: 1000})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	node.runLocked(func() {
 		if limit := 1 + mirroredPerSecond*time.Since(start).Seconds(); float64(len(mirrored)) > limit {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -31,7 +32,7 @@ type openAPIDescription struct {
 
 func fetchDescription(t *testing.T) (description openAPIDescription) {
 	_, text := startFixture(t, &fakeNode{}).sendRequest("GET /v1/openapi.json", nil)
-	requireNoError(t, json.Unmarshal([]byte(text), &description))
+	require.NoError(t, json.Unmarshal([]byte(text), &description))
 	return description
 }
 

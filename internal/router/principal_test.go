@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	dto "github.com/prometheus/client_model/go"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -100,12 +101,12 @@ func TestBulkCountsSupersededAndFailedPermissions(t *testing.T) {
 	for i := range operations {
 		operations[i].Org, operations[i].Version = "o", 1
 		line, err := json.Marshal(operations[i])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		lines = fmt.Appendf(lines, "%s\n", line)
 	}
 	fromRouter, routerErr := f.client.WriteBulkLines(t.Context(), lines)
 	fromClient, clientErr := f.client.WriteBulk(t.Context(), operations)
-	requireNoError(t, errors.Join(routerErr, clientErr))
+	require.NoError(t, errors.Join(routerErr, clientErr))
 	for _, reply := range []*api.BulkResponse{fromRouter, fromClient} {
 		if reply.Errors || reply.SupersededACLCount != 2 || reply.SupersededMembershipCount != 1 {
 			t.Errorf("reply = %+v, expected 2 superseded ACLs and 1 superseded membership", reply)
@@ -114,7 +115,7 @@ func TestBulkCountsSupersededAndFailedPermissions(t *testing.T) {
 
 	f.sendRequest("POST /v1/bulk", strings.NewReader(`{"op":"set_acl","org":"o","id":"lost","version":1}`))
 	var metric dto.Metric
-	requireNoError(t, f.server.metrics.failedLines.WithLabelValues(api.OpSetACL, "503").Write(&metric))
+	require.NoError(t, f.server.metrics.failedLines.WithLabelValues(api.OpSetACL, "503").Write(&metric))
 	if count := metric.GetCounter().GetValue(); count != 1 {
 		t.Errorf("the metric counts %v failed set_acl lines, expected 1", count)
 	}

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -113,14 +115,14 @@ func TestOversizedBodyIsRefused(t *testing.T) {
 
 	// This client sends its whole body before it reads.
 	connection, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	defer func() { _ = connection.Close() }()
 	_, err = fmt.Fprintf(connection, "POST /v1/bulk HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n", f.token, maxBulkBodyBytes+1)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = connection.Write(make([]byte, maxBulkBodyBytes+1))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reply, err := http.ReadResponse(bufio.NewReader(connection), nil)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if reply.StatusCode != 413 {
 		t.Errorf("status = %d, expected 413", reply.StatusCode)
 	}
@@ -140,7 +142,7 @@ func TestDocumentsRoundTrip(t *testing.T) {
 	identifiers := []string{"a/b", "a%2Fb", "/", "//", "..", ".", "../x", "%", "a b+c", "?#", "acl", "é/\x00\n", strings.Repeat("é", 128)}
 	for _, id := range identifiers {
 		_, err := f.client.PutDocument(t.Context(), id, id, client.Document{Version: 1, Title: id})
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	for _, id := range identifiers {
 		if found, err := f.client.GetDocument(t.Context(), id, id); err != nil || found.Title != id || found.ACL != nil {

@@ -3,6 +3,8 @@ package router
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -11,7 +13,7 @@ func TestPositionsFromBeforeAForcedRecoveryAreNotBaselines(t *testing.T) {
 	m.aclVersion = 100
 	f := startFixture(t, &m.fakeNode)
 	_, err := f.client.Search(t.Context(), splitOrg, splitQuery)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	m.runLocked(func() {
 		// The logs resume at position 1. During the search, the user leaves the group, and then the ACLs change.
 		m.aclVersion = 1

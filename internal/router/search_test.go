@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -88,7 +90,7 @@ func TestPagesKeepTheStatisticsOfTheFirst(t *testing.T) {
 	query := splitQuery
 	for pageIndex := range 2 {
 		page, err := f.client.Search(t.Context(), splitOrg, query)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if page.Generation != "g2" || page.Stale || (page.NextCursor == "") != (pageIndex == 1) {
 			t.Errorf("page %d = %+v", pageIndex, page)
 		}
@@ -278,7 +280,7 @@ func FuzzDecodeCursor(f *testing.F) {
 	codec := newCursorCodec([]byte("key"), make([]byte, 32))
 	original := cursor{7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}}
 	valid, err := codec.encodeCursor("org", "query", original)
-	requireNoError(f, err)
+	require.NoError(f, err)
 	f.Add("org", "query", valid)
 	f.Add("or", "gquery", valid)
 	f.Add("org", "query", valid[:len(valid)-1])

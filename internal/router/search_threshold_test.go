@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/router/coordinator"
@@ -64,7 +66,7 @@ func TestThresholdsNeverChangePages(t *testing.T) {
 		for isLast := false; !isLast; {
 			m.runLocked(func() { clear(wasBounded[:]) })
 			page, err := f.client.Search(t.Context(), splitOrg, query)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			isLast = len(expected) <= query.Limit
 			expectedPage := expected[:min(query.Limit, len(expected))]
 			if !slices.EqualFunc(page.Hits, expectedPage, func(hit client.Hit, other *pb.Hit) bool { return hit.ID == other.Id }) || isLast != (page.NextCursor == "") {

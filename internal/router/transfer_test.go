@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -19,11 +21,11 @@ import (
 func (f *fixture) startStalledRequest(target, body string, contentLength int) *bufio.Reader {
 	f.t.Helper()
 	connection, err := net.Dial("tcp", strings.TrimPrefix(f.url, "http://"))
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.t.Cleanup(func() { _ = connection.Close() })
 	_, err = fmt.Fprintf(connection, "%s HTTP/1.1\r\nHost: router\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: %d\r\n\r\n%s",
 		target, f.token, contentLength, body)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	reader := bufio.NewReader(connection)
 	if line, err := reader.ReadString('\n'); !strings.Contains(line, "00 ") {
 		f.t.Fatalf("%s: response %q with error %v, expected 100 or 200", target, line, err)

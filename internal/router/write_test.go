@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/go-json-experiment/json"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -48,7 +49,7 @@ func TestRetryAfterUnknownOutcomeIsNeverRefused(t *testing.T) {
 			})
 			f.expectProblem("PUT /v1/orgs/o/documents/d", strings.NewReader(`{"version":1}`), expectedStatus, "")
 			result, err := f.client.WriteBulkLines(t.Context(), []byte(`{"op":"put","org":"o","id":"d","version":1}`))
-			if requireNoError(t, err); result.Items[0].Status != expectedStatus {
+			if require.NoError(t, err); result.Items[0].Status != expectedStatus {
 				t.Errorf("%s after %s: item = %+v, expected status %d", outcome, firstCode, result.Items[0], expectedStatus)
 			}
 		}
@@ -78,7 +79,7 @@ func TestBulkReportsEachLine(t *testing.T) {
 		`{"op":"add_member","org":"o","group":"g","version":1}`,
 		`{"op":"remove_member","org":"o","group":"g","principal":"user:u","version":1}`,
 	}, "\r\n")))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	const expected = "1:200 3:400 4:400 5:409 7:400 8:413 9:200 10:400 11:200"
 	if actual := summarizeItems(result.Items); actual != expected || !result.Errors || result.Items[6].Version != 4 {
 		t.Errorf("items = %s, expected %s: %+v", actual, expected, result)
@@ -110,7 +111,7 @@ func TestBulkKeepsTheOrderOfEachDocument(t *testing.T) {
 		operations[i] = client.Operation{Op: op, Org: splitOrg, ID: fmt.Sprint(random.IntN(2000)), Version: int64(i + 1)}
 	}
 	result, err := f.client.WriteBulk(t.Context(), operations)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	for i, item := range result.Items {
 		if item.Version != int64(i+1) {
 			t.Fatalf("item %d = %+v", i, item)
@@ -126,7 +127,7 @@ func TestOverloadedBulkStillRevokes(t *testing.T) {
 		{Op: client.OpSetACL, Org: "o", ID: "a", Version: 1},
 		{Op: client.OpDelete, Org: "o", ID: "b", Version: 1},
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if actual, expected := summarizeItems(result.Items), "1:429 2:200 3:200"; actual != expected {
 		t.Errorf("items = %s, expected %s", actual, expected)
 	}
@@ -172,7 +173,7 @@ func TestOnlyRevokingPutsPassAnOverload(t *testing.T) {
 	permissions := f.server.limiters[classPermission]
 	for _, org := range []string{"a", "o"} {
 		_, err := permissions.Acquire(t.Context(), org, 60<<20)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	checkPuts()
 	f.expectProblem("POST /v1/bulk", strings.NewReader(`{"org":"o"}`), 429, "bulk")
@@ -182,7 +183,7 @@ func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
 	f := startFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
 	for _, org := range []string{"a", "o"} {
 		_, err := f.server.limiters[classEdit].Acquire(t.Context(), org, 45<<20)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	const put, revocation = `{"op":"put","org":"o","id":"a","version":1}` + "\n", `{"org":"o","op":"set_acl","id":"b","version":1}` + "\n"
 	longRevocation := `{"allow":[` + strings.Repeat(`"user:a",`, 9000) + `"user:b"],"id":"b","op":"set_acl","org":"o","version":1}` + "\n"
@@ -192,7 +193,7 @@ func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
 		longRevocation + put:    "1:200 2:429",
 	} {
 		result, err := f.client.WriteBulkLines(t.Context(), []byte(lines))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if actual := summarizeItems(result.Items); actual != expected {
 			t.Errorf("%.80s: items = %s, expected %s", lines, actual, expected)
 		}
@@ -214,9 +215,9 @@ func FuzzParseLine(f *testing.F) {
 			return
 		}
 		line, err := formatLine(operation)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		encoded, err := json.Marshal(line, encodeOptions)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if again, err := parseLine(encoded); err != nil || !again.EqualVT(operation) {
 			t.Fatalf("%s is formatted as %s, which parses as %v, %v", data, encoded, again, err)
 		}

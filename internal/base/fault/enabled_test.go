@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 )
 
 func setTestPlan(t *testing.T, plan Plan) {
@@ -22,21 +23,14 @@ func setTestPlan(t *testing.T, plan Plan) {
 	t.Cleanup(func() { setPlan(planFile{}) })
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func connectPair(t *testing.T) (dialer, acceptor net.Conn, address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	address = listener.Addr().String()
 	socket, err := net.Dial("tcp", address)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	acceptor, err = listener.Accept()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	dialer = WrapConnection(address, socket)
 	t.Cleanup(func() { _ = errors.Join(dialer.Close(), acceptor.Close(), listener.Close()) })
 	return dialer, acceptor, address
@@ -45,12 +39,12 @@ func connectPair(t *testing.T) (dialer, acceptor net.Conn, address string) {
 func sendText(t *testing.T, writer io.Writer, text string) {
 	t.Helper()
 	_, err := writer.Write([]byte(text))
-	requireNoError(t, err)
+	require.NoError(t, err)
 }
 
 func requireReceived(t *testing.T, connection net.Conn, expected string) {
 	t.Helper()
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(10*time.Second)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(10*time.Second)))
 	actual := make([]byte, len(expected))
 	if _, err := io.ReadFull(connection, actual); err != nil || string(actual) != expected {
 		t.Fatalf("received %q with error %v, expected %q", actual, err, expected)
@@ -59,7 +53,7 @@ func requireReceived(t *testing.T, connection net.Conn, expected string) {
 
 func requireReadTimeout(t *testing.T, connection net.Conn) {
 	t.Helper()
-	requireNoError(t, connection.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
+	require.NoError(t, connection.SetReadDeadline(time.Now().Add(100*time.Millisecond)))
 	if byteCount, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
 		t.Fatalf("read %d bytes with error %v, expected a timeout", byteCount, err)
 	}
@@ -77,7 +71,7 @@ func TestBlockedDirectionHoldsBytesAndCloseUntilHealed(t *testing.T) {
 		sendText(t, sender, "second")
 		sendText(t, receiver, "opposite")
 		requireReceived(t, sender, "opposite")
-		requireNoError(t, sender.Close())
+		require.NoError(t, sender.Close())
 		requireReadTimeout(t, receiver)
 		setTestPlan(t, Plan{})
 		requireReceived(t, receiver, "first second")
@@ -104,7 +98,7 @@ func TestOwnLinkOverridesAnyAddress(t *testing.T) {
 
 func createFile(t *testing.T, path string) vfs.File {
 	file, err := WrapFilesystem(vfs.Default).Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() { _ = file.Close() })
 	return file
 }
@@ -118,19 +112,19 @@ func TestBufferedWritesAreReadableButReachTheDiskOnlyOnSync(t *testing.T) {
 	for step := range 200 {
 		offset, data := random.IntN(len(expected)+10), bytes.Repeat([]byte{byte(step)}, 1+random.IntN(100))
 		_, err := file.WriteAt(data, int64(offset))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		expected = append(expected, make([]byte, max(0, offset+len(data)-len(expected)))...)
 		copy(expected[offset:], data)
 		if random.IntN(10) == 0 {
-			requireNoError(t, file.SyncData())
+			require.NoError(t, file.SyncData())
 			expectedOnDisk = bytes.Clone(expected)
 		}
 		reader, err := filesystem.Open(path)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual, readErr := io.ReadAll(reader)
 		info, statErr := filesystem.Stat(path)
 		onDisk, diskErr := os.ReadFile(path)
-		requireNoError(t, errors.Join(readErr, statErr, diskErr, reader.Close()))
+		require.NoError(t, errors.Join(readErr, statErr, diskErr, reader.Close()))
 		if !bytes.Equal(actual, expected) || info.Size() != int64(len(expected)) || !bytes.Equal(onDisk, expectedOnDisk) {
 			t.Fatalf("step %d: content, size or disk content differs from the model", step)
 		}
@@ -163,8 +157,8 @@ func TestDiskCapacityLimitsGrowth(t *testing.T) {
 			t.Errorf("error is %v, expected ENOSPC", err)
 		}
 		_, err = first.WriteAt([]byte("overwrite"), 0)
-		requireNoError(t, err)
-		requireNoError(t, os.Remove(filepath.Join(directory, "first")))
+		require.NoError(t, err)
+		require.NoError(t, os.Remove(filepath.Join(directory, "first")))
 		sendText(t, second, "1234567890")
 	}
 }
@@ -174,7 +168,7 @@ func TestSyncIsDelayed(t *testing.T) {
 	setTestPlan(t, Plan{SyncDelay: delay})
 	file := createFile(t, filepath.Join(t.TempDir(), "file"))
 	start := time.Now()
-	requireNoError(t, file.Sync())
+	require.NoError(t, file.Sync())
 	if elapsed := time.Since(start); elapsed < delay {
 		t.Errorf("sync took %s, expected at least %s", elapsed, delay)
 	}
@@ -188,10 +182,10 @@ func TestWritesOfFailedSyncAreNotWrittenByTheNext(t *testing.T) {
 	if err := failing.SyncData(); !errors.Is(err, syscall.EIO) {
 		t.Errorf("SyncData returned %v, expected EIO", err)
 	}
-	requireNoError(t, other.Sync())
+	require.NoError(t, other.Sync())
 	setTestPlan(t, Plan{})
 	sendText(t, failing, "kept")
-	requireNoError(t, failing.Sync())
+	require.NoError(t, failing.Sync())
 	content, err := os.ReadFile(filepath.Join(directory, "1.wal"))
 	if expected := "\x00\x00\x00\x00kept"; err != nil || string(content) != expected {
 		t.Errorf("the file holds %q with error %v, expected %q", content, err, expected)

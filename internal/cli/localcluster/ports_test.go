@@ -4,6 +4,8 @@ import (
 	"net"
 	"sync"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func reserveForTest(t *testing.T, portCount int) *PortReservation {
@@ -12,7 +14,7 @@ func reserveForTest(t *testing.T, portCount int) *PortReservation {
 		t.Error(err)
 		return &PortReservation{}
 	}
-	t.Cleanup(func() { requireNoError(t, reservation.Release()) })
+	t.Cleanup(func() { require.NoError(t, reservation.Release()) })
 	return reservation
 }
 
@@ -37,11 +39,11 @@ func TestConcurrentReservationsAreDisjoint(t *testing.T) {
 func TestReservedPortIsUsableAndThenNotFree(t *testing.T) {
 	port := reserveForTest(t, 1).BasePort
 	listener, err := net.Listen("tcp", formatAddress(port))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if checkPortsFree(port, 1) == nil {
 		t.Errorf("port %d is reported free while a server listens on it", port)
 	}
-	requireNoError(t, listener.Close())
+	require.NoError(t, listener.Close())
 }
 
 func TestReservableRangeEndsBelowEphemeralRange(t *testing.T) {

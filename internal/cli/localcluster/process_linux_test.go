@@ -7,18 +7,19 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
 func TestProcessKeepsAffinityAndReportsOnlyUnrequestedExit(t *testing.T) {
 	var allowed unix.CPUSet
-	requireNoError(t, unix.SchedGetaffinity(0, &allowed))
+	require.NoError(t, unix.SchedGetaffinity(0, &allowed))
 	cpu := 0
 	for !allowed.IsSet(cpu) {
 		cpu++
 	}
 	sleep, err := exec.LookPath("sleep")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	exits := make(chan error, 8)
 	process := &Process{
 		Argv:    []string{sleep, "600"},
@@ -27,25 +28,25 @@ func TestProcessKeepsAffinityAndReportsOnlyUnrequestedExit(t *testing.T) {
 		onExit:  func(_ *Process, err error) { exits <- err },
 	}
 	for range 2 {
-		requireNoError(t, process.Restart())
+		require.NoError(t, process.Restart())
 		var actual unix.CPUSet
-		requireNoError(t, unix.SchedGetaffinity(process.GetPID(), &actual))
+		require.NoError(t, unix.SchedGetaffinity(process.GetPID(), &actual))
 		if actual.Count() != 1 || !actual.IsSet(cpu) {
 			t.Fatalf("the process may use %d CPUs, expected only CPU %d", actual.Count(), cpu)
 		}
 	}
-	requireNoError(t, process.Pause())
-	requireNoError(t, process.Terminate())
+	require.NoError(t, process.Pause())
+	require.NoError(t, process.Terminate())
 	if process.IsRunning() || len(exits) > 0 {
 		t.Fatalf("running=%t with %d reported exits, expected neither", process.IsRunning(), len(exits))
 	}
 
-	requireNoError(t, process.Restart())
-	requireNoError(t, syscall.Kill(process.GetPID(), syscall.SIGKILL))
+	require.NoError(t, process.Restart())
+	require.NoError(t, syscall.Kill(process.GetPID(), syscall.SIGKILL))
 	if err := <-exits; !strings.Contains(err.Error(), "killed") {
 		t.Fatalf("reported exit is %v, expected it to name the signal", err)
 	}
-	requireNoError(t, process.stopPermanently(syscall.SIGKILL))
+	require.NoError(t, process.stopPermanently(syscall.SIGKILL))
 	if process.Restart() == nil {
 		t.Fatal("a process restarted after its cluster stopped")
 	}

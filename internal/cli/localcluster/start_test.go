@@ -8,32 +8,27 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestStartReportsExitAndReleasesDirectory(t *testing.T) {
 	// Given the arguments of a node, sh fails with a message that names the missing script "node".
 	shell, err := exec.LookPath("sh")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	config := Config{Binary: shell, DataDirectory: t.TempDir()}
-	requireNoError(t, transport.CreateCredentials(filepath.Join(config.DataDirectory, CredentialsDirectoryName)))
+	require.NoError(t, transport.CreateCredentials(filepath.Join(config.DataDirectory, CredentialsDirectoryName)))
 	manifestPath := filepath.Join(config.DataDirectory, ManifestFileName)
-	requireNoError(t, os.WriteFile(manifestPath, []byte("{}"), 0o600))
+	require.NoError(t, os.WriteFile(manifestPath, []byte("{}"), 0o600))
 
 	unlock, err := lockDirectory(config.DataDirectory)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if _, err := Start(t.Context(), config); !errors.Is(err, ErrDirectoryInUse) {
 		t.Fatalf("error is %v, expected %v", err, ErrDirectoryInUse)
 	}
 	_, err = os.Stat(manifestPath)
-	requireNoError(t, errors.Join(err, unlock()))
+	require.NoError(t, errors.Join(err, unlock()))
 
 	for range 2 {
 		if _, err := Start(t.Context(), config); err == nil || !strings.Contains(err.Error(), "exited during startup") {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 var feedLines = []string{`{"op":"put","org":"a","id":"1","version":1,"body":"text"}`, `{"op":"delete","org":"a","id":"2","version":5}`}
@@ -26,7 +28,7 @@ func TestEveryTruncationOfBackupIsDetectedBeforeAnyWrite(t *testing.T) {
 	for _, compression := range []Compression{CompressionNone, CompressionGzip, CompressionZstd} {
 		var backup bytes.Buffer
 		_, err := Export(t.Context(), startMockRouter(t, serveFeed), &backup, ExportOptions{Compression: compression})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		mock := startMockBulk(t)
 		options := newImportOptions(t, FormatNDJSON)
 		options.Org, options.Compression = "", compression
@@ -38,7 +40,7 @@ func TestEveryTruncationOfBackupIsDetectedBeforeAnyWrite(t *testing.T) {
 			}
 		}
 		_, err = Import(t.Context(), mock.api, &backup, options)
-		if requireNoError(t, err); !slices.Equal(mock.lines, feedLines) {
+		if require.NoError(t, err); !slices.Equal(mock.lines, feedLines) {
 			t.Errorf("%s: restored %q", compression, mock.lines)
 		}
 	}
@@ -47,7 +49,7 @@ func TestEveryTruncationOfBackupIsDetectedBeforeAnyWrite(t *testing.T) {
 func TestBackupChecksumIgnoresOnlyLineEndings(t *testing.T) {
 	var output strings.Builder
 	_, err := Export(t.Context(), startMockRouter(t, serveFeed), &output, ExportOptions{})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	backup, options := output.String(), newImportOptions(t, FormatNDJSON)
 	options.Org = ""
 	requireLines(t, options, strings.ReplaceAll(backup+backup, "\n", "\r\n"), slices.Concat(feedLines, feedLines)...)
@@ -73,11 +75,11 @@ func TestFailedExportKeepsEarlierBackup(t *testing.T) {
 		serveFeed(writer, request)
 	})
 	path := filepath.Join(t.TempDir(), "backup.ndjson")
-	requireNoError(t, os.WriteFile(path, []byte("earlier"), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("earlier"), 0o600))
 	_, err := ExportFile(t.Context(), api, path, ExportOptions{})
 	requireErrorText(t, err, "401")
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if entries, _ := os.ReadDir(filepath.Dir(path)); string(content) != "earlier" || len(entries) != 1 {
 		t.Errorf("the file has %q, and the directory %v", content, entries)
 	}

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestExportRereadsShardsThatCaughtUpEarly(t *testing.T) {
@@ -30,7 +32,7 @@ func TestExportRereadsShardsThatCaughtUpEarly(t *testing.T) {
 	})
 	var backup strings.Builder
 	summary, err := Export(t.Context(), api, &backup, ExportOptions{Concurrency: 8})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if summary.Position != "2" || summary.ChangeCount != largeShardPageCount+3 || !strings.Contains(backup.String(), `{"small_is_late":true}`) {
 		t.Errorf("summary is %+v for the backup:\n%s", summary, &backup)
 	}
@@ -52,7 +54,7 @@ func TestCatchUpTimeoutAppliesOnlyToNewWrites(t *testing.T) {
 		return backup.String(), err
 	}
 	_, err := export(false)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	backup, err := export(true)
 	requireErrorText(t, err, `did not catch up with new writes, mostly to organization "loaded"`)
 	if strings.Contains(backup, trailerPrefix) {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func formatDocuments(start, end int) string {
@@ -45,12 +47,12 @@ func TestResumedImportWritesAndRefusesEachRecordOnce(t *testing.T) {
 	requireErrorText(t, err, "differ from those of the checkpoint")
 
 	summary, err = Import(t.Context(), mock.api, strings.NewReader(input), options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if summary.ResumedCount != maxBatchRecords || summary.AppliedCount != recordCount-2 || len(mock.lines) != recordCount-maxBatchRecords-1 {
 		t.Errorf("summary is %+v after %d writes", summary, len(mock.lines))
 	}
 	refused, err := os.ReadFile(options.RefusedPath)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if lines := strings.Split(string(refused), "\n"); len(lines) != 3 || !strings.HasSuffix(lines[0], `"text":"\u001b[2J<b>=1+1"}`) || !strings.HasPrefix(lines[1], `{"line":8000,`) {
 		t.Errorf("refused lines are:\n%s", refused)
 	}
@@ -73,7 +75,7 @@ func TestOrderedOperationWaitsForRetriedWrites(t *testing.T) {
 		return http.StatusOK
 	}
 	_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	repairIndex := slices.IndexFunc(mock.lines, func(line string) bool { return strings.Contains(line, "repaired") })
 	retriedIndex := slices.IndexFunc(mock.lines, func(line string) bool { return hasID(line, 3) })
 	if repairIndex != earlierCount || retriedIndex > repairIndex || len(mock.lines) != 2*earlierCount+1 {

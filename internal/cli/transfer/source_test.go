@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/unicode"
@@ -21,7 +22,7 @@ var cleanLines = []string{
 
 func encodeText(t *testing.T, target encoding.Encoding, text string) string {
 	encoded, err := target.NewEncoder().String(text)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return encoded
 }
 

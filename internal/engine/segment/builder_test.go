@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -151,7 +153,7 @@ func TestMergeEqualsBuild(t *testing.T) {
 					inputs = append(inputs, input)
 				}
 				merged, _, err := Merge(inputs)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if expected := buildSegment(builder, remaining); !bytes.Equal(merged.data, expected.data) {
 					t.Fatalf("round=%d: merged segment of %d bytes differs from the built one of %d", round, merged.GetSize(),
 						expected.GetSize())

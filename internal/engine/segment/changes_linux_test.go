@@ -5,6 +5,7 @@ import (
 	"os"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
@@ -13,11 +14,11 @@ func openVerifiedSegment(t *testing.T) (*Segment, *os.File) {
 	path := writeTemporaryFile(t, encodeFile(t, Entry{"org",
 		buildSegment(NewBuilder(mustParseScheme(t, "window")), generateDocuments(1, 900, 80))}))
 	_, entries, err := OpenFile(path)
-	requireNoError(t, err)
-	requireNoError(t, decodeSegment(entries[0].Segment))
+	require.NoError(t, err)
+	require.NoError(t, decodeSegment(entries[0].Segment))
 	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, file.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, file.Close()) })
 	return entries[0].Segment, file
 }
 
@@ -41,9 +42,9 @@ func TestDamageOfEvictedPageIsDetected(t *testing.T) {
 		s, file := openVerifiedSegment(t)
 		// A write through a mapping causes no inotify event, like damage on the disk.
 		writable, err := unix.Mmap(int(file.Fd()), 0, s.file.GetSize(), unix.PROT_WRITE, unix.MAP_SHARED)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		writable[getLastPositionOffset(s)] ^= 1
-		requireNoError(t, errors.Join(unix.Munmap(writable), file.Sync(),
+		require.NoError(t, errors.Join(unix.Munmap(writable), file.Sync(),
 			unix.Madvise(s.file.data, unix.MADV_DONTNEED), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)))
 		blockCount := getResourceUsage().Inblock
 		if isPrefetched {

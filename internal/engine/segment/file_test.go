@@ -15,6 +15,7 @@ import (
 	"time"
 	"weak"
 
+	"github.com/stretchr/testify/require"
 	"github.com/zeebo/xxh3"
 )
 
@@ -44,10 +45,10 @@ func TestGoldenFile(t *testing.T) {
 	}
 	content := encodeFile(t, entries...)
 	if *updateGolden {
-		requireNoError(t, os.WriteFile(path, content, 0o644))
+		require.NoError(t, os.WriteFile(path, content, 0o644))
 	}
 	file, opened, err := OpenFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if file.GetPath() != path || file.GetSize() != len(content) || !bytes.Equal(encodeFile(t, opened...), content) {
 		t.Fatalf("path=%q, size=%d, expected the %d bytes that are written now", file.GetPath(), file.GetSize(), len(content))
 	}
@@ -121,7 +122,7 @@ func TestDamageAfterVerificationDoesNotCrash(t *testing.T) {
 	data, errorCount := buildSmallSegment(t).data, 0
 	for offset := range data {
 		s, err := parseSegment(data, nil, 0)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		s.data[offset] ^= 0xff
 		if err := decodeSegment(s); err != nil {
 			requireCorruption(t, err, s, "segment checksum")
@@ -137,10 +138,10 @@ func TestDamageAfterVerificationDoesNotCrash(t *testing.T) {
 func TestTruncationOfMappedFileDoesNotCrash(t *testing.T) {
 	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)}))
 	_, entries, err := OpenFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s := entries[0].Segment
-	requireNoError(t, decodeSegment(s))
-	requireNoError(t, os.Truncate(path, 0))
+	require.NoError(t, decodeSegment(s))
+	require.NoError(t, os.Truncate(path, 0))
 	requireCorruption(t, s.Read(func() error {
 		findTerm(s, []byte("term"))
 		return nil
@@ -150,12 +151,12 @@ func TestTruncationOfMappedFileDoesNotCrash(t *testing.T) {
 func TestFileLivesAsLongAsItsSegments(t *testing.T) {
 	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)}))
 	file, entries, err := OpenFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	reference := weak.Make(file)
-	requireNoError(t, os.Remove(path))
+	require.NoError(t, os.Remove(path))
 	runtime.GC()
 	_, _, err = Merge([]MergeInput{{Segment: entries[0].Segment}})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// One cycle is too few to empty a sync.Pool, so this fails if a pooled buffer refers to the file.
 	runtime.GC()
 	if reference.Value() != nil {
@@ -186,13 +187,13 @@ func FuzzFile(f *testing.F) {
 			writeChecksums(data, min(max(int(binary.LittleEndian.Uint32(data[headerPostingsOffset:])), headerSize), len(data)))
 		}
 		if s, err := parseSegment(data, nil, 0); err == nil {
-			requireNoError(t, s.Verify())
+			require.NoError(t, s.Verify())
 			entries = append(entries, Entry{Segment: s})
 		}
 		for _, entry := range entries {
 			_ = decodeSegment(entry.Segment)
 			if merged, _, err := Merge([]MergeInput{{Segment: entry.Segment}}); err == nil {
-				requireNoError(t, merged.Verify())
+				require.NoError(t, merged.Verify())
 			}
 		}
 	})

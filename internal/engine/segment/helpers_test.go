@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -21,17 +23,10 @@ var testSchemes = map[string]string{
 		`"chunker":{"type":"window","size":9,"overlap":5},"scorer":{"type":"bm25"}}`,
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func mustParseScheme(t testing.TB, name string) *analysis.Scheme {
 	t.Helper()
 	scheme, err := analysis.ParseScheme([]byte(testSchemes[name]))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return scheme
 }
 
@@ -70,14 +65,14 @@ func buildSegment(builder *Builder, documents []Document) *Segment {
 func encodeFile(t testing.TB, entries ...Entry) []byte {
 	t.Helper()
 	var content bytes.Buffer
-	requireNoError(t, WriteFile(&content, entries))
+	require.NoError(t, WriteFile(&content, entries))
 	return content.Bytes()
 }
 
 func writeTemporaryFile(t testing.TB, content []byte) string {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "segments")
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 	return path
 }
 

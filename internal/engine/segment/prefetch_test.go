@@ -3,6 +3,8 @@ package segment
 import (
 	"bytes"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestPrefetchedRangesAreThoseOfTheTerms(t *testing.T) {
@@ -10,7 +12,7 @@ func TestPrefetchedRangesAreThoseOfTheTerms(t *testing.T) {
 	content := encodeFile(t, Entry{"empty", buildSegment(builder, nil)},
 		Entry{"full", buildSegment(builder, generateDocuments(1, 200, 60))})
 	file, entries, err := OpenFile(writeTemporaryFile(t, content))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	s := entries[1].Segment
 	terms, end := [][]byte{{}, []byte("absent"), {0xff}}, s.getFileOffset(s.postings)
 	for _, absent := range terms {
@@ -29,7 +31,7 @@ func TestPrefetchedRangesAreThoseOfTheTerms(t *testing.T) {
 		t.Errorf("the last term ends at offset %d, expected %d, where the dictionary starts", end, expected)
 	}
 	segments := []*Segment{entries[0].Segment, s, buildSmallSegment(t)}
-	requireNoError(t, ReadAll(segments, func() error {
+	require.NoError(t, ReadAll(segments, func() error {
 		PrefetchTerms(segments, terms)
 		return nil
 	}))

@@ -7,6 +7,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
@@ -14,18 +16,11 @@ func newTestLimiter(yieldsTo ...*Limiter) *Limiter {
 	return NewLimiter(Config{Capacity: Usage{8, 100}, QueueCapacity: Usage{RequestCount: 8}, MaxWait: time.Second, YieldsTo: yieldsTo})
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func acquireTickets(t *testing.T, l *Limiter, org string, count int, byteCount int64) (tickets []*Ticket) {
 	t.Helper()
 	for range count {
 		acquired, err := l.Acquire(t.Context(), org, byteCount)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		tickets = append(tickets, acquired)
 	}
 	return tickets
@@ -117,14 +112,14 @@ func TestLimiterBoundsBytes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newTestLimiter()
 		large := acquireTickets(t, l, "a", 1, 0)[0]
-		requireNoError(t, large.ReserveBytes(1000))
+		require.NoError(t, large.ReserveBytes(1000))
 		expectRefusal(t, l, "b", 26)
 		small := acquireTickets(t, l, "b", 1, 25)[0]
 		if err := small.ReserveBytes(1); !apierror.HasCode(err, apierror.Overloaded) {
 			t.Errorf("error = %v, expected overloaded", err)
 		}
 		large.Release()
-		requireNoError(t, small.ReserveBytes(50))
+		require.NoError(t, small.ReserveBytes(50))
 	})
 }
 

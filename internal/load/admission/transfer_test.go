@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
@@ -26,14 +28,14 @@ func TestOnlyLargerOrStalledTransfersAreEvicted(t *testing.T) {
 		interruptCount := beginTransfers(uploads)
 		acquireTickets(t, newTestLimiter(l), "a", 1, 0)
 		expectRefusal(t, l, "equal", 50)
-		requireNoError(t, uploads[1].ReportProgress())
+		require.NoError(t, uploads[1].ReportProgress())
 
 		small := acquireTickets(t, l, "small", 1, 1)[0]
 		if err := uploads[0].EndTransfer(); *interruptCount != 1 || !apierror.HasCode(err, apierror.Overloaded) {
 			t.Fatalf("%d interrupts and error %v, expected the eviction of the upload without progress", *interruptCount, err)
 		}
 		time.Sleep(stallTimeout)
-		requireNoError(t, small.ReserveBytes(60))
+		require.NoError(t, small.ReserveBytes(60))
 		if uploads[1].ReportProgress() == nil {
 			t.Error("a stalled transfer was not evicted for a larger request")
 		}
@@ -47,7 +49,7 @@ func TestTransferTimeDoesNotLowerTheLimit(t *testing.T) {
 		beginTransfers(tickets)
 		time.Sleep(9 * time.Second)
 		for _, ticket := range tickets {
-			requireNoError(t, ticket.EndTransfer())
+			require.NoError(t, ticket.EndTransfer())
 			ticket.Release()
 		}
 		acquireTickets(t, l, "other", 12, 0)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -15,11 +17,11 @@ func TestGenerationBecomesReadyWhenAFollowerAppliesThatFirst(t *testing.T) {
 	f.log.mutex.Lock()
 	f.log.beforeApply = func(data []byte) {
 		var command pb.ControlCommand
-		requireSuccess(t, command.UnmarshalVT(data))
+		require.NoError(t, command.UnmarshalVT(data))
 		next, err := clustermap.ApplyDelta(f.log.state.getMap(), command.Delta)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if findGenerationByID(next.Configuration, 2).GetReady() {
-			requireSuccess(t, f.log.state.publish(next))
+			require.NoError(t, f.log.state.publish(next))
 			// The partitions acknowledge the configuration meanwhile.
 			ctxtime.TrySleep(t.Context(), 300*time.Millisecond)
 		}

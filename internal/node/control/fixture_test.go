@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -182,10 +183,10 @@ func startFixtureWithPartitions(t *testing.T, partitionCount int) *fixture {
 	config.Dispatcher = dispatch.New(config.Pool, config.Watcher.GetMap)
 	t.Cleanup(config.Dispatcher.Close)
 	first, err := BuildFirstMap(nodes, Layout{PartitionCount: partitionCount})
-	requireSuccess(t, err)
-	requireSuccess(t, config.Watcher.OfferMap(first))
+	require.NoError(t, err)
+	require.NoError(t, config.Watcher.OfferMap(first))
 	config.State, err = OpenStateMachine(vfs.NewMem(), "/control", config.Watcher.OfferMap)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	f.log.state, f.Service = config.State, NewService(config)
 
 	var running sync.WaitGroup
@@ -237,7 +238,7 @@ func (f *fixture) createGeneration(name string, paused bool) (*pb.CreateGenerati
 func (f *fixture) createReadyGeneration(name string) {
 	f.t.Helper()
 	_, err := f.createGeneration(name, false)
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	f.waitForState(name, stateReady)
 }
 
@@ -278,12 +279,5 @@ func (f *fixture) expectCode(code apierror.Code) func(any, error) {
 		if (err != nil || code != "") && !apierror.HasCode(err, code) {
 			f.t.Fatalf("error is %v, expected code %q", err, code)
 		}
-	}
-}
-
-func requireSuccess(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
 	}
 }

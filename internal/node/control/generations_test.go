@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -14,9 +16,9 @@ func TestCreateIsIdempotentAndClosesTheSnapshot(t *testing.T) {
 		const futureClock = math.MaxInt64
 		f.changeWorld(func(world *fakeWorld) { world.partitions[1].clock = futureClock })
 		first, err := f.createGeneration("g2", true)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		second, err := f.createGeneration("g2", true)
-		requireSuccess(t, err)
+		require.NoError(t, err)
 		if !first.Created || second.Created || !second.Generation.Paused || first.Generation.SnapshotPosition != second.Generation.SnapshotPosition {
 			t.Fatalf("responses are %v and %v", first, second)
 		}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -17,9 +19,9 @@ func buildTestMap(t *testing.T, nodeCount int, layout Layout) *clustermap.Map {
 		nodes = append(nodes, &pb.NodeInfo{Id: uint64(id), Address: fmt.Sprint("node", id)})
 	}
 	encoded, err := BuildFirstMap(nodes, layout)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	decoded, err := clustermap.Decode(encoded)
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	return decoded
 }
 
@@ -87,9 +89,9 @@ func TestRemovedReplicasReturnAsNodesAllow(t *testing.T) {
 			}
 		}
 	}
-	requireSuccess(t, removeNodes(m, []uint64{1}))
+	require.NoError(t, removeNodes(m, []uint64{1}))
 	expectMembers(2, 3, 4)
-	requireSuccess(t, removeNodes(m, []uint64{2, 3}))
+	require.NoError(t, removeNodes(m, []uint64{2, 3}))
 	expectMembers(4)
 	registerNode(m, &pb.NodeInfo{Id: 5, Address: "node1"})
 	registerNode(m, &pb.NodeInfo{Id: 6, Address: "node6"})

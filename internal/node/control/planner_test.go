@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -386,7 +388,7 @@ func TestRandomChangesEndInStableBalance(t *testing.T) {
 			case 1:
 				if countStayingNodes(model.m) > 3 {
 					_, err := model.drainNode(nodeID)
-					requireSuccess(t, err)
+					require.NoError(t, err)
 				}
 			case 2:
 				model.downDurations[nodeID] = time.Duration(random.IntN(10)) * time.Minute

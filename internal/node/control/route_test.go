@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -55,7 +57,7 @@ func TestPendingRollbackFinishesUnderNextController(t *testing.T) {
 func (f *fixture) expectFailedChecks(name string, expected ...checkName) {
 	f.t.Helper()
 	response, err := f.Cutover(f.t.Context(), &pb.CutoverRequest{Name: name})
-	requireSuccess(f.t, err)
+	require.NoError(f.t, err)
 	var failed []checkName
 	for _, check := range response.FailedGate.GetChecks() {
 		if !check.Passed {

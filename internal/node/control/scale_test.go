@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -81,11 +82,6 @@ func (n *simulatedNode) GetStatus(context.Context, *pb.GetStatusRequest) (*pb.Ge
 
 // startSimulatedCluster returns a running controller, with the generation g2 ready.
 func startSimulatedCluster(b *testing.B, nodeCount, partitionCount int) *Service {
-	requireNoError := func(err error) {
-		if err != nil {
-			b.Fatal(err)
-		}
-	}
 	credentials := transporttest.CreateCredentials(b)
 	cluster := &simulatedCluster{configurations: make([]atomic.Pointer[pb.Configuration], partitionCount+1)}
 	nodes, infos := make([]*simulatedNode, nodeCount), make([]*pb.NodeInfo, nodeCount)
@@ -98,14 +94,14 @@ func startSimulatedCluster(b *testing.B, nodeCount, partitionCount int) *Service
 		})}
 	}
 	first, err := BuildFirstMap(infos, Layout{PartitionCount: partitionCount})
-	requireNoError(err)
+	require.NoError(b, err)
 	log := &fakeLog{}
 	config := Config{GetLog: func() Log { return log }, Pool: transport.NewPool(credentials), Logger: slog.New(slog.DiscardHandler)}
 	b.Cleanup(config.Pool.Close)
 	config.Watcher = clustermap.NewWatcher(config.Pool, nil, config.Logger)
 	config.Dispatcher = dispatch.New(config.Pool, config.Watcher.GetMap)
 	b.Cleanup(config.Dispatcher.Close)
-	requireNoError(config.Watcher.OfferMap(first))
+	require.NoError(b, config.Watcher.OfferMap(first))
 	cluster.first = config.Watcher.GetMap()
 	for _, group := range cluster.first.GetGroups() {
 		for _, node := range group.Replicas {
@@ -113,7 +109,7 @@ func startSimulatedCluster(b *testing.B, nodeCount, partitionCount int) *Service
 		}
 	}
 	config.State, err = OpenStateMachine(vfs.NewMem(), "/control", config.Watcher.OfferMap)
-	requireNoError(err)
+	require.NoError(b, err)
 	log.state = config.State
 	service := NewService(config)
 	var running sync.WaitGroup

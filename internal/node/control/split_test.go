@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
@@ -94,7 +96,7 @@ func TestSplitPolicy(t *testing.T) {
 
 func TestLargeSplitsOfOneNodeTakeTurns(t *testing.T) {
 	first, err := BuildFirstMap([]*pb.NodeInfo{{Id: 1}, {Id: 2}}, Layout{PartitionCount: 4, ReplicaCount: 1})
-	requireSuccess(t, err)
+	require.NoError(t, err)
 	current, nodes := decodeSplitMap(t, first), map[clustermap.NodeID]*pb.GetStatusResponse{1: {}, 2: {}}
 	for _, partition := range current.Partitions {
 		node := nodes[partition.Replicas[0].ID]

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -23,7 +24,7 @@ type operatorFixture struct {
 func (f *operatorFixture) createGeneration() {
 	request := client.CreateGenerationRequest{Name: "g2", Scheme: []byte(analysis.BenchmarkSchemeJSON)}
 	_, err := f.api.CreateGeneration(f.t.Context(), request)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *operatorFixture) loadPage() {
@@ -49,7 +50,7 @@ func TestConsoleNeverMisleads(t *testing.T) {
 			Attributes: client.Attributes{"number": i}, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}})
 	}
 	_, err := f.api.WriteBulk(t.Context(), operations)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.createGeneration()
 	f.loadPage()
 
@@ -63,10 +64,10 @@ func TestConsoleNeverMisleads(t *testing.T) {
 
 func (f *operatorFixture) checkRevokedToken() {
 	token, err := f.api.CreateToken(f.t.Context(), client.CreateTokenRequest{Role: client.RoleAdmin})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.signIn(token.Token)
 	_, err = f.api.RevokeToken(f.t.Context(), token.ID)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.waitForText("#sign-in-error", "is revoked. Sign in")
 	f.signIn(f.cluster.Token)
 }
@@ -87,7 +88,7 @@ func (f *operatorFixture) checkSearchAndComparison() {
 	sampled := client.New(f.cluster.GetRouterURLs()[:1], f.cluster.Token)
 	defer sampled.Close()
 	_, err := sampled.Search(f.t.Context(), "acme", client.SearchRequest{Query: "reset", User: "u", Filter: map[string]any{"number": 20}})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.waitUntil(`(compare.click(), baseline.value = "g2", candidate.value = "g1", baseline.dispatchEvent(new Event("change")))`)
 	f.waitForText("#comparison h3", "g1 → g2")
 	f.saveScreenshot("comparison")
@@ -114,9 +115,9 @@ func (f *operatorFixture) checkUnknownOrgs() {
 }
 
 func (f *operatorFixture) checkPausedRouter() {
-	requireNoError(f.t, f.cluster.Routers[0].Pause())
+	require.NoError(f.t, f.cluster.Routers[0].Pause())
 	_, err := f.api.CutOver(f.t.Context(), "g2", client.CutoverRequest{})
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	f.clickElement("#roll-back")
 	f.clickElement("#dialog-confirm")
 	f.waitForText("#dialog-error", "The outcome is unknown")
@@ -125,7 +126,7 @@ func (f *operatorFixture) checkPausedRouter() {
 	f.waitForText("#health", "health unknown")
 	f.waitUntil(`(scrollTo(0, 1e5), scrollY > 0 && connection.getBoundingClientRect().top >= 0)`)
 	f.saveScreenshot("paused router")
-	requireNoError(f.t, f.cluster.Routers[0].Resume())
+	require.NoError(f.t, f.cluster.Routers[0].Resume())
 	f.waitForText("#route-active", "g2 · all organizations")
 	f.waitUntil(`!connection.checkVisibility()`)
 	f.loadPage()
@@ -141,25 +142,25 @@ func (f *operatorFixture) checkRollbackAndReusedName() {
 
 	f.clickElement(newCard + ".drop")
 	f.typeText("#typed-name", "g2")
-	requireNoError(f.t, f.api.DropGeneration(f.t.Context(), "g2", true))
+	require.NoError(f.t, f.api.DropGeneration(f.t.Context(), "g2", true))
 	f.createGeneration()
 	f.clickElement("#dialog-confirm")
 	f.waitForText("#dialog-error", "its name now belongs to a newer one")
 	f.clickElement("#dialog-cancel")
 	_, err := f.api.GetGeneration(f.t.Context(), "g2")
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *operatorFixture) checkOutage() {
-	requireNoError(f.t, f.cluster.Nodes[2].Kill())
+	require.NoError(f.t, f.cluster.Nodes[2].Kill())
 	f.waitForText("#health", "degraded, but all searches are served")
-	requireNoError(f.t, f.cluster.Nodes[1].Kill())
+	require.NoError(f.t, f.cluster.Nodes[1].Kill())
 	f.loadPage()
 	f.waitForText("#health", "2 of 2 partitions serve no searches")
 	f.waitForText("#connection", "route unknown")
 	f.waitUntil(`!document.querySelector("#route-bar").checkVisibility()`)
 	f.saveScreenshot("no majority")
-	requireNoError(f.t, f.cluster.Routers[0].Kill())
+	require.NoError(f.t, f.cluster.Routers[0].Kill())
 	f.clickElement("#compare")
 	f.waitForText("#comparison", "use the console of another router")
 }

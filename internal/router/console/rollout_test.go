@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -15,13 +16,6 @@ const (
 	markupText = `<img src=x onerror="document.title='run'"><b>bold</b>`
 	newCard    = `[data-name="g2"] `
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func TestRolloutInBrowser(t *testing.T) {
 	b := startBrowser(t)
@@ -34,7 +28,7 @@ func TestRolloutInBrowser(t *testing.T) {
 			Title: markupText, Body: body, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}})
 	}
 	_, err := api.WriteBulk(t.Context(), operations)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireAnswerFrom := func(expected string) {
 		t.Helper()
 		response, err := api.Search(t.Context(), "acme", client.SearchRequest{Query: "reset", User: "u"})
@@ -43,7 +37,7 @@ func TestRolloutInBrowser(t *testing.T) {
 		}
 	}
 	_, err = api.Search(t.Context(), "acme", client.SearchRequest{Query: "resets <b>", User: "u"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 
 	runAction(b, chromedp.Navigate(cluster.GetRouterURLs()[0]+"/console"))
 	b.typeText("#token", "wrong")
@@ -102,7 +96,7 @@ func TestRolloutInBrowser(t *testing.T) {
 	b.clickElement(newCard + ".cut-over")
 	b.setValue("#scope", "all")
 	_, err = api.RollBack(t.Context(), client.RollbackRequest{From: "g2"})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	b.clickElement("#dialog-confirm")
 	b.waitForText("#dialog-error", "Someone else has changed the route")
 	b.clickElement("#dialog-cancel")
@@ -127,9 +121,9 @@ func TestRolloutInBrowser(t *testing.T) {
 	b.confirmDialog()
 	b.waitUntil(`document.querySelectorAll("#generations article").length === 1`)
 
-	requireNoError(t, cluster.Nodes[2].Kill())
+	require.NoError(t, cluster.Nodes[2].Kill())
 	b.waitForText("#nodes", "unreachable")
-	requireNoError(t, cluster.Routers[0].Kill())
+	require.NoError(t, cluster.Routers[0].Kill())
 	b.waitForText("#connection", "not current")
 	b.saveScreenshot("outage")
 }

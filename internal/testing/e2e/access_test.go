@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -16,7 +18,7 @@ import (
 func (f *fixture) createToken(scope client.CreateTokenRequest) (*client.AccessToken, *client.Client) {
 	f.t.Helper()
 	token, err := f.api.CreateToken(f.ctx, scope)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return token, f.connectWithToken(token, f.GetRouterURLs()...)
 }
 
@@ -32,7 +34,7 @@ func (f *fixture) loadPrivateDocuments(orgs ...string) {
 		for i := range 6 {
 			user := []string{"alice", "bob"}[i%2]
 			_, err := f.api.PutDocument(f.ctx, org, fmt.Sprint(user, i/2), client.Document{Version: 1, Body: "ticket " + org, ACL: &client.ACL{Version: 1, Allow: []string{"user:" + user}}})
-			requireNoError(f.t, err)
+			require.NoError(f.t, err)
 		}
 	}
 }
@@ -51,12 +53,12 @@ func TestNoTokenLeavesItsScope(t *testing.T) {
 	issued, err := callUntilAnswered(f.ctx, func() (*client.AccessToken, error) {
 		return searcher.CreateUserToken(f.ctx, "acme", client.CreateUserTokenRequest{User: "alice"})
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	issuedAlice := f.connectWithToken(issued, f.GetRouterURLs()...)
 	cursors := map[string]string{}
 	for _, org := range []string{"acme", "globex"} {
 		page, err := f.api.Search(f.ctx, org, client.SearchRequest{Query: "ticket", User: "bob", Limit: 1})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		cursors[org] = page.NextCursor
 	}
 
@@ -167,7 +169,7 @@ func TestNoTokenLeavesItsScope(t *testing.T) {
 		// All scores are equal, so only bob's documents follow his cursor.
 		for cursor, expectedIDs := range map[string][]string{"": {"alice0", "alice1", "alice2"}, cursors["acme"]: nil} {
 			page, err := search(cursor)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if slices.ContainsFunc(page.Hits, func(hit client.Hit) bool { return !slices.Contains(expectedIDs, hit.ID) }) || !page.Stale && len(page.Hits) != len(expectedIDs) {
 				t.Errorf("alice's hits are %+v, expected %v", page.Hits, expectedIDs)
 			}
@@ -182,7 +184,7 @@ func TestRevocationHoldsOnACutOffRouter(t *testing.T) {
 	issued, err := callUntilAnswered(f.ctx, func() (*client.AccessToken, error) {
 		return searcher.CreateUserToken(f.ctx, "acme", client.CreateUserTokenRequest{User: "alice"})
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// Issuing a user token needs no node, so only the lease can stop the cut-off router.
 	issueToken := func(url string) error {
 		return discardResult(f.connectWithToken(issuer, url).CreateUserToken(f.ctx, "acme", client.CreateUserTokenRequest{User: "bob"}))
@@ -215,7 +217,7 @@ func TestTokensWorkWithoutTheControlGroup(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{NodeCount: 5, RouterCount: 1, PartitionCount: 10})
 	_, writer := f.createToken(client.CreateTokenRequest{Role: client.RoleWrite})
 	status, err := f.api.GetCluster(f.ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	lostNodes := slices.DeleteFunc(slices.Clone(f.Nodes), func(node *localcluster.Process) bool {
 		return node.Address != status.Control.Replicas[0].Address && node.Address != status.Control.Replicas[1].Address
 	})

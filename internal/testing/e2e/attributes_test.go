@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -35,7 +37,7 @@ func requireAttributeUpdates(org *organization) {
 		if id == "a" {
 			// This update arrives before its document.
 			_, err := api.SetAttributes(org.ctx, org.name, id, client.AttributeUpdate{Version: update.Version, Attributes: attributes})
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 		if org.writeOperations(writes...); id != "e" {
 			writes[0].Version, writes[0].Attributes = update.Version, attributes
@@ -67,7 +69,7 @@ func requireAttributeUpdates(org *organization) {
 		requireMatches("tags", client.Condition{All: []any{"urgent", "vpn"}}, "a")
 		requireMatches("tags", client.Condition{All: []any{"vpn"}, Not: []string{"urgent"}}, "b")
 		document, err := api.GetDocument(o.ctx, o.name, "b")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if expected := o.documents["b"]; document.Version != expected.Version || document.Body != expected.Body ||
 			!reflect.DeepEqual(document.Attributes, expected.Attributes) {
 			t.Fatalf("the document is %+v, expected %+v", document, expected)
@@ -87,7 +89,7 @@ func requirePermissionReads(org *organization) {
 	org.writeOperations(revocation, org.newMembership(client.OpRemoveMember, "staff", "user:7"),
 		org.newMembership(client.OpAddMember, "staff2", "group:staff"), org.newMembership(client.OpAddMember, "all", "everyone"))
 	acl, err := api.GetACL(org.ctx, org.name, "e")
-	if requireNoError(t, err); acl.Version != revocation.Version || !slices.Equal(acl.Allow, revocation.Allow) {
+	if require.NoError(t, err); acl.Version != revocation.Version || !slices.Equal(acl.Allow, revocation.Allow) {
 		t.Fatalf("the ACL of the deleted document is %+v, expected %+v", acl, revocation)
 	}
 	_, err = api.GetACL(org.ctx, org.name, "absent")
@@ -96,7 +98,7 @@ func requirePermissionReads(org *organization) {
 	var principals []string
 	for after, isLast := "", false; !isLast; isLast = after == "" {
 		page, err := api.ListMembers(org.ctx, org.name, "staff", after)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for _, member := range page.Members {
 			principals = append(principals, member.Principal)
 		}
@@ -107,7 +109,7 @@ func requirePermissionReads(org *organization) {
 	}
 	for user, expected := range map[string][]string{"6": {"all", "staff", "staff2"}, "7": {"all"}} {
 		list, err := api.ListGroups(org.ctx, org.name, user)
-		if requireNoError(t, err); !slices.Equal(list.Groups, expected) {
+		if require.NoError(t, err); !slices.Equal(list.Groups, expected) {
 			t.Fatalf("user %s has the groups %q, expected %q", user, list.Groups, expected)
 		}
 	}
@@ -115,7 +117,7 @@ func requirePermissionReads(org *organization) {
 	requireCode(t, err, client.CodeInvalidRequest)
 
 	_, err = api.EraseOrg(org.ctx, org.name)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = api.GetACL(org.ctx, org.name, "e")
 	requireCode(t, err, client.CodeNotFound)
 	if page, err := api.ListMembers(org.ctx, org.name, "staff", ""); err != nil || len(page.Members) > 0 {

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
@@ -80,11 +81,11 @@ func (l *writeLog) RoundTrip(request *http.Request) (*http.Response, error) {
 func restoreBackup(f *fixture, path string) {
 	f.t.Helper()
 	file, err := os.Open(path)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	options := transfer.ImportOptions{Concurrency: 4, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused"}
 	options.Format, options.Compression = transfer.ParseExtensions(path)
 	summary, err := transfer.Import(f.ctx, f.api, file, options)
-	if requireNoError(f.t, errors.Join(err, file.Close())); summary.RefusedCount > 0 {
+	if require.NoError(f.t, errors.Join(err, file.Close())); summary.RefusedCount > 0 {
 		f.t.Fatalf("the restore refused lines: %+v", summary)
 	}
 }
@@ -102,7 +103,7 @@ func readRegisters(f *fixture) (registers []string) {
 		for _, part := range parts {
 			part.Position, part.ACL = "", nil
 			encoded, err := json.Marshal(part)
-			requireNoError(f.t, err)
+			require.NoError(f.t, err)
 			registers = append(registers, string(encoded))
 		}
 	}
@@ -162,7 +163,7 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 	log.beforeLastPage = map[string]map[registerKey]int64{}
 	log.batchWritten = sync.NewCond(&log.mutex)
 	for _, org := range orgs {
-		requireNoError(t, log.writeRange(org, 0, documentCount, func(index int) client.Operation { return org.newPut(formatID(index)) }))
+		require.NoError(t, log.writeRange(org, 0, documentCount, func(index int) client.Operation { return org.newPut(formatID(index)) }))
 		org.writeOperations(org.newMembership(client.OpAddMember, "staff", "user:current"), org.newMembership(client.OpRemoveMember, "staff", "user:former"))
 	}
 
@@ -186,7 +187,7 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 	exporter := client.New(source.GetRouterURLs(), source.Token, client.WithHTTPClient(&http.Client{Transport: log}))
 	summary, err := transfer.ExportFile(source.ctx, exporter, path, transfer.ExportOptions{Compression: transfer.CompressionZstd, Concurrency: exportShardCount})
 	close(exported)
-	requireNoError(t, errors.Join(err, writers.Wait()))
+	require.NoError(t, errors.Join(err, writers.Wait()))
 
 	restoreBackup(destination, path)
 	for _, model := range requireStateAtEndOfExport(destination, log, orgs) {
@@ -196,7 +197,7 @@ func TestExportUnderLoadRestoresStateAtItsEnd(t *testing.T) {
 
 	// With the writes after the export's end, the two clusters are equal in every register and score.
 	_, err = transfer.ExportFile(source.ctx, source.api, path, transfer.ExportOptions{Compression: transfer.CompressionZstd, After: summary.Position})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	restoreBackup(destination, path)
 	if expected, actual := readRegisters(source), readRegisters(destination); !slices.Equal(actual, expected) {
 		t.Fatalf("the %d restored registers differ from the %d of the source", len(actual), len(expected))
@@ -224,7 +225,7 @@ func TestRestoreKeepsRepairsAndErasures(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "backup.ndjson.gz")
 	options := transfer.ExportOptions{Compression: transfer.CompressionGzip, Concurrency: exportShardCount}
 	summary, err := transfer.ExportFile(source.ctx, source.api, path, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	restoreBackup(destination, path)
 
 	repair := repaired.newPut(formatID(0))
@@ -232,12 +233,12 @@ func TestRestoreKeepsRepairsAndErasures(t *testing.T) {
 	_, err = callUntilAnswered(source.ctx, func() (*client.WriteResult, error) {
 		return source.api.RepairRegister(source.ctx, stuckVersion, repair)
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.EraseOrg(source.ctx, erased.name) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options.After = summary.Position
 	_, err = transfer.ExportFile(source.ctx, source.api, path, options)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	restoreBackup(destination, path)
 
 	if expected, actual := readRegisters(source), readRegisters(destination); !slices.Equal(actual, expected) {

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
@@ -34,11 +36,11 @@ func startSingleNode(t *testing.T, directory string) *fixture {
 	}
 	var cluster *localcluster.Cluster
 	isPortTaken := func(err error) bool { return errors.Is(err, localcluster.ErrPortsInUse) }
-	requireNoError(t, retryWhile(t.Context(), isPortTaken, func() (err error) {
+	require.NoError(t, retryWhile(t.Context(), isPortTaken, func() (err error) {
 		cluster, err = localcluster.Start(t.Context(), config)
 		return err
 	}))
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	t.Cleanup(func() { require.NoError(t, cluster.Stop()) })
 	f := connectFixture(t, cluster.GetRouterURLs(), cluster.Token)
 	f.Cluster = cluster
 	return f
@@ -55,12 +57,12 @@ func TestDataDirectoriesOfEarlierVersionsOpen(t *testing.T) {
 		t.Run(filepath.Base(path), func(t *testing.T) {
 			directory := testcluster.CreateDirectory(t)
 			archive, err := zip.OpenReader(path)
-			requireNoError(t, err)
-			requireNoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
 			runCommand(t, 0, "credentials", "create", filepath.Join(directory, localcluster.CredentialsDirectoryName))
 			var operations []client.Operation
 			encoded, err := os.ReadFile(filepath.Join(directory, operationsFileName))
-			requireNoError(t, errors.Join(err, json.Unmarshal(encoded, &operations)))
+			require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &operations)))
 
 			f := startSingleNode(t, directory)
 			org := f.newOrganization(archivedOrg)
@@ -70,7 +72,7 @@ func TestDataDirectoriesOfEarlierVersionsOpen(t *testing.T) {
 
 			// The delete's tombstone still supersedes the first put, and the rollback target is current.
 			_, err = callUntilAnswered(f.ctx, func() (*client.BulkResponse, error) { return f.api.WriteBulk(f.ctx, operations[1:2]) })
-			requireNoError(t, err)
+			require.NoError(t, err)
 			org.writeOperations(org.newPut("written-later"))
 			f.rollBack()
 			org.requireStoredDocuments()
@@ -99,7 +101,7 @@ func TestWriteDataDirectory(t *testing.T) {
 	f.cutOver()
 	// A split flushes the store. SIGKILL then leaves changes that only the log holds.
 	_, err := callUntilAnswered(f.ctx, func() (any, error) { return f.api.SplitOrg(f.ctx, archivedOrg, 4) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	node := f.Nodes[0]
 	writeRange(40, 80, org.newChange)
 	f.killProcesses(node)
@@ -107,12 +109,12 @@ func TestWriteDataDirectory(t *testing.T) {
 	staging := t.TempDir()
 	for name, value := range map[string]any{operationsFileName: operations, "layout.json": f.Layout} {
 		encoded, err := json.Marshal(value)
-		requireNoError(t, errors.Join(err, os.WriteFile(filepath.Join(staging, name), encoded, 0o600)))
+		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(staging, name), encoded, 0o600)))
 	}
-	requireNoError(t, os.CopyFS(filepath.Join(staging, node.Name), os.DirFS(node.DataDirectory)))
+	require.NoError(t, os.CopyFS(filepath.Join(staging, node.Name), os.DirFS(node.DataDirectory)))
 
 	file, err := os.OpenFile(filepath.Join(archiveDirectory, *dataDirectoryName+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	archive := zip.NewWriter(file)
-	requireNoError(t, errors.Join(archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close()))
+	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close()))
 }

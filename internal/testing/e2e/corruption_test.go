@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -27,19 +29,19 @@ func flipBits(t *testing.T, path string) {
 	t.Helper()
 	const headerBytes, strideBytes = 4096, 97
 	content, err := os.ReadFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	// A log segment may be preallocated.
 	usedBytes := len(strings.TrimRight(string(content), "\x00"))
 	for offset := min(usedBytes/4, headerBytes); offset < usedBytes/2; offset += strideBytes {
 		content[offset] ^= 1
 	}
-	requireNoError(t, os.WriteFile(path, content, 0o600))
+	require.NoError(t, os.WriteFile(path, content, 0o600))
 }
 
 func getNodeID(f *fixture, node *localcluster.Process) string {
 	f.t.Helper()
 	cluster, err := callUntilAnswered(f.ctx, func() (*client.Cluster, error) { return f.api.GetCluster(f.ctx) })
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return cluster.Nodes[slices.IndexFunc(cluster.Nodes, func(other client.Node) bool { return other.Address == node.Address })].ID
 }
 
@@ -73,7 +75,7 @@ func TestCorruptionIsRepairedWithoutAWrongAnswer(t *testing.T) {
 
 			// Until the log is truncated, a restart replays it and does not depend on the store's files.
 			writeUntilLogsAreTruncated(f, []*localcluster.Process{damaged})
-			requireNoError(t, damaged.Terminate())
+			require.NoError(t, damaged.Terminate())
 			paths := listStateFiles(damaged, test.subdirectory, test.suffix)
 			if len(paths) == 0 {
 				t.Fatalf("%s has no file %s under %s", damaged.Name, test.suffix, test.subdirectory)

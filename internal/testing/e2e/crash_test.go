@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -99,7 +101,7 @@ func TestKillDuringBuildLosesNothing(t *testing.T) {
 			}
 			for _, node := range killed {
 				if test.losesPower {
-					requireNoError(t, os.RemoveAll(node.MarkDirectory))
+					require.NoError(t, os.RemoveAll(node.MarkDirectory))
 				}
 			}
 			f.restartProcesses(killed...)
@@ -122,7 +124,7 @@ func TestKillDuringBuildLosesNothing(t *testing.T) {
 func orderControlLeaderFirst(f *fixture) (nodes []*localcluster.Process) {
 	f.t.Helper()
 	cluster, err := f.api.GetCluster(f.ctx)
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	for _, node := range f.Nodes {
 		nodes = append(nodes, node)
 		if node.Address == cluster.ControlLeader {

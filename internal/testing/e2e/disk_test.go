@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -26,7 +28,7 @@ func isolateNode(f *fixture, isolated *localcluster.Process) {
 		if process == isolated {
 			address = fault.AnyAddress
 		}
-		requireNoError(f.t, process.SetFaults(fault.Plan{Links: map[string]fault.Link{address: fault.BlockedLink}}))
+		require.NoError(f.t, process.SetFaults(fault.Plan{Links: map[string]fault.Link{address: fault.BlockedLink}}))
 	}
 }
 
@@ -34,8 +36,8 @@ func isolateNode(f *fixture, isolated *localcluster.Process) {
 func copyDisk(f *fixture, node *localcluster.Process) string {
 	f.t.Helper()
 	path := filepath.Join(f.Directory, node.Name+".copy")
-	requireNoError(f.t, node.Terminate())
-	requireNoError(f.t, os.CopyFS(path, os.DirFS(node.DataDirectory)))
+	require.NoError(f.t, node.Terminate())
+	require.NoError(f.t, os.CopyFS(path, os.DirFS(node.DataDirectory)))
 	f.restartProcesses(node)
 	f.waitUntilHealthy()
 	return path
@@ -66,12 +68,12 @@ func TestReplacedDiskNeverHidesRevocation(t *testing.T) {
 			isolateNode(f, nodeC)
 			org.writeOperations(org.newRevocation(formatID(3)))
 			f.killProcesses(nodeA, nodeB)
-			requireNoError(t, os.RemoveAll(nodeB.DataDirectory))
+			require.NoError(t, os.RemoveAll(nodeB.DataDirectory))
 			if test.restoresCopy {
-				requireNoError(t, os.Rename(oldDisk, nodeB.DataDirectory))
+				require.NoError(t, os.Rename(oldDisk, nodeB.DataDirectory))
 			}
 			if test.removesVolatileMark {
-				requireNoError(t, os.RemoveAll(nodeB.MarkDirectory))
+				require.NoError(t, os.RemoveAll(nodeB.MarkDirectory))
 			}
 			f.plantBugs(f.GetProcesses())
 			f.restartProcesses(nodeB)
@@ -133,7 +135,7 @@ func TestEmptyDiskRejoinsWithBothGenerations(t *testing.T) {
 	// Replacing every disk in turn leaves no byte of the original ones.
 	for i, node := range f.Nodes {
 		f.killProcesses(node)
-		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
 		org.writeRange(i*100, i*100+50, org.newChange)
 		f.restartProcesses(node)
 		f.runOnReplica(node, func(api *client.Client) {
@@ -154,7 +156,7 @@ func TestClusterCheckWaitsForIndexesOfReplacedDisk(t *testing.T) {
 	node := f.Nodes[2]
 	f.plantBugs(f.Nodes[2:], fault.StallScan)
 	f.killProcesses(node)
-	requireNoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	f.restartProcesses(node)
 	waitUntil(t, "only the new replica's indexes are missing", func() error {
 		cluster, err := f.api.GetCluster(t.Context())
@@ -257,14 +259,14 @@ func TestRecoverContinuesAfterLossOfMajority(t *testing.T) {
 	}
 	f.killProcesses(lost...)
 	output, err := f.RunCommand(f.ctx, arguments...)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if !strings.Contains(output, "revoked users can read documents again") {
 		t.Fatalf("the output does not say what may be lost:\n%s", output)
 	}
 	requireFullService(org)
 
 	for _, node := range lost {
-		requireNoError(t, os.RemoveAll(node.DataDirectory))
+		require.NoError(t, os.RemoveAll(node.DataDirectory))
 	}
 	f.restartProcesses(lost...)
 	f.waitUntilHealthy()

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -20,7 +22,7 @@ func TestDivergedReplicaStopsAnsweringAndIsReported(t *testing.T) {
 	org.writeOperations(put, org.newRevocation("d"))
 	f.plantBugs(f.Nodes[:1], fault.ApplyOlderVersions)
 	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.SetACL(f.ctx, org.name, "d", *put.ACL) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitUntilReported := func() {
 		waitUntil(t, "only the diverged replica is unhealthy", func() error {
 			cluster, err := f.api.GetCluster(f.ctx)
@@ -58,7 +60,7 @@ func TestDivergedReplicaStopsAnsweringAndIsReported(t *testing.T) {
 	})
 
 	f.killProcesses(diverged)
-	requireNoError(t, os.RemoveAll(diverged.DataDirectory))
+	require.NoError(t, os.RemoveAll(diverged.DataDirectory))
 	f.restartProcesses(diverged)
 	f.waitUntilHealthy()
 	f.runOnReplica(diverged, func(api *client.Client) { org.requireMatchingIDs(api, client.SearchRequest{Query: commonTerm}) })

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -40,7 +42,7 @@ func TestErasureSurvivesSplitsRestartsAndReplay(t *testing.T) {
 
 	eraseOrg := func() *client.WriteResult {
 		result, err := callUntilAnswered(source.ctx, func() (*client.WriteResult, error) { return source.api.EraseOrg(source.ctx, erased.name) })
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return result
 	}
 	position := eraseOrg().Position
@@ -71,13 +73,13 @@ func TestNoRouterListsQueriesOfErasedOrg(t *testing.T) {
 			_, err := callUntilAnswered(f.ctx, func() (*client.SearchResponse, error) {
 				return router.Search(f.ctx, org, client.SearchRequest{Query: commonTerm, User: readerUser})
 			})
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.EraseOrg(f.ctx, "erased") })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	queries, err := f.api.ListRecentQueries(f.ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(queries) != 2 || slices.ContainsFunc(queries, func(query client.ComparedQuery) bool { return query.Org != "kept" }) {
 		t.Fatalf("the recent queries are %+v, expected one of kept from each router", queries)
 	}
@@ -99,7 +101,7 @@ func TestErasureDuringWritesAndBuildLeavesNothing(t *testing.T) {
 		}
 	}()
 	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.EraseOrg(f.ctx, erased.name) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	requireCode(t, <-writeError, client.CodeOrgErased)
 	erased.requireErased()
 	f.waitUntilNewGenerationIsReady()
@@ -136,7 +138,7 @@ func TestRepairLowersStuckVersionsInSourceAndCopy(t *testing.T) {
 			requireCode(t, err, client.CodeVersionConflict)
 			for range 2 {
 				result, err := repairRegister(stuckVersion, write)
-				if requireNoError(t, err); result.Version != write.Version {
+				if require.NoError(t, err); result.Version != write.Version {
 					t.Fatalf("the repair of %s returned %+v, expected version %d", write.Op, result, write.Version)
 				}
 			}

@@ -4,6 +4,8 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -15,7 +17,7 @@ func followFeed(f *fixture, orgName, after string) (changes []client.Operation, 
 	lastPosition := after
 	for request := (client.ChangesRequest{Org: orgName, After: after, Limit: 64}); ; {
 		page, err := callUntilAnswered(f.ctx, func() (*client.ChangesResponse, error) { return f.api.ReadChanges(f.ctx, request) })
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		for _, change := range page.Changes {
 			if change.Position <= lastPosition {
 				f.t.Fatalf("position %s follows %s, expected a strictly increasing order", change.Position, lastPosition)
@@ -36,7 +38,7 @@ func countPartitions(org *organization) int {
 	partitions := map[keyspace.PartitionID]bool{}
 	for _, change := range changes {
 		position, err := keyspace.ParsePosition(change.Position)
-		requireNoError(org.t, err)
+		require.NoError(org.t, err)
 		partitions[position.Partition] = true
 	}
 	return len(partitions)
@@ -80,9 +82,9 @@ func TestFeedReplayReproducesStateInEmptyCluster(t *testing.T) {
 	destination.newOrganization("").writeOperations(latePuts...)
 	for _, org := range orgs {
 		expected, err := source.api.GetDocument(source.ctx, org.name, "confidential")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		actual, err := destination.api.GetDocument(destination.ctx, org.name, "confidential")
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if !reflect.DeepEqual(actual, expected) {
 			t.Fatalf("the copy is %+v, expected %+v", actual, expected)
 		}

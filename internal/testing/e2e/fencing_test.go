@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -17,7 +19,7 @@ import (
 func startClone(f *fixture, original *localcluster.Process, address string) *localcluster.Process {
 	f.t.Helper()
 	directory, argv := f.t.TempDir(), slices.Clone(original.Argv)
-	requireNoError(f.t, os.CopyFS(filepath.Join(directory, "data"), os.DirFS(original.DataDirectory)))
+	require.NoError(f.t, os.CopyFS(filepath.Join(directory, "data"), os.DirFS(original.DataDirectory)))
 	for flag, value := range map[string]string{
 		"--data-dir": filepath.Join(directory, "data"), "--mark-dir": filepath.Join(directory, "mark"),
 		"--listen": address, "--metrics-listen": "127.0.0.1:0",
@@ -27,15 +29,15 @@ func startClone(f *fixture, original *localcluster.Process, address string) *loc
 		}
 	}
 	clone, err := localcluster.StartProcess(argv, original.LogPath+".clone", nil)
-	requireNoError(f.t, err)
-	f.t.Cleanup(func() { requireNoError(f.t, clone.Kill()) })
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, clone.Kill()) })
 	return clone
 }
 
 func findFreeAddress(t *testing.T) string {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	requireNoError(t, err)
-	requireNoError(t, listener.Close())
+	require.NoError(t, err)
+	require.NoError(t, listener.Close())
 	return listener.Addr().String()
 }
 
@@ -52,14 +54,14 @@ func TestEarlierCopyOfNodeNeverHidesRevocation(t *testing.T) {
 			if isPaused {
 				suspend, resume, address = nodeB.Pause, nodeB.Resume, findFreeAddress(t)
 			}
-			requireNoError(t, suspend())
+			require.NoError(t, suspend())
 			clone := startClone(f, nodeB, address)
 			f.waitUntilHealthy()
 
 			f.killProcesses(nodeC)
 			org.writeOperations(org.newRevocation(formatID(3)))
 			f.killProcesses(nodeA, clone)
-			requireNoError(t, resume())
+			require.NoError(t, resume())
 			f.restartProcesses(nodeC)
 			api := client.New(f.GetRouterURLs(), f.Token, client.WithoutRetries(), client.WithAttemptTimeout(time.Second))
 			defer api.Close()
@@ -79,11 +81,11 @@ func TestResumedNodeLeavesIdentityToRunningClone(t *testing.T) {
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 2})
 	org := f.newOrganization("acme")
 	org.loadDocuments(20)
-	requireNoError(t, f.Nodes[0].Pause())
+	require.NoError(t, f.Nodes[0].Pause())
 	startClone(f, f.Nodes[0], findFreeAddress(t))
 	f.waitUntilHealthy()
 	org.writeOperations(org.newRevocation(formatID(3)))
-	requireNoError(t, f.Nodes[0].Resume())
+	require.NoError(t, f.Nodes[0].Resume())
 	waitUntil(t, "both copies are healthy members", func() error {
 		status, err := f.api.GetCluster(f.ctx)
 		if err == nil && (len(status.Nodes) != 4 || !status.Healthy) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
@@ -70,13 +71,6 @@ func connectFixture(t *testing.T, urls []string, token string) *fixture {
 		f.routerClients = append(f.routerClients, routerClient)
 	}
 	return f
-}
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 func requireCode(t *testing.T, err error, expectedCode string) {
@@ -145,13 +139,13 @@ func (f *fixture) createNewGeneration(paused bool) {
 	f.t.Helper()
 	request := client.CreateGenerationRequest{Name: newGeneration, Scheme: json.RawMessage(schemeByGeneration[newGeneration]), Paused: paused}
 	_, err := callUntilAnswered(f.ctx, func() (*client.Generation, error) { return f.api.CreateGeneration(f.ctx, request) })
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 }
 
 func (f *fixture) getNewGeneration() *client.Generation {
 	f.t.Helper()
 	generation, err := callUntilAnswered(f.ctx, func() (*client.Generation, error) { return f.api.GetGeneration(f.ctx, newGeneration) })
-	requireNoError(f.t, err)
+	require.NoError(f.t, err)
 	return generation
 }
 
@@ -179,7 +173,7 @@ func (f *fixture) cutOver() {
 		failed := getFailedChecks(err)
 		return client.IsTransient(err) || failed["built"] != "" || failed["lag"] != ""
 	}
-	requireNoError(f.t, retryWhile(f.ctx, isReplicaBehind, func() error {
+	require.NoError(f.t, retryWhile(f.ctx, isReplicaBehind, func() error {
 		route, err := f.api.CutOver(f.ctx, newGeneration, client.CutoverRequest{})
 		return errors.Join(err, checkRoute(route, newGeneration))
 	}))
@@ -190,7 +184,7 @@ func (f *fixture) rollBack() {
 	route, err := callUntilAnswered(f.ctx, func() (*client.Route, error) {
 		return f.api.RollBack(f.ctx, client.RollbackRequest{From: newGeneration})
 	})
-	requireNoError(f.t, errors.Join(err, checkRoute(route, oldGeneration)))
+	require.NoError(f.t, errors.Join(err, checkRoute(route, oldGeneration)))
 }
 
 // checkRoute accepts nil, the route of a failed call.
@@ -223,7 +217,7 @@ func (f *fixture) plantBugs(processes []*localcluster.Process, bugs ...fault.Bug
 func (f *fixture) setFaults(processes []*localcluster.Process, plan fault.Plan) {
 	f.t.Helper()
 	for _, process := range processes {
-		requireNoError(f.t, process.SetFaults(plan))
+		require.NoError(f.t, process.SetFaults(plan))
 	}
 }
 
@@ -234,13 +228,13 @@ func (f *fixture) killProcesses(processes ...*localcluster.Process) {
 	for _, process := range processes {
 		group.Go(process.Kill)
 	}
-	requireNoError(f.t, group.Wait())
+	require.NoError(f.t, group.Wait())
 }
 
 func (f *fixture) restartProcesses(processes ...*localcluster.Process) {
 	f.t.Helper()
 	for _, process := range processes {
-		requireNoError(f.t, process.Restart())
+		require.NoError(f.t, process.Restart())
 	}
 }
 
@@ -250,9 +244,9 @@ func (f *fixture) runOnReplica(node *localcluster.Process, check func(*client.Cl
 	f.t.Helper()
 	f.t.Logf("querying only %s", node.Name)
 	links := map[string]fault.Link{fault.AnyAddress: fault.BlockedLink, node.Address: {}}
-	requireNoError(f.t, f.Routers[0].SetFaults(fault.Plan{Links: links}))
+	require.NoError(f.t, f.Routers[0].SetFaults(fault.Plan{Links: links}))
 	check(f.routerClients[0])
-	requireNoError(f.t, f.Routers[0].SetFaults(fault.Plan{}))
+	require.NoError(f.t, f.Routers[0].SetFaults(fault.Plan{}))
 }
 
 func (f *fixture) runOnEachReplica(check func(*client.Client)) {

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -18,13 +20,13 @@ func TestNodeThatStartsOnFullDiskWaitsForSpace(t *testing.T) {
 	org.loadDocuments(50)
 	node := f.Nodes[0]
 	f.killProcesses(node)
-	requireNoError(t, node.SetFaults(fault.Plan{DiskCapacityBytes: 1}))
-	requireNoError(t, node.Restart())
+	require.NoError(t, node.SetFaults(fault.Plan{DiskCapacityBytes: 1}))
+	require.NoError(t, node.Restart())
 	org.writeRange(0, 20, org.newChange)
 	// The fixture fails the test if the node exits meanwhile.
 	time.Sleep(fullDiskWindow)
 
-	requireNoError(t, node.SetFaults(fault.Plan{}))
+	require.NoError(t, node.SetFaults(fault.Plan{}))
 	f.waitUntilHealthy()
 	f.runOnReplica(node, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
 }

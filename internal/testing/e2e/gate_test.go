@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -83,8 +85,8 @@ func TestGateRefusesPlantedFault(t *testing.T) {
 				return nil
 			})
 			route, err := f.api.GetRoute(f.ctx)
-			requireNoError(t, err)
-			requireNoError(t, checkRoute(route, oldGeneration))
+			require.NoError(t, err)
+			require.NoError(t, checkRoute(route, oldGeneration))
 
 			f.plantBugs(faulty)
 			waitUntilGatePasses(f)

@@ -9,6 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/reference"
@@ -78,14 +80,14 @@ func TestStripHTMLSearchesVisibleText(t *testing.T) {
 	_, err := callUntilAnswered(f.ctx, func() (*client.Generation, error) {
 		return f.api.CreateGeneration(f.ctx, client.CreateGenerationRequest{Name: newGeneration, Scheme: scheme})
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.waitUntilNewGenerationIsReady()
 	f.cutOver()
 	org.requireMatchingIDs(f.api, client.SearchRequest{Query: "secret"})
 	response, err := callUntilAnswered(f.ctx, func() (*client.SearchResponse, error) {
 		return f.api.Search(f.ctx, org.name, client.SearchRequest{Query: "café", User: readerUser})
 	})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(response.Hits) != 1 || response.Hits[0].Snippet != "Visit the café" || fmt.Sprint(response.Hits[0].Highlights) != "[[10 15]]" {
 		t.Fatalf("hits are %+v, expected the visible text with café highlighted", response.Hits)
 	}

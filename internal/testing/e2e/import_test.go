@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
@@ -15,7 +17,7 @@ import (
 // importFile writes content to path and imports it into the organization acme. The summary is zero if none is printed.
 func (f *fixture) importFile(path, content string, expectedExitCode int, flags ...string) (summary transfer.ImportSummary) {
 	f.t.Helper()
-	requireNoError(f.t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(f.t, os.WriteFile(path, []byte(content), 0o600))
 	output := runCommand(f.t, expectedExitCode, append([]string{
 		"import", path, "--org", "acme", "--json", "--url", f.GetRouterURLs()[0], "--token", f.Token,
 		"--checkpoint", path + ".checkpoint", "--refused", path + ".refused",
@@ -41,7 +43,7 @@ func checkImportedDialects(f *fixture, path string) {
 	} {
 		summary := f.importFile(path+input.extension, input.content, 0, "--column", "Labels=attributes.labels:list")
 		document, err := f.api.GetDocument(f.ctx, "acme", fmt.Sprint(id))
-		requireNoError(f.t, err)
+		require.NoError(f.t, err)
 		if actual := fmt.Sprint(document.Title, " ", document.Attributes); actual != input.expected || summary.RecordCount != 1 {
 			f.t.Errorf("%q gives %q in %d records, expected %q in 1", input.content, actual, summary.RecordCount, input.expected)
 		}

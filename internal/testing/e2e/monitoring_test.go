@@ -11,6 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -19,13 +21,13 @@ import (
 func (f *fixture) restartWithMonitoring() (urls []string) {
 	processes := f.GetProcesses()
 	ports, err := localcluster.ReservePorts(len(processes))
-	requireNoError(f.t, err)
-	f.t.Cleanup(func() { requireNoError(f.t, ports.Release()) })
+	require.NoError(f.t, err)
+	f.t.Cleanup(func() { require.NoError(f.t, ports.Release()) })
 	f.killProcesses(processes...)
 	for i, process := range processes {
 		address := fmt.Sprint("127.0.0.1:", ports.BasePort+i)
 		process.Argv = append(process.Argv, "--metrics-listen", address, "--log-format", "json", "--log-level", "debug")
-		requireNoError(f.t, os.Truncate(process.LogPath, 0))
+		require.NoError(f.t, os.Truncate(process.LogPath, 0))
 		urls = append(urls, "http://"+address+"/metrics")
 	}
 	f.restartProcesses(processes...)
@@ -37,9 +39,9 @@ func scrapeMetrics(t *testing.T, urls []string) string {
 	var metrics strings.Builder
 	for _, url := range urls {
 		reply, err := http.Get(url)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = io.Copy(&metrics, reply.Body)
-		requireNoError(t, errors.Join(err, reply.Body.Close()))
+		require.NoError(t, errors.Join(err, reply.Body.Close()))
 	}
 	return metrics.String()
 }
@@ -54,10 +56,10 @@ func TestLogsAndMetricsHoldNoText(t *testing.T) {
 
 	document := client.Document{Version: 1, Title: secret, Body: secret + " text", Attributes: client.Attributes{"status": secret}, ACL: &client.ACL{Version: 1, Allow: []string{"everyone"}}}
 	query := client.SearchRequest{Query: secret, User: "u1", Filter: map[string]any{"status": secret}}
-	requireNoError(t, discardResult(f.api.PutDocument(f.ctx, "acme", "d1", document)))
-	requireNoError(t, discardResult(f.api.AddMember(f.ctx, "acme", "agents", "user:u1", 1)))
+	require.NoError(t, discardResult(f.api.PutDocument(f.ctx, "acme", "d1", document)))
+	require.NoError(t, discardResult(f.api.AddMember(f.ctx, "acme", "agents", "user:u1", 1)))
 	f.buildNewGeneration()
-	requireNoError(t, errors.Join(
+	require.NoError(t, errors.Join(
 		discardResult(f.api.Search(f.ctx, "acme", query)),
 		discardResult(f.api.Explain(f.ctx, "acme", "d1", client.ExplainRequest{Query: secret, User: "u1"})),
 		discardResult(f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: oldGeneration, Candidate: newGeneration})),
@@ -71,7 +73,7 @@ func TestLogsAndMetricsHoldNoText(t *testing.T) {
 	f.cutOver()
 
 	rules, err := os.ReadFile("../../../deploy/prometheus/alerts.yml")
-	requireNoError(t, err)
+	require.NoError(t, err)
 	var metrics string
 	waitUntil(t, "the metrics describe the cluster", func() error {
 		metrics = scrapeMetrics(t, urls)
@@ -92,12 +94,12 @@ func TestLogsAndMetricsHoldNoText(t *testing.T) {
 
 	// Failures reach the log statements that success does not.
 	f.killProcesses(f.Nodes[0])
-	requireNoError(t, discardResult(callUntilAnswered(f.ctx, func() (*client.SearchResponse, error) { return f.api.Search(f.ctx, "acme", query) })))
+	require.NoError(t, discardResult(callUntilAnswered(f.ctx, func() (*client.SearchResponse, error) { return f.api.Search(f.ctx, "acme", query) })))
 	f.killProcesses(f.GetProcesses()...)
 	actions := map[string]string{}
 	for _, process := range f.GetProcesses() {
 		log, err := os.ReadFile(process.LogPath)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		for line := range strings.Lines(string(log)) {
 			var entry struct {
 				Message          string `json:"msg"`

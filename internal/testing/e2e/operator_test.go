@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -17,10 +19,10 @@ func TestOperatorCommands(t *testing.T) {
 	t.Run("rollback passes a paused router, which does not repeat it later", func(t *testing.T) {
 		f.cutOver()
 		for _, router := range f.Routers {
-			requireNoError(t, router.Pause())
+			require.NoError(t, router.Pause())
 			runCommand(t, 0, append([]string{"rollback", "--from", newGeneration, "--timeout", "30s"}, connection...)...)
 			f.cutOver()
-			requireNoError(t, router.Resume())
+			require.NoError(t, router.Resume())
 		}
 		// The audit log has each rollback once the router has finished with it.
 		waitUntil(t, "the abandoned rollback has failed", func() error {
@@ -44,7 +46,7 @@ func TestOperatorCommands(t *testing.T) {
 			defer clients[len(ids)].Close()
 		}
 		runCommand(t, 0, append([]string{"token", "revoke", ids[1]}, connection...)...)
-		requireNoError(t, discardResult(clients[3].GetRoute(f.ctx)))
+		require.NoError(t, discardResult(clients[3].GetRoute(f.ctx)))
 		runCommand(t, 0, append([]string{"token", "revoke", ids[0], "--descendants"}, connection...)...)
 		for _, revoked := range clients[1:] {
 			requireCode(t, discardResult(revoked.GetRoute(f.ctx)), client.CodeUnauthenticated)
@@ -54,7 +56,7 @@ func TestOperatorCommands(t *testing.T) {
 	t.Run("dropping by ID", func(t *testing.T) {
 		f.rollBack()
 		id := f.getNewGeneration().ID
-		requireNoError(t, f.api.DropGenerationIfID(f.ctx, newGeneration, id, true))
+		require.NoError(t, f.api.DropGenerationIfID(f.ctx, newGeneration, id, true))
 		f.createNewGeneration(true)
 		requireCode(t, f.api.DropGenerationIfID(f.ctx, newGeneration, id, true), client.CodeGenerationGone)
 	})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -61,7 +63,7 @@ func (o *organization) putDocument(put client.Operation) *client.WriteResult {
 	o.t.Helper()
 	document := client.Document{Version: put.Version, Title: put.Title, Body: put.Body, ACL: put.ACL}
 	result, err := callUntilAnswered(o.ctx, func() (*client.WriteResult, error) { return o.api.PutDocument(o.ctx, o.name, put.ID, document) })
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	return result
 }
 
@@ -99,7 +101,7 @@ func TestRevocationHoldsOnNextQueryBehindBacklog(t *testing.T) {
 		for _, request := range []client.SearchRequest{request, uncached} {
 			for _, api := range f.routerClients {
 				response, err := org.searchOnce(api, request)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				if slices.ContainsFunc(response.Hits, func(hit client.Hit) bool { return hit.ID == id }) {
 					t.Fatalf("query %q returned %s after its revocation", request.Query, id)
 				}
@@ -129,7 +131,7 @@ func TestRevocationHoldsOnNextQueryBehindBacklog(t *testing.T) {
 	requireCode(t, err, client.CodeGenerationNotReady)
 
 	_, err = f.api.ResumeGeneration(f.ctx, newGeneration)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.waitUntilNewGenerationIsReady()
 	f.cutOver()
 	for _, org := range orgs {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
@@ -147,7 +148,7 @@ func (o *organization) recordOperations(operations ...client.Operation) {
 
 func (o *organization) writeOperations(operations ...client.Operation) {
 	o.t.Helper()
-	requireNoError(o.t, o.sendOperations(operations...))
+	require.NoError(o.t, o.sendOperations(operations...))
 }
 
 // writeRange writes newOperation(i) for each i in [start, end).
@@ -198,7 +199,7 @@ func (o *organization) searchOnce(api *client.Client, request client.SearchReque
 func (o *organization) searchUntilFresh(api *client.Client, request client.SearchRequest) (response *client.SearchResponse) {
 	o.t.Helper()
 	isRetryable := func(err error) bool { return errors.Is(err, errStale) || client.IsTransient(err) }
-	requireNoError(o.t, retryWhile(o.ctx, isRetryable, func() (err error) {
+	require.NoError(o.t, retryWhile(o.ctx, isRetryable, func() (err error) {
 		if response, err = o.searchOnce(api, request); err == nil && response.Stale {
 			return errStale
 		}
@@ -210,7 +211,7 @@ func (o *organization) searchUntilFresh(api *client.Client, request client.Searc
 func (o *organization) buildReference(generation string) *reference.Index {
 	o.t.Helper()
 	scheme, err := analysis.ParseScheme([]byte(schemeByGeneration[generation]))
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	var documents []reference.Document
 	for id, document := range o.documents {
 		documents = append(documents, reference.Document{ID: id, Title: document.Title, Body: document.Body})
@@ -300,7 +301,7 @@ func (o *organization) requireStoredDocuments() {
 			return nil
 		})
 	}
-	requireNoError(o.t, group.Wait())
+	require.NoError(o.t, group.Wait())
 }
 
 // requireMatchingIDs requires that request matches exactly expectedIDs, in any order.

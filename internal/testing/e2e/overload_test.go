@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -44,7 +46,7 @@ func limitFreeSpace(f *fixture, nodes []*localcluster.Process, freeBytes int64) 
 		for _, size := range listFiles(node.DataDirectory) {
 			capacity += size
 		}
-		requireNoError(f.t, node.SetFaults(fault.Plan{DiskCapacityBytes: capacity}))
+		require.NoError(f.t, node.SetFaults(fault.Plan{DiskCapacityBytes: capacity}))
 	}
 }
 
@@ -106,7 +108,7 @@ func (p *admissionProbe) requireRevocationsPass(firstIndex int) {
 	p.t.Helper()
 	requireAccepted := func(send func() error) {
 		p.t.Helper()
-		requireNoError(p.t, retryWhile(p.ctx, client.IsOutcomeUnknown, send))
+		require.NoError(p.t, retryWhile(p.ctx, client.IsOutcomeUnknown, send))
 	}
 	deletion, single, inBulk, inPut := p.newDelete(formatID(firstIndex)), p.newRevocation(formatID(firstIndex+1)),
 		p.newRevocation(formatID(firstIndex+2)), p.newPut(formatID(firstIndex+3))
@@ -147,7 +149,7 @@ func TestFullDiskRefusesBuildsThenBulkThenEditsAndLosesNothing(t *testing.T) {
 
 			limitFreeSpace(f, fullNodes, freeBytesWithoutBuilds)
 			probe.waitUntilRefused("a bulk put", probe.sendBulkPut)
-			requireNoError(t, retryWhile(f.ctx, client.IsOutcomeUnknown, func() error { return probe.tryNewDocument(probe.sendPut) }))
+			require.NoError(t, retryWhile(f.ctx, client.IsOutcomeUnknown, func() error { return probe.tryNewDocument(probe.sendPut) }))
 			probe.requireRevocationsPass(0)
 			_, err := callUntilAnswered(f.ctx, func() (*client.Generation, error) {
 				return f.api.CreateGeneration(f.ctx, client.CreateGenerationRequest{Name: "g3", Scheme: json.RawMessage(schemeByGeneration[newGeneration])})
@@ -159,11 +161,11 @@ func TestFullDiskRefusesBuildsThenBulkThenEditsAndLosesNothing(t *testing.T) {
 				probe.waitUntilRefused("a put", probe.sendPut)
 			}
 			for start := time.Now(); len(fullNodes) == 1 && time.Since(start) < fullDiskWindow; time.Sleep(pollInterval) {
-				requireNoError(t, retryWhile(f.ctx, client.IsOutcomeUnknown, func() error { return probe.tryNewDocument(probe.sendPut) }))
+				require.NoError(t, retryWhile(f.ctx, client.IsOutcomeUnknown, func() error { return probe.tryNewDocument(probe.sendPut) }))
 			}
 			probe.requireRevocationsPass(10)
 			_, err = callUntilAnswered(f.ctx, func() (*client.Generation, error) { return f.api.ResumeGeneration(f.ctx, newGeneration) })
-			requireNoError(t, err)
+			require.NoError(t, err)
 			for start := time.Now(); len(fullNodes) == len(f.Nodes) && time.Since(start) < pausedBuildWindow; time.Sleep(pollInterval) {
 				if f.getNewGeneration().State == client.StateReady {
 					t.Fatal("the build finished on full disks")
@@ -202,7 +204,7 @@ func TestIndexingLagRefusesOnlyTheTextOfItsOrganization(t *testing.T) {
 	flood.waitUntilRefused("a put", flood.sendPut)
 	requireCode(t, flood.tryNewDocument(flood.sendBulkPut), client.CodeOverloaded)
 	flood.requireRevocationsPass(0)
-	requireNoError(t, other.tryNewDocument(other.sendBulkPut))
+	require.NoError(t, other.tryNewDocument(other.sendBulkPut))
 
 	f.plantBugs(f.Nodes)
 	for _, probe := range []*admissionProbe{flood, other} {

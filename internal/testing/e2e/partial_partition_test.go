@@ -3,6 +3,8 @@ package e2e
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -14,7 +16,7 @@ func blockLinks(f *fixture, process *localcluster.Process, peers ...*localcluste
 	for _, peer := range peers {
 		links[peer.Address] = fault.BlockedLink
 	}
-	requireNoError(f.t, process.SetFaults(fault.Plan{Links: links}))
+	require.NoError(f.t, process.SetFaults(fault.Plan{Links: links}))
 }
 
 func TestRouterServesThroughAnyReplicaThatReachesMajority(t *testing.T) {
@@ -28,8 +30,8 @@ func TestRouterServesThroughAnyReplicaThatReachesMajority(t *testing.T) {
 		for index := start; index < end; index++ {
 			revocation := org.newRevocation(formatID(index))
 			response, err := f.api.WriteBulk(f.ctx, []client.Operation{revocation})
-			requireNoError(t, err)
-			requireNoError(t, response.Items[0].GetError())
+			require.NoError(t, err)
+			require.NoError(t, response.Items[0].GetError())
 			org.recordOperations(revocation)
 		}
 		org.requireReferenceAnswers(f.api, oldGeneration, true)
@@ -42,5 +44,5 @@ func TestRouterServesThroughAnyReplicaThatReachesMajority(t *testing.T) {
 	blockLinks(f, f.Routers[0], nodeB, nodeC)
 	revokeDocuments(30, 60)
 	_, err := f.api.ListTokens(f.ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 }

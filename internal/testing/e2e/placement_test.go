@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -50,7 +52,7 @@ func TestDrainMovesReplicasWithinTheirZoneAndEndsTheProcess(t *testing.T) {
 			return nil
 		})
 		// A supervisor's restart must not make it join again.
-		requireNoError(t, drained.Restart())
+		require.NoError(t, drained.Restart())
 	}
 	f.waitForCluster("three nodes remain", func(cluster *client.Cluster) bool { return len(cluster.Nodes) == 3 })
 	f.killProcesses(f.Nodes[1])

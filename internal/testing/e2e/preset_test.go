@@ -7,6 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -64,10 +66,10 @@ func TestPresetsKeepWhatUsersFind(t *testing.T) {
 		_, err := callUntilAnswered(f.ctx, func() (*client.Generation, error) {
 			return f.api.CreateGeneration(f.ctx, request)
 		})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		f.waitUntilNewGenerationIsReady()
 		scheme, err := analysis.ParseScheme([]byte(preset.SchemeJSON))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		index := reference.NewIndex(scheme, documents)
 		checkQueries := func(id, queries string, expectsHit bool) {
 			for query := range strings.FieldsFuncSeq(queries, func(r rune) bool { return r == '|' }) {

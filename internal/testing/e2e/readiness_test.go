@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -29,7 +31,7 @@ func TestCutOffRouterIsUnreadyAndRefusesWithoutCallingNodes(t *testing.T) {
 		}
 		return nil
 	})
-	requireNoError(t, discardResult(cutOff.GetCluster(f.ctx)))
+	require.NoError(t, discardResult(cutOff.GetCluster(f.ctx)))
 	waitUntil(t, "the other router is ready", func() error { return f.routerClients[0].CheckReady(f.ctx) })
 	f.setFaults(f.Routers[1:], fault.Plan{})
 	waitUntil(t, "the router serves again", func() error { return errors.Join(cutOff.CheckReady(f.ctx), search()) })

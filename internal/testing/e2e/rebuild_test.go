@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -133,9 +135,9 @@ func TestRollbackKeepsEditsMadeWhileNewGenerationServed(t *testing.T) {
 	org.requireStoredDocuments()
 
 	routeBeforeRetry, err := f.api.GetRoute(f.ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	route, err := f.api.RollBack(f.ctx, client.RollbackRequest{From: newGeneration})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if route.Active != oldGeneration || route.Epoch != routeBeforeRetry.Epoch {
 		t.Fatalf("a repeated rollback changed the route from %+v to %+v", routeBeforeRetry, route)
 	}
@@ -168,7 +170,7 @@ func TestCursorKeepsItsGenerationAcrossCutover(t *testing.T) {
 	org.requireHits(index, request, hits, len(org.documents))
 
 	requireCode(t, f.api.DropGeneration(f.ctx, oldGeneration, false), client.CodeGenerationInUse)
-	requireNoError(t, f.api.DropGeneration(f.ctx, oldGeneration, true))
+	require.NoError(t, f.api.DropGeneration(f.ctx, oldGeneration, true))
 	for _, api := range f.routerClients {
 		_, err := org.searchOnce(api, request)
 		requireCode(t, err, client.CodeGenerationGone)

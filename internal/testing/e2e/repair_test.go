@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
@@ -22,7 +24,7 @@ func TestRepairSurvivesRepeatedRestoresAndKeepsLaterRemovals(t *testing.T) {
 	exportBackup := func(after string) (path, position string) {
 		path = filepath.Join(t.TempDir(), "backup.ndjson")
 		summary, err := transfer.ExportFile(source.ctx, source.api, path, transfer.ExportOptions{After: after, Concurrency: 1})
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return path, summary.Position
 	}
 	full, position := exportBackup("")
@@ -41,7 +43,7 @@ func TestRepairSurvivesRepeatedRestoresAndKeepsLaterRemovals(t *testing.T) {
 	requireCode(t, err, client.CodeVersionConflict)
 	for _, write := range []client.Operation{org.newRevocation("revoked"), org.newDelete("deleted"), outdatedGrant, outdatedPut, edit} {
 		_, err := source.api.RepairRegister(source.ctx, stuckVersion, write)
-		requireNoError(t, err)
+		require.NoError(t, err)
 	}
 	increment, _ := exportBackup(position)
 	for _, f := range []*fixture{source, destination} {

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -18,7 +20,7 @@ import (
 // findFilesWith returns the files of all nodes that contain marker.
 func (f *fixture) findFilesWith(marker string) (paths []string) {
 	for _, node := range f.Nodes {
-		requireNoError(f.t, filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
+		require.NoError(f.t, filepath.WalkDir(node.DataDirectory, func(path string, entry fs.DirEntry, err error) error {
 			var content []byte
 			if err == nil && entry.Type().IsRegular() {
 				content, err = os.ReadFile(path)
@@ -58,7 +60,7 @@ func TestErasedDataLeavesEveryFile(t *testing.T) {
 		}
 	}
 	_, err := callUntilAnswered(f.ctx, func() (*client.WriteResult, error) { return f.api.EraseOrg(f.ctx, erased.name) })
-	requireNoError(t, err)
+	require.NoError(t, err)
 	f.killProcesses(f.Nodes[1:]...)
 	f.restartProcesses(f.Nodes[1:]...)
 	start := time.Now()

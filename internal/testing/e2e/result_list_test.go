@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
@@ -100,7 +102,7 @@ func checkFacetsAndAttributes(t *testing.T, org *organization) {
 
 func checkAttributeScope(t *testing.T, org *organization) {
 	connect := func(token *client.AccessToken, err error) *client.Client {
-		requireNoError(t, err)
+		require.NoError(t, err)
 		return connectFixture(t, org.GetRouterURLs(), token.Token).api
 	}
 	issuer := connect(org.api.CreateToken(org.ctx, client.CreateTokenRequest{Role: client.RoleSearch}))
@@ -120,11 +122,11 @@ func checkAttributeScope(t *testing.T, org *organization) {
 		if _, err := unscoped.Search(org.ctx, org.name, request); i < 2 {
 			requireCode(t, err, client.CodeForbidden)
 		} else {
-			requireNoError(t, err)
+			require.NoError(t, err)
 		}
 	}
 	document, err := scoped.GetDocument(org.ctx, org.name, formatID(12))
-	if requireNoError(t, err); !reflect.DeepEqual(document.Attributes, client.Attributes{"status": "open"}) {
+	if require.NoError(t, err); !reflect.DeepEqual(document.Attributes, client.Attributes{"status": "open"}) {
 		t.Errorf("attributes = %v, expected only the status", document.Attributes)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/rollout"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -20,8 +22,8 @@ func TestStagedRolloutSurvivesRestart(t *testing.T) {
 	addStage := func(request client.CutoverRequest) {
 		t.Helper()
 		route, err := callUntilAnswered(f.ctx, func() (*client.Route, error) { return f.api.CutOver(f.ctx, newGeneration, request) })
-		requireNoError(t, err)
-		requireNoError(t, checkRoute(route, oldGeneration))
+		require.NoError(t, err)
+		require.NoError(t, checkRoute(route, oldGeneration))
 	}
 	// Organizations without documents are routed too, and spread over all partitions.
 	requireMoved := func(percent float64) {
@@ -65,7 +67,7 @@ func TestExplainAndCompareAgreeWithSearch(t *testing.T) {
 	_, err := f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: oldGeneration, Candidate: newGeneration, Queries: queries})
 	requireCode(t, err, client.CodeGenerationNotReady)
 	_, err = f.api.ResumeGeneration(f.ctx, newGeneration)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	waitUntilGatePasses(f)
 
 	for _, generation := range []string{oldGeneration, newGeneration} {
@@ -74,7 +76,7 @@ func TestExplainAndCompareAgreeWithSearch(t *testing.T) {
 			for _, hit := range org.searchUntilFresh(f.api, query).Hits {
 				explanation, err := f.api.Explain(f.ctx, org.name, hit.ID,
 					client.ExplainRequest{Query: query.Query, User: readerUser, Operator: query.Operator, Generation: generation})
-				requireNoError(t, err)
+				require.NoError(t, err)
 				sum := 0.0
 				for _, term := range slices.Concat(explanation.Title.Terms, explanation.Chunk.Terms) {
 					sum += term.Score
@@ -95,12 +97,12 @@ func TestExplainAndCompareAgreeWithSearch(t *testing.T) {
 	// Only this query is sampled, since the others named their generation. Only stemming finds it.
 	org.searchUntilFresh(f.routerClients[1], client.SearchRequest{Query: "printed"})
 	recent, err := f.api.ListRecentQueries(f.ctx)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if len(recent) == 0 || slices.ContainsFunc(recent, func(query client.ComparedQuery) bool { return query.Query != "printed" }) {
 		t.Fatalf("recent queries are %+v, expected %+v", recent, queries)
 	}
 	comparison, err := f.api.CompareGenerations(f.ctx, client.CompareRequest{Baseline: oldGeneration, Candidate: newGeneration, Queries: recent[:1]})
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if comparison.NoLongerEmptyCount != 1 || len(comparison.ChangedQueries[0].CandidateIDs) != 10 {
 		t.Errorf("comparison is %+v, expected one query that gained 10 hits", comparison)
 	}

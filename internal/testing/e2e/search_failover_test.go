@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
@@ -58,6 +59,6 @@ func TestOneFaultyNodeFailsNoSearch(t *testing.T) {
 		err := test.start()
 		time.Sleep(1500 * time.Millisecond)
 		isOver.Store(true)
-		requireNoError(t, errors.Join(err, searches.Wait(), test.end()))
+		require.NoError(t, errors.Join(err, searches.Wait(), test.end()))
 	}
 }

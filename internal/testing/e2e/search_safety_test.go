@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
@@ -24,8 +25,8 @@ func TestScoringAfterFailoverNeverPrecedesRevocation(t *testing.T) {
 	org.writeOperations(org.newRevocation(id))
 	org.writeOperations(client.Operation{Op: client.OpResetACL, Org: "acme", ID: id, Version: 1})
 	// With an empty disk, the node loads its catalog from a snapshot.
-	requireNoError(t, node.Terminate())
-	requireNoError(t, os.RemoveAll(node.DataDirectory))
+	require.NoError(t, node.Terminate())
+	require.NoError(t, os.RemoveAll(node.DataDirectory))
 	f.restartProcesses(node)
 	f.waitUntilHealthy()
 	f.runOnReplica(node, func(api *client.Client) { org.requireReferenceAnswers(api, oldGeneration, true) })
@@ -44,7 +45,7 @@ func TestScoringAfterFailoverNeverPrecedesRevocation(t *testing.T) {
 		return f.Routers[0].SetFaults(fault.Plan{})
 	})
 	org.searchUntilFresh(f.routerClients[0], client.SearchRequest{Query: commonTerm, User: readerUser, Limit: 100})
-	requireNoError(t, faults.Wait())
+	require.NoError(t, faults.Wait())
 }
 
 // One bit of a mapped segment changes after its verification, and turns a readable ID into a revoked one.
@@ -65,16 +66,16 @@ func TestDamagedHitIDIsNeverReturned(t *testing.T) {
 	f.runOnReplica(node, func(api *client.Client) {
 		org.requireReferenceAnswers(api, newGeneration, false)
 		data, err := os.ReadFile(paths[0])
-		requireNoError(t, err)
+		require.NoError(t, err)
 		offset := bytes.Index(data, []byte(formatID(2)))
 		if offset < 0 {
 			t.Fatalf("%s does not contain %s", paths[0], formatID(2))
 		}
 		file, err := os.OpenFile(paths[0], os.O_WRONLY, 0)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		_, err = file.WriteAt([]byte(formatID(3)), int64(offset))
-		requireNoError(t, err)
-		requireNoError(t, file.Close())
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
 		// No earlier search had this limit, so the result cache cannot answer.
 		request := client.SearchRequest{Query: commonTerm, User: readerUser, Limit: 97, Generation: newGeneration}
 		org.requireHits(org.buildReference(newGeneration), request, org.searchUntilFresh(api, request).Hits, request.Limit)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/client"
@@ -20,7 +21,7 @@ import (
 func (o *organization) splitInto(partitionCount int) {
 	o.t.Helper()
 	spanned, err := callUntilAnswered(o.ctx, func() (*client.OrgPartitions, error) { return o.api.SplitOrg(o.ctx, o.name, partitionCount) })
-	requireNoError(o.t, err)
+	require.NoError(o.t, err)
 	if spanned.Partitions != partitionCount || len(spanned.PartitionIDs) != partitionCount {
 		o.t.Fatalf("%s spans %+v, expected %d partitions", o.name, spanned, partitionCount)
 	}
@@ -74,7 +75,7 @@ func TestSplitChangesNoAnswerCursorOrPosition(t *testing.T) {
 	for _, change := range expectedChanges {
 		if change.Org == split.name && change.Op == client.OpDelete {
 			result, err := f.api.DeleteDocument(f.ctx, split.name, change.ID, change.Version)
-			if requireNoError(t, err); result.Position != change.Position {
+			if require.NoError(t, err); result.Position != change.Position {
 				t.Fatalf("a repeated delete has position %s, expected %s", result.Position, change.Position)
 			}
 		}
@@ -141,7 +142,7 @@ func TestQueriesAndWritesContinueThroughSplits(t *testing.T) {
 		written.splitInto(partitionCount)
 	}
 	stop()
-	requireNoError(t, traffic.Wait())
+	require.NoError(t, traffic.Wait())
 	written.requireStoredDocuments()
 	written.requireActiveAnswers(oldGeneration)
 }
@@ -225,8 +226,8 @@ func TestReplicaThatMissesSplitsCatchesUp(t *testing.T) {
 			}
 			if test.restoresOldDisk {
 				f.killProcesses(absent)
-				requireNoError(t, os.RemoveAll(absent.DataDirectory))
-				requireNoError(t, os.Rename(oldDisk, absent.DataDirectory))
+				require.NoError(t, os.RemoveAll(absent.DataDirectory))
+				require.NoError(t, os.Rename(oldDisk, absent.DataDirectory))
 			}
 			f.restartProcesses(absent)
 			f.waitUntilHealthy()
@@ -255,7 +256,7 @@ func TestSplitDuringBuild(t *testing.T) {
 	org.splitInto(2)
 	f.plantBugs(f.Nodes, fault.StallScan)
 	_, err := f.api.ResumeGeneration(f.ctx, newGeneration)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	org.splitInto(4)
 	f.plantBugs(f.Nodes)
 	org.splitInto(8)

@@ -15,6 +15,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/testcluster"
@@ -32,18 +34,18 @@ type upDirectory struct {
 func newUpDirectory(t *testing.T) upDirectory {
 	testcluster.RunInParallel(t)
 	ports, err := localcluster.ReservePorts(localcluster.DefaultNodeCount + localcluster.DefaultRouterCount)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, ports.Release()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, ports.Release()) })
 	directory := upDirectory{t, testcluster.CreateDirectory(t), ports.BasePort}
-	requireNoError(t, os.Mkdir(filepath.Join(directory.path, "logs"), 0o700))
+	require.NoError(t, os.Mkdir(filepath.Join(directory.path, "logs"), 0o700))
 	return directory
 }
 
 func (d upDirectory) startProcess(logName string, argv ...string) *localcluster.Process {
 	d.t.Helper()
 	process, err := localcluster.StartProcess(argv, filepath.Join(d.path, "logs", logName+".log"), nil)
-	requireNoError(d.t, err)
-	d.t.Cleanup(func() { requireNoError(d.t, process.Terminate()) })
+	require.NoError(d.t, err)
+	d.t.Cleanup(func() { require.NoError(d.t, process.Terminate()) })
 	return process
 }
 
@@ -51,12 +53,12 @@ func (d upDirectory) startProcess(logName string, argv ...string) *localcluster.
 func (d upDirectory) startUp(logName string, flags ...string) (*localcluster.Process, *localcluster.Manifest) {
 	d.t.Helper()
 	binary := filepath.Join(d.t.TempDir(), "genswitch")
-	requireNoError(d.t, os.Link(testcluster.GetBinary(d.t), binary))
+	require.NoError(d.t, os.Link(testcluster.GetBinary(d.t), binary))
 	up := d.startProcess(logName, append([]string{binary, "up", "--data-dir", d.path}, flags...)...)
 	waitForOutput(d.t, up, "Ready at")
-	requireNoError(d.t, os.Remove(binary))
+	require.NoError(d.t, os.Remove(binary))
 	manifest, err := localcluster.ReadManifest(d.path)
-	requireNoError(d.t, err)
+	require.NoError(d.t, err)
 	return up, manifest
 }
 
@@ -123,8 +125,8 @@ func TestUpSupervisesAndRestartsCluster(t *testing.T) {
 
 	// Dead processes are reported, and their argv restarts them. If up had restarted them, their
 	// ports would be taken and these processes would exit.
-	requireNoError(t, syscall.Kill(manifest.Nodes[0].PID, syscall.SIGKILL))
-	requireNoError(t, syscall.Kill(manifest.Routers[0].PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(manifest.Nodes[0].PID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(manifest.Routers[0].PID, syscall.SIGKILL))
 	waitForOutput(t, up, "node1 ("+manifest.Nodes[0].Address+") exited")
 	waitForOutput(t, up, "router1 ("+strings.TrimPrefix(manifest.Routers[0].URL, "http://")+") exited")
 	org.writeRange(0, 20, org.newChange)
@@ -136,10 +138,10 @@ func TestUpSupervisesAndRestartsCluster(t *testing.T) {
 	org.requireActiveAnswers(oldGeneration)
 
 	// up stops what it started, even a paused process, and nothing else.
-	requireNoError(t, syscall.Kill(manifest.Nodes[1].PID, syscall.SIGSTOP))
-	requireNoError(t, syscall.Kill(up.GetPID(), syscall.SIGINT))
+	require.NoError(t, syscall.Kill(manifest.Nodes[1].PID, syscall.SIGSTOP))
+	require.NoError(t, syscall.Kill(up.GetPID(), syscall.SIGINT))
 	waitForOutput(t, up, "Stopped")
-	requireNoError(t, checkProcessesExited(getManifestPIDs(manifest)))
+	require.NoError(t, checkProcessesExited(getManifestPIDs(manifest)))
 	for _, process := range restarted {
 		if !process.IsRunning() {
 			t.Fatalf("%v exited, although up did not start it", process.Argv)
@@ -164,7 +166,7 @@ func requireManifestLayout(directory upDirectory, manifest *localcluster.Manifes
 	t := directory.t
 	t.Helper()
 	info, err := os.Stat(filepath.Join(directory.path, localcluster.ManifestFileName))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	if info.Mode() != fs.FileMode(0o600) || len(manifest.Routers) != 2 || len(manifest.Nodes) != 3 {
 		t.Fatalf("cluster.json has mode %v, %d routers and %d nodes, expected 0600, 2 and 3", info.Mode(), len(manifest.Routers), len(manifest.Nodes))
 	}
@@ -189,8 +191,8 @@ func TestSingleNodeClusterServesQueriesAndProfiles(t *testing.T) {
 	requireFullService(org)
 	for _, process := range cluster.GetProcesses() {
 		response, err := http.Get("http://" + process.ProfileAddress + "/debug/pprof/heap")
-		requireNoError(t, err)
-		requireNoError(t, response.Body.Close())
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
 		if response.StatusCode != http.StatusOK {
 			t.Fatalf("heap profile of %s: status is %s, expected 200", process.Name, response.Status)
 		}
@@ -208,8 +210,8 @@ func TestCommandLineRunsMainJob(t *testing.T) {
 	runSwitchCommand := func(expectedActive string, arguments ...string) {
 		t.Helper()
 		var route client.Route
-		requireNoError(t, json.Unmarshal([]byte(runClientCommand(0, append(arguments, "--json")...)), &route))
-		requireNoError(t, checkRoute(&route, expectedActive))
+		require.NoError(t, json.Unmarshal([]byte(runClientCommand(0, append(arguments, "--json")...)), &route))
+		require.NoError(t, checkRoute(&route, expectedActive))
 		org.requireActiveAnswers(expectedActive)
 	}
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 // After a failed sync, Linux keeps the pages readable but clean: only another write gets them to the disk.
@@ -25,11 +26,11 @@ func TestOpenRewritesBatchWhoseSyncFailed(t *testing.T) {
 	if err := <-first.failures; !errors.Is(err, syscall.EIO) {
 		t.Fatalf("error is %v, expected EIO", err)
 	}
-	requireNoError(t, first.Close())
+	require.NoError(t, first.Close())
 
 	second := openLog(t, filesystem, 1<<20)
 	second.appendPayload("later")
-	requireNoError(t, second.Close())
+	require.NoError(t, second.Close())
 	writeFile(t, cache, path, disk)
 	if payloads := openLog(t, cache, 1<<20).payloads; string(bytes.Join(payloads, []byte(" "))) != "durable cached later" {
 		t.Fatalf("payloads are %q, expected all three", payloads)
@@ -78,7 +79,7 @@ func (f reopenedFile) WriteAt(data []byte, offset int64) (int, error) {
 
 func TestUnreadableSectorIsCorruption(t *testing.T) {
 	filesystem := vfs.NewMem()
-	requireNoError(t, openLog(t, filesystem, 1<<20).Close())
+	require.NoError(t, openLog(t, filesystem, 1<<20).Close())
 	_, err := tryOpenLog(errorfs.Wrap(filesystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpFileReadAt {
 			return syscall.EIO
@@ -110,7 +111,7 @@ func TestAppendWaitsForQuota(t *testing.T) {
 
 func TestLaterVersionWithAnotherHeaderIsNotCorruption(t *testing.T) {
 	filesystem := vfs.NewMem()
-	requireNoError(t, openLog(t, filesystem, 1<<20).Close())
+	require.NoError(t, openLog(t, filesystem, 1<<20).Close())
 	writeFile(t, filesystem, getTestSegmentPath(1), append([]byte("GSWL\x09\x00\x00\x00"), make([]byte, 100)...))
 	if _, err := tryOpenLog(filesystem, 1<<20); err == nil || errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error is %v, expected one about the version", err)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 )
 
 const testDirectory = "/data/log"
@@ -40,18 +41,11 @@ func tryOpenLog(filesystem vfs.FS, segmentBytes int64) (opened *testLog, err err
 	return opened, err
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func openLog(t testing.TB, filesystem vfs.FS, segmentBytes int64) *testLog {
 	t.Helper()
 	opened, err := tryOpenLog(filesystem, segmentBytes)
-	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, opened.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	return opened
 }
 
@@ -67,18 +61,18 @@ func getTestSegmentPath(sequence Sequence) string {
 
 func readFile(t testing.TB, filesystem vfs.FS, path string) []byte {
 	file, err := filesystem.Open(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	data, err := io.ReadAll(file)
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	return data
 }
 
 func writeFile(t testing.TB, filesystem vfs.FS, path string, data []byte) {
-	requireNoError(t, filesystem.MkdirAll(testDirectory, 0o700))
+	require.NoError(t, filesystem.MkdirAll(testDirectory, 0o700))
 	file, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.Write(bytes.Clone(data))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 // createPayload returns the payload of the record with the given number.
@@ -134,7 +128,7 @@ func TestCrashKeepsAcknowledgedAppendsWhole(t *testing.T) {
 					appends.Wait()
 				}
 			}
-			requireNoError(t, log.Close())
+			require.NoError(t, log.Close())
 			if crashed == nil {
 				crash()
 			}
@@ -152,7 +146,7 @@ func TestDamageIsDetected(t *testing.T) {
 	for i := range 5 {
 		last = log.appendPayload(fmt.Sprint("record ", i))
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	segments := [][]byte{readFile(t, filesystem, getTestSegmentPath(1)), readFile(t, filesystem, getTestSegmentPath(2))}
 	for i, data := range segments {
 		for offset := range data {
@@ -170,7 +164,7 @@ func TestDamageIsDetected(t *testing.T) {
 			}
 		}
 	}
-	requireNoError(t, filesystem.Remove(getTestSegmentPath(1)))
+	require.NoError(t, filesystem.Remove(getTestSegmentPath(1)))
 	if _, err := tryOpenLog(filesystem, 1<<20); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("error without the first segment is %v, expected ErrCorrupt", err)
 	}
@@ -186,12 +180,12 @@ func TestOldCopyNeverContainsLaterPosition(t *testing.T) {
 		log.appendPayload("new")
 		positions = append(positions, *log.position.Load())
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	diverged := openLog(t, oldCopy, minRecordCharge*2)
 	for range 20 {
 		diverged.appendPayload("a longer record of the old copy")
 	}
-	requireNoError(t, diverged.Close())
+	require.NoError(t, diverged.Close())
 	current, old := openLog(t, filesystem, 1<<20), openLog(t, oldCopy, 1<<20)
 	for _, position := range positions {
 		if !current.ContainsPosition(position) || old.ContainsPosition(position) {
@@ -210,7 +204,7 @@ func TestReleaseDeletesSegments(t *testing.T) {
 	if payload, err := log.ReadRecord(kept); err != nil || string(payload) != "kept" {
 		t.Errorf("read %q with error %v, expected kept", payload, err)
 	}
-	requireNoError(t, log.Close())
+	require.NoError(t, log.Close())
 	if _, err := filesystem.Stat(getTestSegmentPath(1)); err == nil {
 		t.Error("the released segment exists")
 	}
@@ -259,8 +253,8 @@ func FuzzOpen(f *testing.F) {
 		if errors.Is(err, ErrCorrupt) {
 			return
 		}
-		requireNoError(t, err)
-		requireNoError(t, first.Close())
+		require.NoError(t, err)
+		require.NoError(t, first.Close())
 		if second := openLog(t, filesystem, 1<<20); !slices.EqualFunc(first.payloads, second.payloads, bytes.Equal) {
 			t.Fatalf("replayed %q, then %q", first.payloads, second.payloads)
 		}
@@ -276,7 +270,7 @@ func TestPaddingIsOverwrittenAndNeverReplayed(t *testing.T) {
 	for i := range appendCount {
 		location := log.appendPayload(fmt.Sprintf("%050d", i))
 		info, err := filesystem.Stat(getTestSegmentPath(location.Segment))
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if info.Size() > log.position.Load().Length {
 			paddedCount++
 		}

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -75,15 +76,15 @@ func measureWorker(b *testing.B, scheme string, units [][]orgText, textBytes int
 				}
 				return err
 			})
-			requireNoError(b, err)
+			require.NoError(b, err)
 			for _, entry := range entries {
 				indexBytes += entry.Segment.GetSize()
 			}
 		}
 		process, err := procfs.NewProc(worker.process.Process.Pid)
-		requireNoError(b, err)
+		require.NoError(b, err)
 		status, err := process.Stat()
-		requireNoError(b, err)
+		require.NoError(b, err)
 		cpuSeconds += status.CPUTime()
 		worker.Stop()
 	}

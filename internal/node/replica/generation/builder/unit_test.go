@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -26,11 +28,11 @@ func TestUnitWithAMillionDistinctTermsBecomesSeveralSegments(t *testing.T) {
 		keys = append(keys, updates[0].Document.GetTextKey())
 	}
 	texts, err := writer.ListTexts(keys)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	path, orgs := filepath.Join(t.TempDir(), "unit"), []*pb.OrgTexts{{Org: "empty"}, {Org: "org", EndIndex: documentCount}}
-	requireNoError(t, startTestWorker(t).BuildFile(t.Context(), []byte(analysis.InitialSchemeJSON), path, texts, orgs))
+	require.NoError(t, startTestWorker(t).BuildFile(t.Context(), []byte(analysis.InitialSchemeJSON), path, texts, orgs))
 	_, entries, err := segment.OpenFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	documentCounts := map[string]int{}
 	for _, entry := range entries {
 		documentCounts[entry.Org] += entry.Segment.GetDocumentCount()

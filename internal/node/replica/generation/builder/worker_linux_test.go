@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
 )
 
 const parentVariable = "GENSWITCH_TEST_WORKER_PARENT"
@@ -18,19 +20,19 @@ func TestWorkerDiesWithItsParent(t *testing.T) {
 	if os.Getenv(parentVariable) != "" {
 		// Like a starved worker, a stopped one does not see the end of its input.
 		process := startTestWorker(t).process.Process
-		requireNoError(t, process.Signal(syscall.SIGSTOP))
+		require.NoError(t, process.Signal(syscall.SIGSTOP))
 		fmt.Fprintln(os.Stderr, process.Pid)
 		time.Sleep(time.Minute)
 		return
 	}
 	reader, writer, err := os.Pipe()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	parent := exec.Command(os.Args[0], "-test.run", t.Name())
 	parent.Env, parent.Stderr = append(os.Environ(), parentVariable+"=1"), writer
-	requireNoError(t, errors.Join(parent.Start(), writer.Close(), reader.SetDeadline(time.Now().Add(30*time.Second))))
+	require.NoError(t, errors.Join(parent.Start(), writer.Close(), reader.SetDeadline(time.Now().Add(30*time.Second))))
 	var workerID int
 	_, err = fmt.Fscan(bufio.NewReader(reader), &workerID)
-	requireNoError(t, errors.Join(err, parent.Process.Kill()))
+	require.NoError(t, errors.Join(err, parent.Process.Kill()))
 	_ = parent.Wait() // The error is the signal.
 	// The worker holds the last writing end of the pipe.
 	if _, err := io.Copy(io.Discard, reader); err != nil {

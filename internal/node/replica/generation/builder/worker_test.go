@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 )
 
@@ -13,16 +15,9 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func startTestWorker(t testing.TB) *Worker {
 	worker, err := StartWorker(NormalPriority)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	t.Cleanup(worker.Stop)
 	return worker
 }
@@ -30,7 +25,7 @@ func startTestWorker(t testing.TB) *Worker {
 func TestWorkerNeverOverwritesAFile(t *testing.T) {
 	const content = "the file of a restarted node"
 	path := filepath.Join(t.TempDir(), "1.seg.tmp")
-	requireNoError(t, os.WriteFile(path, []byte(content), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	err := startTestWorker(t).BuildFile(t.Context(), []byte(analysis.InitialSchemeJSON), path, nil, nil)
 	if actual, _ := os.ReadFile(path); err == nil || string(actual) != content {
 		t.Fatalf("error=%v, content=%q, expected an error and %q", err, actual, content)
