@@ -84,5 +84,6 @@ commit and machine that an entry names.
 | [Erasure](erasure.md) | How does erased data leave every file without stalling apply? |
 | [Divergence](divergence.md) | How do replicas notice that they differ? |
 | [Indexing scheduler](indexing-scheduler.md) | How do organizations share indexing, and when is a segment file written and unmapped? |
+| [Segment size and batches](segment-size.md) | How large are segments, when is an edit indexed, and what does the gate wait for? |
 | [Build pipeline](build-pipeline.md) | What do nodes spend on a build, and who builds when a peer or the network is slow? |
 | [Second review](second-review.md) | What did an independent review of the changes since 0.1.0 find? |

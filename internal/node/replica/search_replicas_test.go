@@ -97,16 +97,17 @@ func pauseIndexing(r *replica) {
 
 func TestScoringWaitsOnlyForEditsBeforeItsToken(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
-	r := n.loadParent(1)
+	// The index of an organization without documents can be discarded at any time, even during a pause.
+	r := n.loadParent(2)
 	collected := n.collectParentStatistics()
 	pauseIndexing(r)
 	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{storetest.NewDelete(splitOrg, "0", 2)}})
-	if answer := n.scoreParent(collected); answer.Stale || len(answer.Hits) != 1 || answer.Timestamp != collected.Timestamp {
+	if answer := n.scoreParent(collected); answer.Stale || len(answer.Hits) != 2 || answer.Timestamp != collected.Timestamp {
 		t.Errorf("answer = %v, expected the fresh one of position %d", answer, collected.Timestamp)
 	}
 	collected.Timestamp++
-	if answer := n.scoreParent(collected); len(answer.Hits) != 0 {
-		t.Errorf("answer = %v, expected no hit from the position of the delete on", answer)
+	if answer := n.scoreParent(collected); len(answer.Hits) != 1 {
+		t.Errorf("answer = %v, expected one hit from the position of the delete on", answer)
 	}
 }
 

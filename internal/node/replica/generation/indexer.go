@@ -61,6 +61,8 @@ type Indexer struct {
 	unitSlots      *semaphore.Weighted
 	// builtUnitCount counts the units that idle-priority workers have finished.
 	builtUnitCount atomic.Uint64
+	// activeUnitCount is the number of unitSlots in use.
+	activeUnitCount atomic.Int64
 	// freeCopyCount is the number of further copies that may be requested.
 	freeCopyCount atomic.Int64
 	// freeBatchBytes is what may be added to the batches of edits.

@@ -36,6 +36,9 @@ func (g *Generation) isBlocked(class jobClass) bool {
 		return false
 	case settings.Paused || g.isStalledByFault(class):
 		return true
+	case class == idleMergeClass && x.activeUnitCount.Load() > 0:
+		// It would slow down the build, for a generation that will probably be replaced.
+		return true
 	case !settings.Ready && x.isDiskFull.Load():
 		return true
 	default:

@@ -85,3 +85,28 @@ func TestLargeMergeRunsInAWorkerAndSurvivesARestart(t *testing.T) {
 		t.Fatalf("status = %v, expected %d documents on disk", status, documentCount-deletedCount)
 	}
 }
+
+func TestIdleMergeWaitsForTheUnitsOfABuild(t *testing.T) {
+	f := newFixture(t)
+	f.buildSmallGeneration()
+	g, o := f.generation, f.generation.getOrgIndex(f.catalog.GetOrg(org))
+	o.mutex.Lock()
+	for document := range o.index.GetView().GetDocuments() {
+		if document.Ordinal != 0 {
+			o.index.Remove(document.Ordinal)
+		}
+	}
+	reserved := o.index.PlanMerge()
+	o.mutex.Unlock()
+	f.indexer.activeUnitCount.Add(1)
+	o.queueIdleMerge(reserved)
+	f.waitUntil("the merge is parked", func() bool {
+		g.mutex.RLock()
+		defer g.mutex.RUnlock()
+		return len(g.parked[idleMergeClass]) == 1
+	})
+	f.indexer.activeUnitCount.Add(-1)
+	f.waitUntil("the segment is rewritten", func() bool {
+		return slices.Collect(o.published.Load().index.GetSegments())[0].GetDocumentCount() == 1
+	})
+}

@@ -95,3 +95,17 @@ func TestSegmentsAreWrittenOnlyAboveTheHeapLimitAndTheLargestFirst(t *testing.T)
 		t.Error("the small segment was written too")
 	}
 }
+
+func TestEmptyOrganizationAnswersWithoutARound(t *testing.T) {
+	f := newFixture(t)
+	f.applyOperation(storetest.NewPut(org, "only", 1, "text", nil))
+	f.reopenGeneration(false)
+	f.waitUntilBuilt()
+	f.generation.SetSettings(newSettings(true))
+	f.applyOperation(storetest.NewDelete(org, "only", 2))
+	f.generation.getOrgIndex(f.catalog.GetOrg(org)).clearIfEmpty()
+	view, err := f.generation.PinView(t.Context(), org, 0)
+	if view.Release(); err != nil || view.IsStale {
+		t.Errorf("IsStale=%t, error=%v, expected a fresh view", view.IsStale, err)
+	}
+}

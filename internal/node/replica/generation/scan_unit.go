@@ -51,6 +51,7 @@ func (s *bulkScan) startUnit(started *unit) {
 	if g.indexer.unitSlots.Acquire(g.context, 1) != nil {
 		return
 	}
+	g.indexer.activeUnitCount.Add(1)
 	claimEnded := make(chan struct{})
 	a := &unitAttempts{
 		bulkScan: s, unit: started, endClaim: sync.OnceFunc(func() { close(claimEnded) }),
@@ -62,6 +63,7 @@ func (s *bulkScan) startUnit(started *unit) {
 			g.indexer.Logger.Warn("a unit of the scan failed and is left to a later pass", "directory", g.files.directory, "error", err)
 		}
 		a.endClaim()
+		g.indexer.activeUnitCount.Add(-1)
 		g.indexer.unitSlots.Release(1)
 		close(started.finished)
 	})

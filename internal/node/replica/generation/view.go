@@ -80,6 +80,8 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 			return View{Catalog: exact, Index: published.index}, nil
 		case exact != nil && exact.TextRevision == current.TextRevision, published.isComplete && fault.IsPlanted(fault.HideStaleness):
 			return View{Catalog: current, Index: published.index}, nil
+		case current.Size.DocumentCount == 0:
+			return View{Catalog: current, Index: emptyIndex}, nil
 		case isExpired:
 			return o.pinStaleView()
 		case timeout == nil:
