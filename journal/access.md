@@ -42,7 +42,7 @@ bound to a user can.
 
 ## Cost
 
-`BenchmarkAuthorization`, three runs on a shared machine at a load average near 20: a user's token 1,241, 1,253 and 1,949 ns with 7 allocations;
+`BenchmarkAuthorization` in `internal/router`, with 1,000 registered tokens, three runs on a shared machine at a load average near 20: a user's token 1,241, 1,253 and 1,949 ns with 7 allocations;
 the root token 242, 262 and 515 ns; the metrics of a search 96, 100 and 110 ns. A cache of verified tokens could save most of the first figure. I did
 not build one, since a search costs milliseconds.
 

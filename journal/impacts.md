@@ -17,7 +17,7 @@ one comparison ran at the same time, once. Those marked *rotated* also changed c
 
 ## Design
 
-- **An impact is one byte that bounds a posting's weight** ([format](../docs/formats/segment.md#impacts)). A scan reads no frequency and no length. A term in
+- **An impact is one byte that bounds a posting's weight** in segment format 2. A scan reads no frequency and no length. A term in
   a quarter of the documents has a byte for each document, so probing it is one load. Titles have their own short list.
 - **Bounds belong to a term and a segment, not to a block.** Eight impacts are compared at a time, which costs about as much as reading block bounds did.
 - **Blocks have 32 postings,** not 128, because they are now read almost only to find positions. The block of a document is found by interpolation.

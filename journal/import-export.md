@@ -70,3 +70,18 @@ A test of every truncation of a backup found that one cut inside its header pass
 The description passed the router's own tests, but a TypeScript client did not compile. A `default` made the generator require `operator`, `limit`, `snippets` and
 `paused`; the bulk body was typed as one object; a version in a query string could not be a string, which JavaScript needs above 2^53; and a document's returned
 version was typed as a number or a string. The description changed, and the generator runs with its defaults.
+
+## Speed of 0.1.0
+
+Three nodes, one router and the command on 18 shared vCPUs, at a load average of 70 to 100 from other work. The large input is 50,418 documents of real text, 347 MB.
+
+| Command | Input | Wall time | The command's CPU time | Its peak memory |
+| --- | --- | --- | --- | --- |
+| `import` | 3 CSV rows | 0.03 s | 0.11 s | 40 MB |
+| `import` | 50,418 CSV rows, 14 MB | 0.95 s | 0.67 s | 88 MB |
+| `import` | large | 7.1 s | 3.3 s | 168 MB |
+| `export --org` | 3 documents | 0.02 s | 0.11 s | 39 MB |
+| `export --org` | 50,418 short documents | 1.2 s | 0.40 s | 45 MB |
+| `export -` | large | 1.1 to 1.5 s | 1.7 to 1.9 s | 259 to 422 MB |
+| `export backup.ndjson.zst` | large; the file has 112 MB | 3.4 s | 5.8 s | 318 MB |
+| `export -` while imports rewrite every document continuously | large; the output has 808 MB | 6.6 s | | |

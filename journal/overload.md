@@ -104,3 +104,28 @@ Counted in events the catch-up is ten times faster still, but only because each 
 
 **Open:** a node's anonymous memory rose from 1.3 GB, when all documents existed, to 1.8 GB at the end, more slowly as it went. The run
 was too short to show a plateau. Two earlier attempts on one machine were stopped at 7.1 and 3.4 million edits for lack of time.
+
+## Each scenario in 0.1.0
+
+The worst of three runs of `genswitch bench overload --duration 21s --warm-up 2s --serve 5s`, with 3 nodes and 2 routers on 4 cores of
+an otherwise idle 8-core virtual machine (AMD EPYC). No revocation was refused, and no promise was violated. Memory excludes mapped files.
+
+| Scenario | Revocation p99 | Live query p99 | Live requests stale or refused | Query p99 10 s after the end | Node memory | Router memory |
+| --- | --- | --- | --- | --- | --- | --- |
+| `mixed` | 264 ms | 417 ms | 62% | 13 ms | 377 MB | 107 MB |
+| `queries` | 145 ms | 290 ms | 38% | 15 ms | 295 MB | 83 MB |
+| `edits` | 261 ms | 862 ms | 6.3% | 20 ms | 325 MB | 91 MB |
+| `bulk` | 168 ms | 370 ms | 0% | 101 ms | 335 MB | 262 MB |
+| `mail_loop` | 169 ms | 175 ms | 0% | 21 ms | 504 MB | 97 MB |
+| `import` | 83 ms | 167 ms | 0% | 36 ms | 537 MB | 172 MB |
+| `short_import` | 134 ms | 273 ms | 0% | 75 ms | 281 MB | 99 MB |
+| `acl_import` | 75 ms | 228 ms | 0% | 33 ms | 269 MB | 90 MB |
+| `huge_documents` | 440 ms | 423 ms | 0.1% | 211 ms | 562 MB | 289 MB |
+| `expensive_queries` | 77 ms | 192 ms | 0% | 15 ms | 390 MB | 86 MB |
+
+One organization's flood does not starve the others, but on a cluster this small it raises their query p99 above 150 ms. The `queries`
+and `huge_documents` floods were only 2.1 to 2.7 times what was served during them.
+
+In one run of `genswitch bench backlog --url ... --cores 24` on 3 virtual machines of 8 cores (AMD EPYC), with 10 million edits to
+1 million short documents, no log exceeded 531 MiB and revocation p99 was 59 ms. Catch-up took 5.1 s under live traffic: 195,000
+documents a second, 260 times the live edit rate.

@@ -82,11 +82,11 @@ On a shared, saturated machine. One answer yields several checks.
 | fc40e19 | Seeds 1 and 2, closed-loop, 12 faults | 388,044 | 0 |
 | 52723dc | Seeds 1 to 3, 15 faults | 1,096,526 | 58 under `timing:`. Those inspected were the client reusing a connection to a killed router; none recurred once that was fixed. |
 | ed5b2b7 | Seeds 4 to 6 | 1,226,592 | 0 |
-| ed5b2b7 | Conformance | 1,529 | 4: findings 2 and 3 |
+| ed5b2b7 | Conformance | 1,529 | 4: the lost rollback target and the missing features |
 | 44cd690 | Seeds 7 to 12 | 2,597,940 | 0 |
-| 8f99b02 | Seed 13 | 257,178 | No wrong answer, but the cluster did not recover: finding 1, with 4,340 under `timing:` |
-| 8f99b02 | Conformance | 1,529 | 3: finding 3 |
-| f921118 | Seeds 1, 2 and 13 | 1,371,430 | 0. Seed 13 recovered only because its timing differed; finding 1 stands. |
+| 8f99b02 | Seed 13 | 257,178 | No wrong answer, but the cluster did not recover from a corrupt byte and a reboot, with 4,340 under `timing:` |
+| 8f99b02 | Conformance | 1,529 | 3: the missing features |
+| f921118 | Seeds 1, 2 and 13 | 1,371,430 | 0. Seed 13 recovered only because its timing differed; that fault stands. |
 | f921118 | Conformance | 1,529 | 0 |
 
 The runs above are of the profile `mixed`. Those below ran on 8-core virtual machines, except where the 32-core machine is named.
@@ -132,7 +132,7 @@ A review of that fix found that `max` could drop the NaN of a later chunk, which
    and restart them. `recover --lost` of that node restores service. The check was left as it is, so a seed can still meet this.
 2. **Undoing a staged rollout removed the rollback target.** After a cutover to g2, a 10% rollout of g3 and a rollback from g3, a rollback
    from g2 was `no_rollback_target`. Fixed by 8f99b02, and checked by `check_rollback_after_undone_rollout`.
-3. **Prefix queries and `strip_html` were in the contract but not implemented** at 8f99b02. They pass at f921118.
+3. **Prefix queries and `strip_html` were specified but not implemented** at 8f99b02. They pass at f921118.
 4. **Documentation,** at 44cd690. The README links a missing `docs/benchmarks.md`. `docs/api.md` called staged rollouts unsupported.
    The fault file holds `{"id": ..., "plan": {...}}`, not a plan, and a bare plan is silently ignored. Not stated: a cursor can repeat or
    skip a document that is edited between pages, and a second rollback returns to the generation that the first one left.

@@ -100,7 +100,7 @@ is tested against a scripted node; the measurement on a cluster was not repeated
 
 One run of commit 071c85e on an otherwise idle 32-core AMD EPYC machine: 3 nodes, documents of about 300 bytes, two closed-loop clients, snippets and no
 result cache. Milliseconds: p50 / p99 / CPU time of the whole cluster. With 100 queries a cell, the p99 is about the slowest. The largest organization spans 27
-partitions. Its end users also read the public tenth, as do those of 100,000 and 1,000 documents. [The searchers](../docs/bench.md#query-and-write-throughput).
+partitions. Its end users also read the public tenth, as do those of 100,000 and 1,000 documents. [The searchers](../benchmarks/README.md#query-and-write-throughput).
 
 | Documents | Searcher | Word | `and` | `or` | Phrase | Paragraph |
 | --- | --- | --- | --- | --- | --- | --- |

@@ -88,3 +88,16 @@ shared three vCPUs. After each switch, one query in each of 138 organizations sh
 | 100% | 0.30 s | 138 |
 | Rollback | 0.21 s | 0 |
 | Drop | 0.29 s | 0 |
+
+## Timings of 0.1.0
+
+Three nodes and two routers from `genswitch up`, with 5,000 documents of [real text](../benchmarks/realtext/README.md) (34 MB, 199
+organizations) and no other traffic. The machine had 32 cores and was shared, at a load average near 100. Ranges are of three runs.
+
+| Operation | Small input | Large input |
+| --- | --- | --- |
+| `rebuild --scheme technical` | 1.9 and 2.2 s (two runs) | See the [benchmarks](../docs/bench.md) |
+| A stage, with its gate | `percent`: 25 to 51 ms | 1,000 `orgs` of 256 bytes: 80 to 109 ms |
+| `POST /v1/compare` | 10 queries: 12 to 18 ms | 10,000 queries: 8.6 to 10.9 s |
+| `POST .../explain` | A document of 6 chunks: 6 to 7 ms | 8 MB and a query of 16 KB: 0.56 to 0.67 s |
+| `analyze` with two schemes | One word: 15 ms | 8 MB: 1.2 to 1.3 s |

@@ -104,3 +104,20 @@ I also expected the start of the process to matter. It is 15 ms. The fixed cost 
 ## Headroom
 
 Each worker learns the vocabulary by itself, which was 9% of a cluster's time with 12 workers and 152 MB. A table in shared memory would pay it once a node.
+
+## Each preset
+
+CPU time of a new worker process for 256 MiB of English reference text and manuals, from compressed texts to segment files.
+Figures are the median and range of at least three runs on a 32-vCPU AMD EPYC virtual machine that other jobs saturated.
+
+| Scheme | ns per byte | Index / text |
+| --- | --- | --- |
+| The one at the top of this page | 14.7 (13.9–15.6) | 0.36 |
+| `simple` | 14.5 (14.1–16.0) | 0.39 |
+| `multilingual` | 14.6 (14.3–16.7) | 0.39 |
+| `english` | 18.0 (17.0–20.3) | 0.49 |
+| `technical` | 22.0 (21.3–22.8) | 0.54 |
+
+Without AVX2, it takes 20 to 30% longer. This measures each scheme on each kind of text:
+
+    go test ./internal/node/replica/generation/builder -run '^$' -bench Worker -benchtime 1x -corpus FILE.ndjson

@@ -1,4 +1,4 @@
-"""Brute-force matching and scoring, written from docs/api.md for numbers and the words in VOCABULARY."""
+"""Brute-force matching and scoring, written from docs/api.md and docs/schemes.md for numbers and the words in VOCABULARY."""
 
 import functools
 import math

@@ -1,4 +1,4 @@
-// Command postgresql feeds genswitch from the outbox of a helpdesk database. See docs/postgresql.md.
+// Command postgresql feeds genswitch from the outbox of a helpdesk database. See README.md.
 //
 // It has no state of its own. It may be killed at any moment, and several may run at once.
 package main
