@@ -49,8 +49,8 @@ type Config struct {
 }
 
 // Limiter bounds the requests of one class. One organization gets at most three quarters of the
-// capacity and half of the queue. Freed capacity goes to the waiting organization with the fewest
-// running requests, and within an organization in order of arrival.
+// capacity and half of the queue. Freed capacity goes to the waiting organization that holds the
+// least of it, and within an organization in order of arrival.
 type Limiter struct {
 	// mutex protects config.Capacity, config.OrgRequestCount, the fields below, and those of orgState and Ticket.
 	mutex        sync.Mutex
@@ -218,12 +218,23 @@ func (l *Limiter) hasQueueCapacity(org *orgState, amount Usage) bool {
 	return !l.queued.add(Usage{RequestCount: 1}).exceeds(limit)
 }
 
-// hasCapacity lets an organization with under a quarter of an equal share pass an adaptive request limit. Others may
-// hold more than that limit for seconds after it has fallen.
 func (l *Limiter) hasCapacity(org *orgState, amount Usage) bool {
 	used, capacity := l.used.add(amount), l.config.Capacity
-	isGuaranteed := l.config.MinRequestCount > 0 && org.used.RequestCount < capacity.RequestCount/int64(4*len(l.orgs))
-	return used.ByteCount <= capacity.ByteCount && (amount.RequestCount == 0 || used.RequestCount <= capacity.RequestCount || isGuaranteed)
+	return used.ByteCount <= capacity.ByteCount &&
+		(amount.RequestCount == 0 || used.RequestCount <= capacity.RequestCount || l.mayPassAdaptiveLimit(org))
+}
+
+// mayPassAdaptiveLimit reports whether org, with a further request, runs at most half as many as another organization.
+// That one's slow requests have lowered the limit, and can hold all of it for seconds.
+func (l *Limiter) mayPassAdaptiveLimit(org *orgState) bool {
+	if l.config.MinRequestCount > 0 && l.used.RequestCount < 2*int64(l.maxRequestLimit) {
+		for _, other := range l.orgs {
+			if other.used.RequestCount >= 2*(org.used.RequestCount+1) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (l *Limiter) hasOrgCapacity(org *orgState, amount Usage) bool {
@@ -255,12 +266,18 @@ func (l *Limiter) removeWaiter(org *orgState, index int) {
 	}
 }
 
+// computeShare returns the part of the capacity that org holds, in requests or in bytes, whichever is greater.
+func (l *Limiter) computeShare(org *orgState) float64 {
+	used, capacity := org.used, l.config.Capacity
+	return max(float64(used.RequestCount)/float64(capacity.RequestCount), float64(used.ByteCount)/float64(max(capacity.ByteCount, 1)))
+}
+
 // admitWaiters stops at the first choice that does not fit, so small requests cannot starve a large one.
 func (l *Limiter) admitWaiters() {
 	for {
 		var next *orgState
 		for _, org := range l.waiting {
-			if (next == nil || org.used.RequestCount < next.used.RequestCount) && l.hasOrgCapacity(org, org.waiters[0].getRunningUsage()) {
+			if (next == nil || l.computeShare(org) < l.computeShare(next)) && l.hasOrgCapacity(org, org.waiters[0].getRunningUsage()) {
 				next = org
 			}
 		}

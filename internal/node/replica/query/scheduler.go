@@ -12,7 +12,7 @@ import (
 
 const (
 	timeSlice = 2 * time.Millisecond
-	// A search that has used longSearchTime is long.
+	// A search that has used longSearchTime is long, and so are the others of its organization meanwhile.
 	longSearchTime = 20 * time.Millisecond
 	// maxSlotWait bounds the wait for the first time slice.
 	maxSlotWait = 250 * time.Millisecond
@@ -43,7 +43,9 @@ type orgShare struct {
 	name                                    string
 	usedTime                                time.Duration
 	ticketCount, startedCount, runningCount int
-	waiters                                 []*ticket
+	// longTicketCount counts the tickets that have used longSearchTime.
+	longTicketCount int
+	waiters         []*ticket
 }
 
 // ticket is one goroutine's claim on a slot.
@@ -53,6 +55,8 @@ type ticket struct {
 	usedTime                 time.Duration
 	creationTime, sliceStart time.Time
 	isStarted, isRunning     bool
+	// isLongSlice means that the running slice counts toward longCount.
+	isLongSlice bool
 	// granted receives when a ticket that had to wait is running.
 	granted chan struct{}
 }
@@ -127,7 +131,8 @@ func (s *scheduler) grantSlotsLocked() {
 	// Searches do not block, so neither one organization nor all long searches may take the last thread from the network poller.
 	slotCount, shareCount := threadCount+max(1, threadCount/4), max(1, threadCount*3/4)
 	canRun := func(t *ticket) bool {
-		return (t.isStarted || t.org.startedCount < maxStartedPerCore*s.coreCount) && (!t.isLong() || s.longCount < shareCount)
+		mayStart := t.org.startedCount < maxStartedPerCore*s.coreCount && t.org.longTicketCount < slotCount
+		return (t.isStarted || mayStart) && (t.org.longTicketCount == 0 || s.longCount < shareCount)
 	}
 	for s.runningCount < slotCount {
 		var next *ticket
@@ -164,7 +169,7 @@ func (s *scheduler) startSliceLocked(t *ticket) {
 	// An organization that a limit has held back may be ahead of the others by one slice at most.
 	t.org.usedTime = max(t.org.usedTime, s.virtualTime-timeSlice)
 	s.virtualTime = max(s.virtualTime, t.org.usedTime)
-	t.isRunning, t.sliceStart = true, time.Now()
+	t.isRunning, t.isLongSlice, t.sliceStart = true, t.org.longTicketCount > 0, time.Now()
 	if s.countRunningLocked(t, 1); t.granted != nil {
 		t.granted <- struct{}{}
 	}
@@ -172,13 +177,16 @@ func (s *scheduler) startSliceLocked(t *ticket) {
 
 func (s *scheduler) endSliceLocked(t *ticket) {
 	s.countRunningLocked(t, -1)
-	elapsed := time.Since(t.sliceStart)
+	elapsed, wasLong := time.Since(t.sliceStart), t.isLong()
 	t.isRunning, t.usedTime, t.org.usedTime = false, t.usedTime+elapsed, t.org.usedTime+elapsed
+	if t.isLong() && !wasLong {
+		t.org.longTicketCount++
+	}
 }
 
 func (s *scheduler) countRunningLocked(t *ticket, delta int) {
 	s.runningCount += delta
-	if t.org.runningCount += delta; t.isLong() {
+	if t.org.runningCount += delta; t.isLongSlice {
 		s.longCount += delta
 	}
 }
@@ -212,6 +220,9 @@ func (t *ticket) release() {
 		s.endSliceLocked(t)
 	} else {
 		s.removeWaiterLocked(t)
+	}
+	if t.isLong() {
+		t.org.longTicketCount--
 	}
 	if t.isStarted {
 		t.org.startedCount--

@@ -86,3 +86,25 @@ func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestFourFloodsOfLongSearchesLeaveAThreadAndHoldFewBuffers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := newScheduler(testCoreCount, func() bool { return false })
+		ctx, cancel := context.WithCancel(t.Context())
+		var clients sync.WaitGroup
+		maxRunningCount, maxStartedCount := 0, 0
+		for number := range 200 {
+			clients.Go(func() { _, _ = runSearch(ctx, s, fmt.Sprint(number%4), time.Minute) })
+			time.Sleep(10*time.Millisecond + time.Microsecond)
+			if s.mutex.Lock(); number > 8 {
+				maxRunningCount, maxStartedCount = max(maxRunningCount, s.runningCount), max(maxStartedCount, s.orgs["0"].startedCount)
+			}
+			s.mutex.Unlock()
+			time.Sleep(50 * time.Millisecond)
+		}
+		cancel()
+		if clients.Wait(); maxRunningCount >= testCoreCount || maxStartedCount >= maxStartedPerCore*testCoreCount {
+			t.Errorf("maxRunningCount=%d and maxStartedCount=%d with %d cores", maxRunningCount, maxStartedCount, testCoreCount)
+		}
+	})
+}
