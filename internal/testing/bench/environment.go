@@ -137,6 +137,7 @@ func (e *environment) startCluster(ctx context.Context, largestOrg string, cores
 		CPUs:            cores.clusterCPUs,
 		Environment:     func(string) []string { return cores.buildEnvironment(profile.NodeCount) },
 		EnableProfiling: true,
+		EnableFaults:    true,
 		OnExit: func(process *localcluster.Process, err error) {
 			fail(fmt.Errorf("%s exited: %v; its log ends with:\n%s", process.Name, err, process.ReadLogTail(exitLogTailBytes)))
 		},

@@ -3,8 +3,10 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
@@ -95,7 +97,7 @@ func applyFaultPlans(ctx context.Context, plans faultPlans) (err error) {
 	return waitUntilDone(ctx)
 }
 
-// impairNode takes the nodes in turn.
+// impairNode takes the nodes in turn. It fails if a request fails after the retries of the Go client.
 func (r *scriptRun) impairNode(ctx context.Context, step scriptStep) error {
 	if r.cluster == nil {
 		return errors.New("impair needs a cluster that the benchmark starts")
@@ -103,9 +105,31 @@ func (r *scriptRun) impairNode(ctx context.Context, step scriptStep) error {
 	r.workload.MarkPhase(step.line)
 	defer r.workload.MarkPhase("after " + step.line)
 	defer r.workload.BeginFault(step.line)()
+	stopProbe := r.startRetryingProbe(ctx)
 	ctx, cancel := context.WithTimeout(ctx, step.duration)
 	defer cancel()
-	return step.impairment(ctx, r.cluster, r.cluster.Nodes[int(r.impairmentCount.Add(1))%len(r.cluster.Nodes)])
+	err := step.impairment(ctx, r.cluster, r.cluster.Nodes[int(r.impairmentCount.Add(1))%len(r.cluster.Nodes)])
+	if probe := stopProbe(); err == nil && probe.FailedCount > 0 {
+		return fmt.Errorf("%d of %d requests failed after retries", probe.FailedCount, probe.Count)
+	}
+	return err
+}
+
+// startRetryingProbe sends searches, puts and revocations. Unlike the live traffic, it retries refusals too.
+func (e *environment) startRetryingProbe(ctx context.Context) (stop func() RevocationFigures) {
+	const requestsPerSecond = 90
+	firstVersion := newVersionBase()
+	return startProbe(ctx, requestsPerSecond, func(number int64) (err error) {
+		switch org, version := getProbeOrg(number), firstVersion+number; number % 3 {
+		case 0:
+			_, err = e.client.Search(ctx, org, client.SearchRequest{Query: "probe", User: "probe"})
+		case 1:
+			_, err = e.client.PutDocument(ctx, org, "probe", client.Document{Version: version, Body: "probe"})
+		default:
+			_, err = e.client.RemoveMember(ctx, org, "agents", "user:probe", version)
+		}
+		return err
+	})
 }
 
 // computeRecoveryDuration returns the time from the start of step to the end of its last second whose query p99 was over the limit.

@@ -54,6 +54,7 @@ var overloadScenarios = []overloadScenario{
 	defineScenario("four_writers", true,
 		streamFactory.newShortBulkStream, streamFactory.newHugeDocumentStream, streamFactory.newEditStream, streamFactory.newEditStream),
 	defineScenario("four_searchers", true, slices.Repeat([]streamBuilder{streamFactory.newExpensiveQueryStream}, 4)...),
+	defineScenario("four_huge_documents", true, slices.Repeat([]streamBuilder{streamFactory.newHugeDocumentStream}, 4)...),
 	defineScenario("four_acl_imports", true, slices.Repeat([]streamBuilder{streamFactory.newACLStream}, 4)...),
 }
 

@@ -19,6 +19,8 @@ traffic many
 wait 1h
 cancel
 fault 1s nothing
+impair 1s throttle
+impair 1s unknown
 build g2
 cutover g2
 rollback g2
@@ -43,6 +45,7 @@ wait 2h`)
 	expected := map[string]bool{
 		"traffic 1": false, "traffic many": true, "wait 1h": true, "fault 1s nothing": false, "build g2": false,
 		"cutover g2": false, "rollback g2": false, "drop g2": false, "recover": false, "wait 2s": false,
+		"impair 1s throttle": false, "impair 1s unknown": true,
 	}
 	if !maps.Equal(hasFailed, expected) || result.Guards[0].Held {
 		t.Errorf("failed steps are %v with guards %+v, expected %v and a broken guard", hasFailed, result.Guards, expected)
