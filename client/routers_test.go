@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -80,7 +81,10 @@ func TestLongRequestOnAReadyRouterIsNotRepeated(t *testing.T) {
 func TestEveryAttemptOfASwitchNamesTheEpochBeforeIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		epoch, attemptCount := uint64(4), 0
+		var mutex sync.Mutex // Readiness probes run on their own goroutines.
 		c := newTwoRouterClient(func(request *http.Request) string {
+			mutex.Lock()
+			defer mutex.Unlock()
 			if request.Method == http.MethodPost {
 				var body RollbackRequest
 				if err := json.NewDecoder(request.Body).Decode(&body); err != nil || body.IfEpoch == nil || *body.IfEpoch != epoch {
