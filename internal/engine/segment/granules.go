@@ -33,5 +33,11 @@ func getWordMask(first, last uint32) uint64 { return (2<<min(last-first, 63) - 1
 
 // SelectPositions removes the positions of s that are outside g.
 func (g GranuleSet) SelectPositions(s *Segment, positions []uint32) []uint32 {
-	return positions[:selectByGranule(positions, g, s.getGranuleShift())]
+	count, shift := uint64(0), s.getGranuleShift()
+	for _, position := range positions {
+		granule := position >> shift
+		positions[count] = position
+		count += atomic.LoadUint64(&g[granule/64]) >> (granule % 64) & 1
+	}
+	return positions[:count]
 }

@@ -92,15 +92,6 @@ func TestKernelsEqualPortableVersions(t *testing.T) {
 		if markSumsPortable(expectedWords, expected, 6); !slices.Equal(actual, expected) || !slices.Equal(actualWords, expectedWords) {
 			t.Fatalf("sums=%v, words=%x, expected %v and %x", actual, actualWords, expected, expectedWords)
 		}
-		positions, granules := make([]uint32, 7*wordCount), GranuleSet{random.Uint64(), random.Uint64()}
-		for i := range positions {
-			positions[i] = random.Uint32N(128 << 6)
-		}
-		selected := slices.Clone(positions)
-		selected, positions = selected[:selectByGranule(selected, granules, 6)], positions[:selectByGranulePortable(positions, granules, 6)]
-		if !slices.Equal(selected, positions) {
-			t.Fatalf("granules=%x: positions=%v, expected %v", granules, selected, positions)
-		}
 		width, championCount := uint8(4+wordCount%5), len(levels)/championSize
 		clear(actualWords)
 		clear(expectedWords)

@@ -1,9 +1,6 @@
 package segment
 
-import (
-	"math/bits"
-	"sync/atomic"
-)
+import "math/bits"
 
 // Each kernel has a portable version here, and one in assembly that is selected by the processor's features.
 
@@ -62,15 +59,6 @@ func markChampionsPortable(words []uint64, entries []byte, width uint8, titleSte
 			words[i/64] |= 1 << (i % 64)
 		}
 	}
-}
-
-func selectByGranulePortable(positions []uint32, granules GranuleSet, shift uint) (count int) {
-	for _, position := range positions {
-		granule := position >> (shift & 31)
-		positions[count] = position
-		count += int(atomic.LoadUint64(&granules[granule/64]) >> (granule % 64) & 1)
-	}
-	return count
 }
 
 // intersectPortable writes the common elements of two increasing sequences to output, which is as long as left.

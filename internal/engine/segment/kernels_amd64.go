@@ -15,13 +15,10 @@ func markChampionsAVX2(words []uint64, entries []byte, width uint64, titleStep, 
 func countBeforeBMI2(buckets []uint32, samples, bits *byte)
 
 //go:noescape
-func decodePositionsAVX512(values []uint32, data *byte, bit, lowBit, bucket, width uint64, indexes *[64]byte)
+func decodePositionsAVX2(values []uint32, data *byte, bit, lowBit, bucket, width uint64, offsets *[256][8]byte)
 
 //go:noescape
-func selectByGranuleAVX512(positions []uint32, granules *uint64, shift, lastGranule uint64) int
-
-//go:noescape
-func intersectAVX512(output, left, right []uint32) int
+func intersectAVX2(output, left, right []uint32) int
 
 // prefetchBytes starts loading data into the CPU cache.
 //
@@ -29,22 +26,15 @@ func intersectAVX512(output, left, right []uint32) int
 func prefetchBytes(data []byte)
 
 func intersect(output, left, right []uint32) int {
-	if !hasVBMI2 {
+	if !hasAVX2AndBMI2 {
 		return intersectPortable(output, left, right)
 	}
-	const blockSize = 16
+	const blockSize = 8
 	leftPadding, rightPadding := left[len(left):][:blockSize], right[len(right):][:blockSize]
 	for i := range blockSize {
 		leftPadding[i], rightPadding[i] = NoPosition, NoPosition-1
 	}
-	return intersectAVX512(output, left, right)
-}
-
-func selectByGranule(positions []uint32, granules GranuleSet, shift uint) int {
-	if hasVBMI2 {
-		return selectByGranuleAVX512(positions, &granules[0], uint64(shift), uint64(64*len(granules)-1))
-	}
-	return selectByGranulePortable(positions, granules, shift)
+	return intersectAVX2(output, left, right)
 }
 
 func addLevelBounds(sums []float32, levels []byte, bounds *[LevelCount]float32) {
@@ -71,19 +61,22 @@ func markChampions(words []uint64, entries []byte, width uint8, titleStep, chunk
 	}
 }
 
-// hasVBMI2 also selects countBeforeBMI2, since some processors without it take hundreds of cycles for PDEP.
-var hasVBMI2 = cpu.X86.HasAVX512VBMI2 && cpu.X86.HasAVX512VBMI && cpu.X86.HasAVX512BW && cpu.X86.HasBMI2
+var (
+	hasAVX2AndBMI2 = cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2
+	// AMD's processors before Zen 3 take hundreds of cycles for PDEP. They are those that have BMI2 and lack ERMS.
+	hasFastPDEP = hasAVX2AndBMI2 && (cpu.X86.HasERMS || cpu.X86.HasAVX512F)
+)
 
 // getPositionsPerSeek returns the number of positions that can be decoded and scanned for the cost of finding one.
 func getPositionsPerSeek() int {
-	if hasVBMI2 {
-		return 32
+	if hasAVX2AndBMI2 {
+		return 24
 	}
 	return portablePositionsPerSeek
 }
 
 func (l *PositionList) countBefore(buckets []uint32) {
-	if hasVBMI2 {
+	if hasFastPDEP {
 		countBeforeBMI2(buckets, &l.data[0], &l.data[l.bucketsOffset/8])
 	} else {
 		l.countBeforePortable(buckets)
@@ -93,17 +86,10 @@ func (l *PositionList) countBefore(buckets []uint32) {
 func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
 	// Wider low bits can span five bytes.
 	const maxVectorWidth = 25
-	if hasVBMI2 && l.lowWidth <= maxVectorWidth {
+	if hasAVX2AndBMI2 && l.lowWidth <= maxVectorWidth {
 		bit, lowBit := uint(l.bucketsOffset)+bucket+first, uint(l.lowOffset)+first*uint(l.lowWidth)
-		decodePositionsAVX512(values, &l.data[0], uint64(bit), uint64(lowBit), uint64(bucket), uint64(l.lowWidth), &byteIndexes)
+		decodePositionsAVX2(values, &l.data[0], uint64(bit), uint64(lowBit), uint64(bucket), uint64(l.lowWidth), &bitsByRank)
 	} else {
 		l.decodePositionsPortable(values, bucket, first)
 	}
 }
-
-var byteIndexes = func() (indexes [64]byte) {
-	for i := range indexes {
-		indexes[i] = byte(i)
-	}
-	return indexes
-}()

@@ -157,151 +157,110 @@ check:
 	JGE  loop
 	RET
 
-// func decodePositionsAVX512(values []uint32, data *byte, bit, lowBit, bucket, width uint64, indexes *[64]byte)
-TEXT ·decodePositionsAVX512(SB), NOSPLIT, $0-72
-	MOVQ      values_base+0(FP), DI
-	MOVQ      values_len+8(FP), R8
-	LEAQ      (DI)(R8*4), R8
-	MOVQ      data+24(FP), R9
-	MOVQ      indexes+64(FP), AX
-	VMOVDQU8  (AX), Z0
-	VPMOVZXBD X0, Z1
+// STORE_OFFSETS stores Y0 plus the offset of each set bit of the lowest byte of AX at DX, and moves on to the next byte.
+#define STORE_OFFSETS \
+	MOVBLZX   AX, CX;           \
+	SHRQ      $8, AX;           \
+	VPMOVZXBD (R10)(CX*8), Y2;  \
+	VPADDD    Y0, Y2, Y2;       \
+	VMOVDQU   Y2, (DX);         \
+	VPADDD    Y7, Y0, Y0;       \
+	POPCNTL   CX, CX;           \
+	LEAQ      (DX)(CX*4), DX
+
+// func decodePositionsAVX2(values []uint32, data *byte, bit, lowBit, bucket, width uint64, offsets *[256][8]byte)
+TEXT ·decodePositionsAVX2(SB), NOSPLIT, $0-72
+	MOVQ         values_base+0(FP), DI
+	MOVQ         values_len+8(FP), R8
+	LEAQ         (DI)(R8*4), R8
+	MOVQ         data+24(FP), R9
+	MOVQ         offsets+64(FP), R10
+	VPMOVZXBD    (255*8)(R10), Y1      // the index of each lane
+	MOVL         $8, AX
+	VMOVD        AX, X7
+	VPBROADCASTD X7, Y7
 
 	// The first pass stores the offset of each set bit, plus the first bucket.
-	MOVQ bit+32(FP), SI
-	MOVQ SI, CX
-	ANDQ $7, CX
-	SHRQ $3, SI
-	ADDQ R9, SI
-	MOVQ bucket+48(FP), BX
-	SUBQ CX, BX
-	MOVQ (SI), AX
-	SHRQ CX, AX
-	SHLQ CX, AX
-	MOVQ DI, DX
+	MOVQ         bit+32(FP), SI
+	MOVQ         SI, R11
+	ANDQ         $7, R11
+	SHRQ         $3, SI
+	ADDQ         R9, SI
+	VMOVQ        bucket+48(FP), X0
+	VPBROADCASTD X0, Y0
+	MOVQ         DI, DX
 
 word:
-	KMOVQ        AX, K1
-	VPCOMPRESSB.Z Z0, K1, Z2
-	VPBROADCASTD BX, Z3
-	POPCNTQ      AX, AX
-	VPMOVZXBD    X2, Z4
-	VPADDD       Z3, Z4, Z4
-	VMOVDQU32    Z4, (DX)
-	VEXTRACTI32X4 $1, Z2, X4
-	VPMOVZXBD    X4, Z4
-	VPADDD       Z3, Z4, Z4
-	VMOVDQU32    Z4, 64(DX)
-	VEXTRACTI32X4 $2, Z2, X4
-	VPMOVZXBD    X4, Z4
-	VPADDD       Z3, Z4, Z4
-	VMOVDQU32    Z4, 128(DX)
-	VEXTRACTI32X4 $3, Z2, X4
-	VPMOVZXBD    X4, Z4
-	VPADDD       Z3, Z4, Z4
-	VMOVDQU32    Z4, 192(DX)
-	LEAQ         (DX)(AX*4), DX
-	ADDQ         $64, BX
-	ADDQ         $8, SI
-	MOVQ         (SI), AX
-	CMPQ         DX, R8
-	JCS          word
+	SHRXQ R11, (SI), AX
+	STORE_OFFSETS
+	STORE_OFFSETS
+	STORE_OFFSETS
+	STORE_OFFSETS
+	ADDQ  $4, SI
+	CMPQ  DX, R8
+	JCS   word
 
-	// The second pass subtracts each index, which leaves the bucket, and adds the low bits.
+	// The second pass subtracts each index, which leaves the bucket, and adds the low bits. Each half of a
+	// vector is loaded from the byte of its first lane.
 	MOVQ         lowBit+40(FP), SI
 	MOVQ         SI, CX
 	ANDQ         $7, CX
 	SHRQ         $3, SI
 	ADDQ         R9, SI
 	MOVQ         width+56(FP), BX
-	VPBROADCASTD BX, Z2
-	VPBROADCASTD CX, Z3
-	VPMULLD      Z1, Z2, Z4
-	VPADDD       Z3, Z4, Z4           // the bit offset of each lane's low bits
-	VPSRLD       $3, Z4, Z5
-	VPSLLD       $3, Z5, Z6
-	VPSUBD       Z6, Z4, Z4           // its remainder
-	MOVL         $0x01010101, AX
-	VPBROADCASTD AX, Z6
-	VPMULLD      Z6, Z5, Z5
-	VPBROADCASTD X0, Z6
-	VPADDD       Z6, Z5, Z5           // the four bytes that hold them
-	VPTERNLOGD   $0xff, Z6, Z6, Z6
-	VPSLLD       $4, Z6, Z7           // -16
-	VPSLLVD      Z2, Z6, Z6           // the high bits
+	LEAQ         (CX)(BX*4), DX
+	MOVQ         DX, AX
+	ANDQ         $7, AX
+	SHRQ         $3, DX
+	VMOVQ        BX, X2
+	VPBROADCASTD X2, X3
+	VPMULLD      X1, X3, X3
+	VMOVD        CX, X4
+	VMOVD        AX, X5
+	VPBROADCASTD X4, X4
+	VPBROADCASTD X5, X5
+	VPADDD       X3, X4, X4
+	VPADDD       X3, X5, X5
+	VINSERTI128  $1, X5, Y4, Y4    // the bit offset of each lane's low bits
+	VPSRLD       $3, Y4, Y5
+	VPSLLD       $3, Y5, Y6
+	VPSUBD       Y6, Y4, Y4        // its remainder
+	VPBROADCASTB (255*8+1)(R10), Y6
+	VPMULLD      Y6, Y5, Y5
+	VPBROADCASTD (255*8)(R10), Y6
+	VPADDD       Y6, Y5, Y5        // the four bytes that hold them
+	VPCMPEQD     Y6, Y6, Y6
+	VPSLLD       X2, Y6, Y6        // the high bits
 
 group:
-	VPERMB     (SI), Z5, Z8
-	VPSRLVD    Z4, Z8, Z8
-	VPANDND    Z8, Z6, Z8
-	VMOVDQU32  (DI), Z9
-	VPSUBD     Z1, Z9, Z9
-	VPSLLVD    Z2, Z9, Z9
-	VPORD      Z8, Z9, Z9
-	VMOVDQU32  Z9, (DI)
-	VPSUBD     Z7, Z1, Z1
-	LEAQ       (SI)(BX*2), SI
-	ADDQ       $64, DI
-	CMPQ       DI, R8
-	JCS        group
+	VMOVDQU     (SI), X8
+	VINSERTI128 $1, (SI)(DX*1), Y8, Y8
+	VPSHUFB     Y5, Y8, Y8
+	VPSRLVD     Y4, Y8, Y8
+	VPANDN      Y8, Y6, Y8
+	VMOVDQU     (DI), Y9
+	VPSUBD      Y1, Y9, Y9
+	VPSLLD      X2, Y9, Y9
+	VPOR        Y8, Y9, Y9
+	VMOVDQU     Y9, (DI)
+	VPADDD      Y7, Y1, Y1
+	ADDQ        BX, SI
+	ADDQ        $32, DI
+	CMPQ        DI, R8
+	JCS         group
 	VZEROUPPER
 	RET
 
-// func selectByGranuleAVX512(positions []uint32, granules *uint64, shift, lastGranule uint64) int
-TEXT ·selectByGranuleAVX512(SB), NOSPLIT, $0-56
-	MOVQ         positions_base+0(FP), SI
-	MOVQ         positions_len+8(FP), CX
-	MOVQ         granules+24(FP), BX
-	VMOVQ        shift+32(FP), X0
-	MOVQ         lastGranule+40(FP), AX
-	VPBROADCASTD AX, Z1
-	MOVL         $1, AX
-	VPBROADCASTD AX, Z2
-	MOVQ         SI, DI
-	XORL         DX, DX
-	JMP          check
+// COMPARE_TWO sets each lane of result whose element of Y0 equals one of the two at offset from SI.
+#define COMPARE_TWO(offset, result) \
+	VPBROADCASTD (offset)(SI), Y1;   \
+	VPBROADCASTD (offset+4)(SI), Y2; \
+	VPCMPEQD     Y0, Y1, Y1;         \
+	VPCMPEQD     Y0, Y2, Y2;         \
+	VPOR         Y1, Y2, result
 
-loop:
-	MOVL          $16, AX
-	CMPQ          CX, AX
-	CMOVQLT       CX, AX
-	MOVL          $0xffff, R8
-	BZHIL         AX, R8, AX
-	KMOVW         AX, K1
-	KMOVW         AX, K2
-	VMOVDQU32.Z   (SI), K1, Z3
-	VPSRLD        X0, Z3, Z4
-	VPMINUD       Z1, Z4, Z4           // only a damaged position is higher
-	VPSRLD        $5, Z4, Z5
-	VPXORD        Z6, Z6, Z6
-	VPGATHERDD    (BX)(Z5*4), K2, Z6
-	VPRORVD       Z4, Z6, Z6
-	VPTESTMD      Z2, Z6, K1
-	VPCOMPRESSD.Z Z3, K1, Z3
-	KMOVW         K1, AX
-	POPCNTL       AX, AX
-	BZHIL         AX, R8, R8
-	KMOVW         R8, K1
-	VMOVDQU32     Z3, K1, (DI)(DX*4)
-	ADDQ          AX, DX
-	ADDQ          $64, SI
-	SUBQ          $16, CX
-
-check:
-	TESTQ CX, CX
-	JG    loop
-	MOVQ  DX, ret+48(FP)
-	VZEROUPPER
-	RET
-
-#define COMPARE_FOUR(offset, mask) \
-	VPCMPUD.BCST $4, (offset)(SI), Z0, mask;          \
-	VPCMPUD.BCST $4, (offset+4)(SI), Z0, mask, mask;  \
-	VPCMPUD.BCST $4, (offset+8)(SI), Z0, mask, mask;  \
-	VPCMPUD.BCST $4, (offset+12)(SI), Z0, mask, mask
-
-// func intersectAVX512(output, left, right []uint32) int
-TEXT ·intersectAVX512(SB), NOSPLIT, $0-80
+// func intersectAVX2(output, left, right []uint32) int
+TEXT ·intersectAVX2(SB), NOSPLIT, $0-80
 	MOVQ output_base+0(FP), R10
 	MOVQ output_len+8(FP), R11
 	MOVQ left_base+24(FP), DI
@@ -312,32 +271,35 @@ TEXT ·intersectAVX512(SB), NOSPLIT, $0-80
 	LEAQ (SI)(R9*4), R9
 	XORL DX, DX
 
-	// Each step compares 16 elements of one side with 16 of the other, and passes those that end first.
+	// Each step compares 8 elements of one side with 8 of the other, and passes those that end first.
 loop:
-	VMOVDQU32 (DI), Z0
-	COMPARE_FOUR(0, K1)
-	COMPARE_FOUR(16, K2)
-	COMPARE_FOUR(32, K3)
-	COMPARE_FOUR(48, K4)
-	KANDW     K1, K2, K1
-	KANDW     K3, K4, K3
-	KANDW     K1, K3, K1
-	KORTESTW  K1, K1
-	JCS       advance
-	KNOTW     K1, K1
-	VPCOMPRESSD.Z Z0, K1, Z0
-	VMOVDQU32 Z0, (R10)(DX*4)
-	KMOVW     K1, AX
-	POPCNTL   AX, AX
-	ADDQ      AX, DX
-	CMPQ      DX, R11
-	JCC       done
+	VMOVDQU   (DI), Y0
+	COMPARE_TWO(0, Y3)
+	COMPARE_TWO(8, Y4)
+	COMPARE_TWO(16, Y5)
+	COMPARE_TWO(24, Y6)
+	VPOR      Y3, Y4, Y3
+	VPOR      Y5, Y6, Y5
+	VPOR      Y3, Y5, Y3
+	VMOVMSKPS Y3, AX
+	TESTL     AX, AX
+	JZ        advance
+
+store:
+	TZCNTL AX, BX
+	MOVL   (DI)(BX*4), BX
+	MOVL   BX, (R10)(DX*4)
+	INCQ   DX
+	CMPQ   DX, R11
+	JCC    done
+	BLSRL  AX, AX
+	JNZ    store
 
 advance:
-	MOVL    60(DI), AX
-	LEAQ    64(DI), BX
-	LEAQ    64(SI), CX
-	CMPL    AX, 60(SI)
+	MOVL    28(DI), AX
+	LEAQ    32(DI), BX
+	LEAQ    32(SI), CX
+	CMPL    AX, 28(SI)
 	CMOVQLS BX, DI
 	CMOVQCC CX, SI
 	CMPQ    DI, R8

@@ -18,10 +18,6 @@ func (l *PositionList) decodePositions(values []uint32, bucket, first uint) {
 	l.decodePositionsPortable(values, bucket, first)
 }
 
-func selectByGranule(positions []uint32, granules GranuleSet, shift uint) int {
-	return selectByGranulePortable(positions, granules, shift)
-}
-
 func intersect(output, left, right []uint32) int { return intersectPortable(output, left, right) }
 
 // prefetchBytes leaves sequential reads to the processor's own prefetcher.

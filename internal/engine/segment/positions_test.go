@@ -1,9 +1,13 @@
 package segment
 
 import (
+	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // generatePositions returns clusters of increasing positions.
@@ -68,4 +72,18 @@ func TestPositionListEqualsSlice(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestFaultInAKernelIsAnError(t *testing.T) {
+	path := writeTemporaryFile(t, encodeFile(t, Entry{"org", buildSmallSegment(t)}))
+	_, entries, err := OpenFile(path)
+	require.NoError(t, err)
+	s := entries[0].Segment
+	requireCorruption(t, s.Read(func() error {
+		var postings Postings
+		postings.Reset(s, 0)
+		require.NoError(t, os.Truncate(path, 0))
+		postings.decodePositions(make([]uint32, 1, 1+kernelPadding), 0, 0)
+		return errors.New("decoding a truncated file has caused no fault")
+	}), s, "invalid memory address")
 }
