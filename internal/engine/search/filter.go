@@ -1,6 +1,9 @@
 package search
 
-import "slices"
+import (
+	"math/bits"
+	"slices"
+)
 
 // writesPerPendingDocument is the number of writes to a mask that cost as much as probing and
 // rejecting one pending document.
@@ -43,12 +46,14 @@ func (f *documentFilter) removeImplausible(source *snapshot, documents documentS
 		documents.removeDocument(document)
 	}
 	if mask := f.getMask(documents.countDocuments()); mask != nil {
-		for document := range documents.listDocuments {
-			var isInMask uint64
-			if ordinal := source.ordinals[document]; int(ordinal/64) < len(mask) {
-				isInMask = mask[ordinal/64] >> (ordinal % 64) & 1
+		for i, word := range documents {
+			var plausible uint64
+			for ordinals := source.ordinals[64*i:]; word != 0; word &= word - 1 {
+				if ordinal := ordinals[bits.TrailingZeros64(word)]; int(ordinal/64) < len(mask) {
+					plausible |= word & -word & -(mask[ordinal/64] >> (ordinal % 64) & 1)
+				}
 			}
-			documents[document/64] &^= (isInMask ^ 1) << (document % 64)
+			documents[i] = plausible
 		}
 	}
 }

@@ -50,13 +50,9 @@ func PrefetchDocuments[T ~uint32](m *Matcher, ordinals []T) {
 // document, and its attributes pass the filter.
 func (m *Matcher) Accept(ordinal Ordinal, textTimestamp keyspace.Timestamp) bool {
 	id, encoded := m.view.documents.getSlot(uint32(ordinal))
-	if id.getTextTimestamp() != textTimestamp || !m.subject.passesACL(encoded) {
-		return false
-	}
-	if m.filter == nil {
-		return true
-	}
-	return m.filter.Matches(payload(encoded).getPackedAttributes())
+	// Most proposals have passed MaskReadable, so the filter rejects more of them than the ACL.
+	return id.getTextTimestamp() == textTimestamp && len(encoded) > 0 &&
+		(m.filter == nil || m.filter.Matches(payload(encoded).getPackedAttributes())) && m.subject.passesACL(encoded)
 }
 
 // GetAttributes returns a document's encoded attributes, which are valid until the next call on m.
