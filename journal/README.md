@@ -25,6 +25,9 @@ commit and machine that an entry names.
 | [Index](index.md) | What does a segment hold, and how do statistics stay exact? |
 | [Query engine](query-engine.md) | What made queries faster on large organizations, and where is Lucene faster? |
 | [Stored impacts](impacts.md) | Why was the engine slow on large organizations, and what did a new format gain and cost? |
+| [Position lists](position-lists.md) | How did the index get a fifth smaller, what did phrases, prefixes and lists gain, and why are paragraphs still slow? |
+| [Query syntax](query-syntax.md) | Why is a query clauses of sequences, how is a prefix scored, and why do scores have their own logarithm? |
+| [Mapped damage](mapped-damage.md) | How does a search know that the bytes it read were the verified ones? |
 | [Request path](request-path.md) | What does a query cost outside the engine? |
 | [Cold reads](cold-reads.md) | How do queries stay fast when the indexes are six times the page cache? |
 | [Queries over many partitions](fan-out.md) | Which messages can a query do without, and why is one read barrier enough? |
