@@ -9,8 +9,11 @@ import (
 	"io"
 	"math"
 	"slices"
+	"sync"
 	"testing"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
 // A test machine forks at most once. The entry is forkMarker and three voters, and the list gets
@@ -188,9 +191,20 @@ func TestForkSendsItsInitialStateToEmptyMember(t *testing.T) {
 	c.setPlacement(nodeA, nodeB, nodeC)
 	c.waitUntil("A leads", func() bool { return c.getStatus(nodeA, parentID).IsLeader })
 	c.stopNode(nodeC)
-	_, machine := c.findReplica(nodeB, parentID)
+	stalled, machine := c.findReplica(nodeB, parentID)
 	machine.applyGate.Lock()
 	defer machine.applyGate.Unlock()
+	// A slow machine can cause an election, and B acknowledges nothing while it leads without applying.
+	preferred, _ := c.findReplica(nodeA, parentID)
+	var transfers sync.WaitGroup
+	t.Cleanup(transfers.Wait)
+	transfers.Go(func() {
+		for ctxtime.TrySleep(t.Context(), testTickInterval) {
+			if stalled.GetStatus().IsLeader {
+				stalled.update(func() { stalled.node.TransferLeader(uint64(preferred.memberID)) })
+			}
+		}
+	})
 	c.waitUntil("the fork is acknowledged", c.proposeFork)
 	c.truncateParentLog(nodeA)
 	c.startNode(nodeC)
