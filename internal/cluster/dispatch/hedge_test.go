@@ -71,3 +71,20 @@ func TestHedgesShareCalls(t *testing.T) {
 		}
 	})
 }
+
+func TestQuickHedgesDoNotExhaustTheCredit(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		for range 2 * maxHedgeCredit / hedgeCost {
+			start := time.Now()
+			_, err := CallReplicas(t.Context(), f.Dispatcher, listAllTargets()[:1], nil, func(ctx context.Context, a Attempt) (Batch[int], error) {
+				if !a.IsHedge {
+					<-ctx.Done()
+				}
+				return Batch[int]{Replies: []int{0}}, ctx.Err()
+			})
+			if err != nil || time.Since(start) > earlyHedgeDelay {
+				t.Fatalf("error = %v after %s, expected a reply within %s", err, time.Since(start), earlyHedgeDelay)
+			}
+		}
+	})
+}

@@ -247,7 +247,10 @@ func (c *readCall[Reply]) finishTarget(state *targetState) {
 func (c *readCall[Reply]) acceptReply(ctx context.Context, index int, node clustermap.Node, reply Reply) {
 	d, state := c.dispatcher, &c.states[index]
 	for _, overtaken := range state.running[:slices.Index(state.running, node)] {
-		d.suspectNode(overtaken)
+		if d.suspectNode(overtaken); time.Until(state.hedgeTime) > lateHedgeDelay-earlyHedgeDelay {
+			// A hedge that is answered within earlyHedgeDelay has met no overload, so it costs nothing.
+			d.hedgeCredit.Store(min(d.hedgeCredit.Load()+hedgeCost, maxHedgeCredit))
+		}
 	}
 	c.replies[index], c.targets[index].NodeID = reply, node.ID
 	if c.isPreferred != nil && !c.isPreferred(reply) {
@@ -288,7 +291,7 @@ func (c *readCall[Reply]) handleTimer() error {
 		case state.heldNode.ID != 0:
 			c.finishTarget(state)
 		case state.hedgeTime.After(now) && !c.dispatcher.spendHedgeCredit():
-			c.scheduleWake(state, state.hedgeTime)
+			c.scheduleWake(state, now.Add(min(earlyHedgeDelay, state.hedgeTime.Sub(now))))
 		default:
 			if err := c.planNextAttempt(index, true); err != nil {
 				return err

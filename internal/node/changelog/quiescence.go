@@ -84,7 +84,7 @@ func (h *Host) runTicks() {
 		if !h.waitForTicks(1) {
 			return
 		}
-		h.delay.recordSample(max(time.Since(start)-h.convertToDuration(1), h.wal.GetSyncDelay()))
+		h.delay.recordSample(h.convertToDuration(1), max(time.Since(start)-h.convertToDuration(1), h.wal.GetSyncDelay()))
 		groups, suspectedNodes := h.schedule.takeWork()
 		for _, group := range groups {
 			group.updateWithoutFlush(func() {

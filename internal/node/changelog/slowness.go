@@ -16,28 +16,28 @@ const (
 	// The mean gives the last sample a weight of 1/delayWindow. With maxDelaySample, one pause is not enough.
 	delayWindow    = 8
 	maxDelaySample = 200 * time.Millisecond
-	// A node yields once the samples since it became slow add up to minTotalDelay. Transfers in a shorter
+	// A node yields once it has been slow for minSlowDuration. Transfers in a shorter
 	// burst of work, such as a record in every partition, would only lengthen it.
-	minTotalDelay = time.Second
+	minSlowDuration = time.Second
 )
 
 // delayMeter takes one sample at each tick, from one goroutine. Its fields are of type time.Duration.
 type delayMeter struct{ mean, total atomic.Int64 }
 
-func (m *delayMeter) recordSample(delay time.Duration) {
+func (m *delayMeter) recordSample(tickInterval, delay time.Duration) {
 	delay = min(max(delay, 0), maxDelaySample)
 	mean := m.getMean()
 	mean += (delay - mean) / delayWindow
 	if m.mean.Store(int64(mean)); mean < slowDelay {
 		m.total.Store(0)
 	} else {
-		m.total.Add(int64(delay))
+		m.total.Add(int64(tickInterval + delay))
 	}
 }
 
 func (m *delayMeter) getMean() time.Duration { return time.Duration(m.mean.Load()) }
 
-func (m *delayMeter) isPersistent() bool { return time.Duration(m.total.Load()) >= minTotalDelay }
+func (m *delayMeter) isPersistent() bool { return time.Duration(m.total.Load()) > minSlowDuration }
 
 func isMuchSlower(delay, otherDelay time.Duration) bool {
 	return delay >= slowDelay && delay > slownessRatio*otherDelay

@@ -13,7 +13,7 @@ func TestSlowLeaderYieldsUntilItRecovers(t *testing.T) {
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
 	c.waitUntil("the slow node has passed its leadership on", func() bool {
 		c.getHost(nodeA).delay.mean.Store(int64(maxDelaySample))
-		c.getHost(nodeA).delay.total.Store(int64(minTotalDelay))
+		c.getHost(nodeA).delay.total.Store(int64(2 * minSlowDuration))
 		if group, _ := c.findReplica(nodeA, 1); group != nil {
 			group.update(group.wakeReplica)
 		}
@@ -29,9 +29,13 @@ func TestOnlyPersistentDelayMakesLeaderYield(t *testing.T) {
 		delay      time.Duration
 		tickCount  int
 		isYielding bool
-	}{{maxDelaySample, 4, false}, {0, 20, false}, {maxDelaySample, 4, false}, {maxDelaySample, 4, true}, {0, 20, false}} {
+	}{
+		{maxDelaySample, 4, false}, {0, 20, false}, {maxDelaySample, 4, false}, {maxDelaySample, 4, true}, {0, 20, false},
+		// A process that is throttled in periods of 100 ms yields within 2 s.
+		{50 * time.Millisecond, 20, true},
+	} {
 		for range step.tickCount {
-			meter.recordSample(step.delay)
+			meter.recordSample(50*time.Millisecond, step.delay)
 		}
 		if isYielding := (fitness{}).isBetterThan(fitness{delay: meter.getMean()}, meter.isPersistent()); isYielding != step.isYielding {
 			t.Errorf("step %d: isYielding is %t at a mean delay of %s", i, isYielding, meter.getMean())
