@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -134,6 +135,7 @@ func TestInconsistentRepliesAreNotMerged(t *testing.T) {
 			m.afterScoring = func(partitionID uint32, reply *pb.SearchResponse) error {
 				if partitionID == 2 {
 					corrupt(reply)
+					time.Sleep(failingRoundDelay)
 				}
 				return nil
 			}
@@ -184,6 +186,9 @@ func TestPartitionWithoutMatchIsNotScored(t *testing.T) {
 	}
 }
 
+// failingRoundDelay keeps a search that repeats its rounds until requestTimeout from occupying a core.
+const failingRoundDelay = 10 * time.Millisecond
+
 func TestSearchEndsUnderConstantMembershipChanges(t *testing.T) {
 	t.Parallel()
 	m := newSearchModel()
@@ -212,6 +217,7 @@ func TestSearchEndsUnderConstantMembershipChanges(t *testing.T) {
 		m.afterScoring = func(uint32, *pb.SearchResponse) error {
 			m.membershipTimestamp++
 			m.aclVersion++
+			time.Sleep(failingRoundDelay)
 			return nil
 		}
 	})

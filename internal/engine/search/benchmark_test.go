@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -54,7 +55,7 @@ var loadDefaultCorpus = sync.OnceValues(func() (*benchmarkCorpus, error) {
 
 func prepareBenchmark(b *testing.B) (*benchmarkCorpus, *analysis.Scheme) {
 	c, err := loadDefaultCorpus()
-	requireNoError(b, err)
+	require.NoError(b, err)
 	return c, mustParseScheme(b, *schemeJSON)
 }
 
@@ -63,7 +64,7 @@ func prepareBenchmark(b *testing.B) (*benchmarkCorpus, *analysis.Scheme) {
 func measureCPURate(b *testing.B, unit string, unitsPerOperation float64, operation func(iteration int)) {
 	getCPUSeconds := func() float64 {
 		var now unix.Timespec
-		requireNoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now))
+		require.NoError(b, unix.ClockGettime(unix.CLOCK_PROCESS_CPUTIME_ID, &now))
 		return float64(now.Nano()) / 1e9
 	}
 	runtime.GC()
@@ -139,7 +140,7 @@ func BenchmarkMerge(b *testing.B) {
 	}
 	measureCPURate(b, "MB", float64(largest.textBytes)/1e6, func(int) {
 		_, _, err := segment.Merge(inputs)
-		requireNoError(b, err)
+		require.NoError(b, err)
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
@@ -38,7 +40,7 @@ func TestLiveQueriesMatchReference(t *testing.T) {
 				}
 				index.Remove(Ordinal(i))
 				_, err := index.GetView().NewLookup(ParseQuery(scheme, selectOne(random, texts...), true)).CollectStatistics()
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			referenceIndex := reference.NewIndex(scheme, documents)
 			for _, text := range texts {
@@ -69,7 +71,7 @@ func TestCheckpointCanEndEveryKindOfSearchAnywhere(t *testing.T) {
 		for remaining, isEnded := 0, true; isEnded; remaining += 1 + remaining/2 {
 			lookup, callCount := view.NewLookup(ParseQuery(scheme, text, true)), 0
 			statistics, err := lookup.CollectStatistics()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			lookup.Checkpoint = func() error {
 				if callCount++; callCount > remaining {
 					return errEnded

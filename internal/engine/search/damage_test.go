@@ -9,6 +9,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
@@ -28,18 +30,18 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 			intact := buildIndex(scheme, documents...).GetView()
 			path := copyToFile(t, intact.sources[0]).GetFile().GetPath()
 			content, err := os.ReadFile(path)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			writePage := func(page []byte, offset int) {
 				_, err := file.WriteAt(page, int64(offset))
-				requireNoError(t, err)
+				require.NoError(t, err)
 			}
 			var answerCount, detectionCount int
 			for offset := 0; offset+pageSize < len(content); offset += pageSize {
 				_, entries, err := segment.OpenFile(path)
-				requireNoError(t, err)
-				requireNoError(t, entries[0].Segment.Verify())
+				require.NoError(t, err)
+				require.NoError(t, entries[0].Segment.Verify())
 				index, damaged := NewIndex(), slices.Clone(content[offset:][:pageSize])
 				index.Add(entries[0].Segment, intact.segments[0].ordinals)
 				for i := random.IntN(4); i < pageSize; i += 4 {
@@ -54,14 +56,14 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 						break
 					}
 					expected, expectedError := searchAndCount(t, intact, query.Query)
-					if requireNoError(t, errors.Join(err, expectedError)); !reflect.DeepEqual(actual, expected) {
+					if require.NoError(t, errors.Join(err, expectedError)); !reflect.DeepEqual(actual, expected) {
 						t.Fatalf("offset=%d, query=%q: answer=%v, expected %v", offset, query.text, actual, expected)
 					}
 					answerCount++
 				}
 				writePage(content[offset:][:pageSize], offset)
 			}
-			if requireNoError(t, file.Close()); answerCount == 0 || detectionCount == 0 {
+			if require.NoError(t, file.Close()); answerCount == 0 || detectionCount == 0 {
 				t.Errorf("answerCount=%d, detectionCount=%d, expected some of each", answerCount, detectionCount)
 			}
 		})

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/corpus"
 )
@@ -47,9 +49,9 @@ func BenchmarkExpensiveQueries(b *testing.B) {
 					return nil
 				}
 				statistics, err := lookup.CollectStatistics()
-				requireNoError(b, err)
+				require.NoError(b, err)
 				_, _, err = lookup.SearchAndCount(b.Context(), Options{Statistics: statistics, Limit: 11})
-				requireNoError(b, err)
+				require.NoError(b, err)
 			}
 			b.ReportMetric(float64(maxInterval.Microseconds()), "max-µs/checkpoint")
 		})

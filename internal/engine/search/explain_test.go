@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
@@ -27,14 +29,14 @@ func TestExplanationSumsToScoreOfSearch(t *testing.T) {
 			text := generateQuery(random)
 			query := ParseQuery(scheme, text, random.IntN(2) == 0)
 			statistics, err := view.NewLookup(query).CollectStatistics()
-			requireNoError(t, err)
+			require.NoError(t, err)
 			scores := map[string]float64{}
 			for _, hit := range searchView(t, view, query, Options{Limit: len(documents)}) {
 				scores[hit.ID] = hit.Score
 			}
 			for _, document := range documents {
 				explanation, err := query.Explain(t.Context(), []byte(document.Title), []byte(document.Body), statistics)
-				requireNoError(t, err)
+				require.NoError(t, err)
 				sum := 0.0
 				for _, term := range append(explanation.Title.Terms, explanation.Chunk.Terms...) {
 					sum += term.Score

@@ -9,22 +9,17 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func mustParseScheme(t testing.TB, text string) *analysis.Scheme {
 	t.Helper()
 	scheme, err := analysis.ParseScheme([]byte(text))
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return scheme
 }
 
@@ -120,11 +115,11 @@ func buildIndex(scheme *analysis.Scheme, documents ...reference.Document) *Index
 func copyToFile(t testing.TB, s *segment.Segment) *segment.Segment {
 	t.Helper()
 	var content bytes.Buffer
-	requireNoError(t, segment.WriteFile(&content, []segment.Entry{{Org: "org", Segment: s}}))
+	require.NoError(t, segment.WriteFile(&content, []segment.Entry{{Org: "org", Segment: s}}))
 	path := filepath.Join(t.TempDir(), "segments")
-	requireNoError(t, os.WriteFile(path, content.Bytes(), 0o600))
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o600))
 	_, entries, err := segment.OpenFile(path)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	return entries[0].Segment
 }
 
@@ -154,7 +149,7 @@ func convertHits(hits []Hit) []reference.Hit {
 // runMerges runs merges until none is due, and returns the sum of their input sizes.
 func runMerges(t testing.TB, index *Index) (inputBytes int) {
 	for merge := index.PlanMerge(); merge != nil; merge = index.PlanMerge() {
-		requireNoError(t, merge.Run())
+		require.NoError(t, merge.Run())
 		index.FinishMerge(merge)
 		inputBytes += merge.GetInputBytes()
 	}

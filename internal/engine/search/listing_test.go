@@ -9,13 +9,15 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/testing/reference"
 )
 
 func checkEqualToSearch(t *testing.T, lookup *Lookup, options Options, hits []Hit) {
 	t.Helper()
 	expected, err := lookup.Search(t.Context(), options)
-	if requireNoError(t, err); !reflect.DeepEqual(hits, expected) {
+	if require.NoError(t, err); !reflect.DeepEqual(hits, expected) {
 		t.Fatalf("hits=%v, expected %v as without a count", hits, expected)
 	}
 }
@@ -27,7 +29,7 @@ func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Option
 	options.VisitMatch = func(Ordinal) { visitCount++ }
 	for _, view := range s.views {
 		hits, part, err := view.NewLookup(query).SearchAndCount(t.Context(), options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		checkEqualToSearch(t, view.NewLookup(query), options, hits)
 		count += part
 	}
@@ -48,7 +50,7 @@ func (s modelState) checkCountAndSort(t *testing.T, query *Query, options Option
 		var hits []Hit
 		for _, view := range s.views {
 			part, _, err := view.NewLookup(query).SearchAndCount(t.Context(), options)
-			requireNoError(t, err)
+			require.NoError(t, err)
 			checkEqualToSearch(t, view.NewLookup(query), options, part)
 			hits = append(hits, part...)
 		}

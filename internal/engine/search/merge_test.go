@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -78,7 +80,7 @@ func TestChangesDuringMerge(t *testing.T) {
 				t.Fatal("a second merge was planned, expected its inputs to be excluded")
 			}
 			test.change(index, first)
-			requireNoError(t, merge.Run())
+			require.NoError(t, merge.Run())
 			index.FinishMerge(merge)
 			if ordinals, count := collectOrdinals(index), len(index.GetView().segments); !slices.Equal(ordinals, test.expectedOrdinals) || count != test.expectedSegmentCount {
 				t.Errorf("ordinals=%v, segmentCount=%d, expected %v and %d", ordinals, count, test.expectedOrdinals, test.expectedSegmentCount)

@@ -11,6 +11,8 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
@@ -104,7 +106,7 @@ func (m *model) applyOperation() {
 		merge := m.merges[part][0]
 		m.merges[part] = m.merges[part][1:]
 		if m.random.IntN(8) > 0 {
-			requireNoError(m.t, merge.Run())
+			require.NoError(m.t, merge.Run())
 		}
 		index.FinishMerge(merge)
 	case choice >= 95 && choice < 99 && len(segments) > 0:
@@ -131,7 +133,7 @@ func (s modelState) searchViews(t *testing.T, query *Query, options Options, lis
 	sum.TitleFrequencies, sum.ChunkFrequencies = make([]uint64, query.scoredCount), make([]uint64, query.scoredCount)
 	for _, view := range s.views {
 		part, err := view.NewLookup(query).CollectStatistics()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		sum.DocumentCount += part.DocumentCount
 		sum.TitleTokenCount += part.TitleTokenCount
 		sum.ChunkCount += part.ChunkCount
@@ -164,7 +166,7 @@ func (s modelState) searchViews(t *testing.T, query *Query, options Options, lis
 			}
 		}
 		page, err := view.NewLookup(query).Search(t.Context(), options)
-		requireNoError(t, err)
+		require.NoError(t, err)
 		hits = append(hits, page...)
 	}
 	slices.SortFunc(hits, func(left, right Hit) int {
@@ -211,7 +213,7 @@ func (s modelState) checkQueries(t *testing.T, random *rand.Rand, queryCount int
 			t.Fatalf("%s: %v", description, err)
 		}
 		expectedStatistics, err := fresh.NewLookup(query).CollectStatistics()
-		requireNoError(t, err)
+		require.NoError(t, err)
 		if len(exhaustive) > 0 && !query.CanMatch(expectedStatistics) {
 			t.Fatalf("%s: CanMatch is false for %d matches", description, len(exhaustive))
 		}
@@ -329,7 +331,7 @@ func TestViewsAreReadDuringChanges(t *testing.T) {
 			m.applyOperation()
 		}
 		if merge != nil {
-			requireNoError(t, <-mergeError)
+			require.NoError(t, <-mergeError)
 			m.indexes[0].FinishMerge(merge)
 		}
 	}

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
@@ -80,7 +82,7 @@ func FuzzQuery(f *testing.F) {
 	f.Fuzz(func(t *testing.T, text string, matchAny bool) {
 		query := ParseQuery(scheme, text, matchAny)
 		hits := searchView(t, view, query, Options{Limit: 3})
-		requireNoError(t, reference.CompareHits(referenceIndex.Search(text, matchAny), convertHits(hits), 3))
+		require.NoError(t, reference.CompareHits(referenceIndex.Search(text, matchAny), convertHits(hits), 3))
 		for _, hit := range hits {
 			checkSnippet(t, testQuery{query, text, matchAny}, hit, exampleDocuments[hit.Ordinal].Body)
 		}
@@ -96,7 +98,7 @@ func TestScoresAreFiniteForAnyStatistics(t *testing.T) {
 			unitCount, tokenCount, frequencies := values[combination%3], values[combination/3%3], []uint64{values[combination/9]}
 			statistics := Statistics{unitCount, tokenCount, unitCount, tokenCount, frequencies, frequencies}
 			hits, err := view.NewLookup(query).Search(t.Context(), Options{Statistics: statistics, Limit: 3})
-			requireNoError(t, err)
+			require.NoError(t, err)
 			if len(hits) != 3 || slices.ContainsFunc(hits, func(hit Hit) bool { return !(hit.Score > 0) || math.IsInf(hit.Score, 0) }) {
 				t.Errorf("statistics=%+v: hits=%v, expected 3 finite positive scores", statistics, hits)
 			}
@@ -111,7 +113,7 @@ func TestSearchErrors(t *testing.T) {
 		t.Errorf("error=%v, expected ErrStatisticsMismatch", err)
 	}
 	statistics, err := index.GetView().NewLookup(query).CollectStatistics()
-	requireNoError(t, err)
+	require.NoError(t, err)
 	options := Options{Statistics: statistics, Limit: 1}
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
@@ -123,9 +125,9 @@ func TestSearchErrors(t *testing.T) {
 	mapped := copyToFile(t, original)
 	index.ReplaceSegment(original, mapped)
 	file, err := os.OpenFile(mapped.GetFile().GetPath(), os.O_WRONLY, 0)
-	requireNoError(t, err)
+	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), int64(mapped.GetSize()-30))
-	requireNoError(t, errors.Join(err, file.Close()))
+	require.NoError(t, errors.Join(err, file.Close()))
 	_, statisticsError := index.GetView().NewLookup(query).CollectStatistics()
 	_, searchError := index.GetView().NewLookup(query).Search(t.Context(), options)
 	for _, err := range []error{statisticsError, searchError} {
@@ -144,7 +146,7 @@ func TestTruncatedFileDoesNotCrashTheIndex(t *testing.T) {
 	original := slices.Collect(index.GetView().GetSegments())[0]
 	mapped := copyToFile(t, original)
 	index.ReplaceSegment(original, mapped)
-	requireNoError(t, os.Truncate(mapped.GetFile().GetPath(), 0))
+	require.NoError(t, os.Truncate(mapped.GetFile().GetPath(), 0))
 	if documents := slices.Collect(index.GetView().GetDocuments()); len(documents) != 0 {
 		t.Errorf("documents=%v, expected none", documents)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -17,9 +18,9 @@ func measureThreadTime(b *testing.B, run func()) time.Duration {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	var start, end unix.Timespec
-	requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &start))
 	run()
-	requireNoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &end))
 	return time.Duration(end.Nano() - start.Nano())
 }
 

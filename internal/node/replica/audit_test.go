@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -21,10 +23,10 @@ func TestAuditNamesTheDocumentsInWhichAGenerationDiffers(t *testing.T) {
 	}})
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
-	defer func() { storetest.Check(t, captured.snapshot.Close()) }()
+	defer func() { require.NoError(t, captured.snapshot.Close()) }()
 
 	audit := &audit{checkpoint: captured, generations: []*generation.Generation{current.generations[1]}}
-	storetest.Check(t, audit.compareAll(t.Context()))
+	require.NoError(t, audit.compareAll(t.Context()))
 	expected := []string{
 		`g1 holds a deleted, superseded or repeated text of "300" in organization "acme"`,
 		`g1 holds a deleted, superseded or repeated text of "600" in organization "acme"`,
@@ -48,14 +50,14 @@ func BenchmarkAudit(b *testing.B) {
 		n.applyRecord(r, record)
 	}
 	n.countIndexedDocuments(r)
-	storetest.Check(b, r.Sync())
+	require.NoError(b, r.Sync())
 	current := r.state.Load()
 	captured := r.captureCheckpoint(1, current)
-	defer func() { storetest.Check(b, captured.snapshot.Close()) }()
+	defer func() { require.NoError(b, captured.snapshot.Close()) }()
 	b.ReportAllocs()
 	for b.Loop() {
 		audit := &audit{checkpoint: captured, generations: []*generation.Generation{current.generations[1], current.generations[1]}}
-		if storetest.Check(b, audit.compareAll(b.Context())); audit.documentCount != documentCount || audit.documents.count > 0 {
+		if require.NoError(b, audit.compareAll(b.Context())); audit.documentCount != documentCount || audit.documents.count > 0 {
 			b.Fatalf("documentCount=%d, expected %d; mismatches: %s", audit.documentCount, documentCount, &audit.documents)
 		}
 	}

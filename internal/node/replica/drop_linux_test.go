@@ -8,10 +8,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/search"
-	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
 func TestDropUnmapsFilesOnceTheLastViewIsReleased(t *testing.T) {
@@ -26,7 +27,7 @@ func TestDropUnmapsFilesOnceTheLastViewIsReleased(t *testing.T) {
 	}
 	isMapped := func() bool {
 		mappings, err := os.ReadFile("/proc/self/maps")
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		return strings.Contains(string(mappings), filepath.Join(directory, "segments", "1", "2"))
 	}
 	configure(2, &pb.Generation{Id: 2, Scheme: []byte(analysis.InitialSchemeJSON), Ready: true})
@@ -35,7 +36,7 @@ func TestDropUnmapsFilesOnceTheLastViewIsReleased(t *testing.T) {
 		time.Sleep(time.Millisecond)
 	}
 	view, err := dropped.PinView(t.Context(), splitOrg, time.Minute)
-	if storetest.Check(t, err); !isMapped() {
+	if require.NoError(t, err); !isMapped() {
 		t.Fatal("the built generation has no mapped file")
 	}
 

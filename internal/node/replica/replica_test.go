@@ -3,9 +3,10 @@ package replica
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
 // A read may skip its barrier only by a position that the replica has applied. A child inherits its parent's clock.
@@ -26,8 +27,8 @@ func TestAppliedPositionFollowsEachPartitionsOwnLog(t *testing.T) {
 	expectPosition(child, 1011)
 	n.applyRecord(child, &pb.Record{Timestamp: 2000})
 	expectPosition(child, 2000)
-	storetest.Check(t, n.store.Sync())
-	storetest.Check(t, n.Close())
+	require.NoError(t, n.store.Sync())
+	require.NoError(t, n.Close())
 	n = openSplitNode(t, directory)
 	expectPosition(n.openReplica(splitParentID), 1011)
 	expectPosition(n.openReplica(splitChildID), 2000)

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -37,7 +39,7 @@ func TestCallOnManyPartitionsIsNotRefused(t *testing.T) {
 		Partitions: slices.Repeat([]*pb.PartitionRead{{PartitionId: 1}}, 20_000), Principals: collected.Principals, MinScore: new(0.0),
 		Search: &pb.SearchRequest{Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 2},
 	})
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	for i, answer := range reply.Answers {
 		if len(answer.Hits) != 2 || answer.MinScore > answer.Hits[1].Score {
 			t.Fatalf("answer %d = %v, expected the 2 hits that tie with those of every other", i, answer)
@@ -58,7 +60,7 @@ func TestOnlyAHedgeOfALongSearchExpires(t *testing.T) {
 	})
 	request := &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "ticket", Limit: 10, Snippets: true}
 	reply, err := server.Search(t.Context(), request)
-	if storetest.Check(t, err); len(reply.Hits) != 10 || reply.Hits[9].Text.Snippet != "ticket 9" {
+	if require.NoError(t, err); len(reply.Hits) != 10 || reply.Hits[9].Text.Snippet != "ticket 9" {
 		t.Errorf("hits = %v, expected 10 with their snippets", reply.Hits)
 	}
 	request.IsHedge = true

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
@@ -34,13 +36,13 @@ func (n splitNode) collectParentStatistics() *pb.PartitionStatistics {
 	reply, err := n.newQueryServer(isNeverPaging).CollectStatistics(n.Context(), &pb.StatisticsRequest{
 		Partitions: []*pb.PartitionRead{{PartitionId: 1}}, Search: &pb.SearchRequest{Org: splitOrg, User: "u", Query: "ticket"},
 	})
-	storetest.Check(n, err)
+	require.NoError(n, err)
 	return reply.Answers[0]
 }
 
 // restoreFrom replaces the state of target by a snapshot of source, so its catalog is loaded from the store.
 func (n splitNode) restoreFrom(target, source *replica) {
-	storetest.Check(n, target.Restore(source.stored.AppliedIndex, bytes.NewReader(n.encodeSnapshot(source))))
+	require.NoError(n, target.Restore(source.stored.AppliedIndex, bytes.NewReader(n.encodeSnapshot(source))))
 	n.countIndexedDocuments(target)
 }
 
@@ -56,7 +58,7 @@ func (n splitNode) scoreParent(collected *pb.PartitionStatistics) *pb.SearchResp
 			Org: splitOrg, Query: "ticket", Statistics: collected.Statistics, GenerationId: 1, Limit: 100, CountTotal: true,
 		},
 	})
-	storetest.Check(n, err)
+	require.NoError(n, err)
 	return reply.Answers[0]
 }
 
@@ -143,7 +145,7 @@ func findWrongScoringView(t *testing.T, seed uint64) error {
 		var expectedIDs []string
 		for _, id := range []string{"0", "1", "2", "3"} {
 			_, isVisible, err := replicas[0].readDocument(&pb.GetDocumentRequest{Org: splitOrg, Id: id, User: "u"})
-			if storetest.Check(t, err); isVisible {
+			if require.NoError(t, err); isVisible {
 				expectedIDs = append(expectedIDs, id)
 			}
 		}
@@ -167,6 +169,6 @@ func findWrongScoringView(t *testing.T, seed uint64) error {
 
 func TestRoundsOnAnyReplicasFindTheReadableDocuments(t *testing.T) {
 	for seed := range uint64(3) {
-		storetest.Check(t, findWrongScoringView(t, seed))
+		require.NoError(t, findWrongScoringView(t, seed))
 	}
 }

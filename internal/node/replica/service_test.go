@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -39,7 +41,7 @@ func TestSweepKeepsTextThatCatalogLists(t *testing.T) {
 	readErr := readText()
 	updateCatalog(next.catalog, batch.Updates)
 	r.applyMutex.Unlock()
-	storetest.Check(t, cmp.Or(<-swept, batch.Close(), writeErr, readErr))
+	require.NoError(t, cmp.Or(<-swept, batch.Close(), writeErr, readErr))
 
 	if err := readText(); !errors.Is(err, store.ErrTextNotFound) {
 		t.Errorf("read after the sweep: error is %v, expected %v", err, store.ErrTextNotFound)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -39,10 +40,10 @@ func openSplitNode(t testing.TB, directory string) splitNode {
 		FS:       vfs.Default, Directory: directory, Logger: slog.New(slog.DiscardHandler),
 		GetGroup: func(changelog.GroupID) *changelog.Group { return nil }, OnFatalError: func(err error) { t.Error(err) },
 	})
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		if !service.isClosed {
-			storetest.Check(t, service.Close())
+			require.NoError(t, service.Close())
 		}
 	})
 	return splitNode{t, service}
@@ -50,15 +51,15 @@ func openSplitNode(t testing.TB, directory string) splitNode {
 
 func (n splitNode) openReplica(id changelog.GroupID) *replica {
 	opened, err := n.OpenStateMachine(id)
-	storetest.Check(n, err)
+	require.NoError(n, err)
 	return opened.(*replica)
 }
 
 func (n splitNode) applyRecord(r *replica, record *pb.Record) *applyResult {
 	data, err := record.MarshalVT()
-	storetest.Check(n, err)
+	require.NoError(n, err)
 	results, err := r.Apply([]changelog.Entry{{Index: r.stored.AppliedIndex + 1, Data: data}})
-	storetest.Check(n, err)
+	require.NoError(n, err)
 	return results[0].(*applyResult)
 }
 
@@ -88,7 +89,7 @@ func (n splitNode) splitParent(parent *replica) {
 // countIndexedDocuments waits for a fresh view.
 func (n splitNode) countIndexedDocuments(r *replica) (count int) {
 	view, err := r.state.Load().generations[1].PinView(n.Context(), splitOrg, time.Minute)
-	if storetest.Check(n, err); view.IsStale {
+	if require.NoError(n, err); view.IsStale {
 		n.Fatalf("partition %d is stale", r.id)
 	}
 	for range view.Index.GetDocuments() {
@@ -100,16 +101,16 @@ func (n splitNode) countIndexedDocuments(r *replica) (count int) {
 func (n splitNode) encodeSnapshot(r *replica) []byte {
 	var stream bytes.Buffer
 	snapshot, err := r.CreateSnapshot()
-	storetest.Check(n, err)
+	require.NoError(n, err)
 	_, err = snapshot.WriteTo(&stream)
-	storetest.Check(n, cmp.Or(err, snapshot.Close()))
+	require.NoError(n, cmp.Or(err, snapshot.Close()))
 	return stream.Bytes()
 }
 
 func (n splitNode) requireFork(parent *replica, expectsState bool) {
 	n.Helper()
 	forks, err := parent.TakeForks()
-	if storetest.Check(n, err); len(forks) != 1 || forks[0].ID != splitChildID || forks[0].HasState != expectsState {
+	if require.NoError(n, err); len(forks) != 1 || forks[0].ID != splitChildID || forks[0].HasState != expectsState {
 		n.Fatalf("the forks are %+v, expected group %d with HasState=%t", forks, splitChildID, expectsState)
 	}
 }
@@ -119,7 +120,7 @@ func TestSplitAnalyzesNoText(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	parent := n.loadParent(documentCount)
 	// A generation that read a text now would report the store as corrupt.
-	storetest.Check(t, n.store.DeletePartition(parent.id))
+	require.NoError(t, n.store.DeletePartition(parent.id))
 	n.splitParent(parent)
 	kept, moved := n.countIndexedDocuments(parent), n.countIndexedDocuments(n.openReplica(splitChildID))
 	if kept+moved != documentCount || min(kept, moved) < documentCount/3 {
@@ -131,9 +132,9 @@ func TestRemovedParentIsNotReplayedOverItsChild(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	parent := n.loadParent(100)
 	data, err := (&pb.Record{InitialRange: keyspace.FullRange.Encode(), Configuration: parent.state.Load().configuration}).MarshalVT()
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	n.splitParent(parent)
-	storetest.Check(t, parent.Destroy())
+	require.NoError(t, parent.Destroy())
 	if _, err := n.openReplica(splitParentID).Apply([]changelog.Entry{{Index: 2, Data: data}}); !IsCorruption(err) {
 		t.Fatalf("Apply returned %v, expected corruption", err)
 	}
@@ -145,7 +146,7 @@ func TestChildSurvivesCrashBeforeItsGroupExists(t *testing.T) {
 	parent := n.loadParent(100)
 	n.splitParent(parent)
 	n.splitParent(parent)
-	storetest.Check(t, n.Close())
+	require.NoError(t, n.Close())
 
 	n = openSplitNode(t, directory)
 	parent = n.openReplica(splitParentID)
@@ -154,7 +155,7 @@ func TestChildSurvivesCrashBeforeItsGroupExists(t *testing.T) {
 	if count := n.countIndexedDocuments(parent) + n.countIndexedDocuments(child); count != 100 {
 		t.Fatalf("the partitions have %d documents, expected 100", count)
 	}
-	storetest.Check(t, cmp.Or(child.Destroy(), n.Close()))
+	require.NoError(t, cmp.Or(child.Destroy(), n.Close()))
 
 	n = openSplitNode(t, directory)
 	n.requireFork(n.openReplica(splitParentID), false)
@@ -176,21 +177,21 @@ func TestChildSnapshotWaitsForLocalParent(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	child, parent := n.openReplica(splitChildID), n.openReplica(splitParentID)
 	requireRefusal(child, childSnapshot)
-	storetest.Check(t, parent.ReserveSnapshot(bytes.NewReader(wideSnapshot)))
+	require.NoError(t, parent.ReserveSnapshot(bytes.NewReader(wideSnapshot)))
 	requireRefusal(child, childSnapshot)
-	storetest.Check(t, parent.Restore(3, bytes.NewReader(wideSnapshot)))
+	require.NoError(t, parent.Restore(3, bytes.NewReader(wideSnapshot)))
 	requireRefusal(child, childSnapshot)
 
 	// The parent leaves the existing child alone, and deletes its own copy of the range.
 	n.splitParent(parent)
 	n.requireFork(parent, false)
-	storetest.Check(t, cmp.Or(child.ReserveSnapshot(bytes.NewReader(childSnapshot)), child.Restore(2, bytes.NewReader(childSnapshot))))
+	require.NoError(t, cmp.Or(child.ReserveSnapshot(bytes.NewReader(childSnapshot)), child.Restore(2, bytes.NewReader(childSnapshot))))
 	expectedCount := n.countIndexedDocuments(child)
 	if count := n.countIndexedDocuments(parent) + expectedCount; count != 100 {
 		t.Fatalf("the partitions have %d documents, expected 100", count)
 	}
 
-	storetest.Check(t, parent.Destroy())
+	require.NoError(t, parent.Destroy())
 	requireRefusal(n.openReplica(splitParentID), wideSnapshot)
 	if !bytes.Equal(n.encodeSnapshot(child)[len(childSnapshot)/2:], childSnapshot[len(childSnapshot)/2:]) {
 		t.Fatal("destroying the parent changed the child's data")
@@ -227,7 +228,7 @@ func TestReadThatOverlapsSplitRunsAgain(t *testing.T) {
 		n.splitParent(parent)
 		return &current.keys, nil
 	})
-	if storetest.Check(t, err); covered.Overlaps(childKeys) {
+	if require.NoError(t, err); covered.Overlaps(childKeys) {
 		t.Fatalf("the reply covers %s, which includes keys of the child", covered)
 	}
 }
@@ -242,9 +243,9 @@ func BenchmarkSplit(b *testing.B) {
 		n.splitParent(parent)
 		for _, r := range []*replica{parent, n.openReplica(splitChildID)} {
 			_, err := r.state.Load().generations[1].PinView(b.Context(), splitOrg, time.Minute)
-			storetest.Check(b, err)
+			require.NoError(b, err)
 		}
 		b.StopTimer()
-		storetest.Check(b, n.Close())
+		require.NoError(b, n.Close())
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -35,7 +36,7 @@ func buildUpdates(b *testing.B, documentCount, orgCount int) (updates []store.Up
 				}
 			}
 			attributes, err := attribute.Encode(fmt.Appendf(nil, `{"status":"state%d","tags":[%s],"updated":%d}`, put.Content.Status, tags[min(1, len(tags)):], put.Content.Updated))
-			storetest.Check(b, err)
+			require.NoError(b, err)
 			updates = append(updates, store.Update{Timestamp: keyspace.Timestamp(document + 2), Document: store.Document{
 				Key: keyspace.GetDocumentKey(org.Name, fmt.Sprint(document)), Org: org.Name, ID: fmt.Sprint(document),
 				StoredDocument: &pb.StoredDocument{
@@ -93,11 +94,11 @@ func BenchmarkLoad(b *testing.B) {
 			writer.ApplyOperation(storetest.NewMembership(member.Org, member.Group, member.Principal, 1, true))
 		}
 	}
-	storetest.Check(b, writer.Sync())
+	require.NoError(b, writer.Sync())
 	b.ReportAllocs()
 	for b.Loop() {
 		_, err := catalog.Load(writer.Reader, writer.State)
-		storetest.Check(b, err)
+		require.NoError(b, err)
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*documentCount), "ns/document")
 }
@@ -108,7 +109,7 @@ func BenchmarkAccept(b *testing.B) {
 	for name, filterJSON := range map[string]string{"acl": "", "filter": `{"status":"state1","tags":"label2"}`} {
 		b.Run(name, func(b *testing.B) {
 			filter, err := attribute.ParseFilter([]byte(filterJSON))
-			storetest.Check(b, err)
+			require.NoError(b, err)
 			matcher, ordinal := view.NewMatcher(view.ResolveUser(history.GetAgentName(1)), filter), catalog.Ordinal(0)
 			for b.Loop() {
 				ordinal = (ordinal + 37) % documentCount

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -51,12 +52,12 @@ func computeReadable(t *testing.T, reader store.Reader) map[string]bool {
 		name := fmt.Sprint("u", user)
 		held := map[string]bool{"user:" + name: true, "everyone": true}
 		for range 5 {
-			storetest.Check(t, reader.ScanMemberships(keyspace.GetOrgRange(org), func(m store.Membership) {
+			require.NoError(t, reader.ScanMemberships(keyspace.GetOrgRange(org), func(m store.Membership) {
 				held["group:"+m.Group] = held["group:"+m.Group] || held[m.Principal] && !m.Removed
 			}))
 		}
 		isHeld := func(principal string) bool { return held[principal] }
-		storetest.Check(t, reader.ScanDocuments(keyspace.GetOrgRange(org), func(d store.Document) error {
+		require.NoError(t, reader.ScanDocuments(keyspace.GetOrgRange(org), func(d store.Document) error {
 			if d.IsLive() && slices.ContainsFunc(d.Acl.GetAllow(), isHeld) && !slices.ContainsFunc(d.Acl.GetDeny(), isHeld) {
 				readable[fmt.Sprint(name, d.Key.DocumentHash, d.Version, string(d.Attributes))] = true
 			}
@@ -78,7 +79,7 @@ func TestViewsMatchTheStoreAndNeverChange(t *testing.T) {
 		}
 	}
 	loaded, err := catalog.Load(writer.Reader, writer.State)
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	expected[loaded.GetView(org)] = computeReadable(t, writer.Reader)
 	for view, readable := range expected {
 		if actual := listReadable(view); len(readable) == 0 || !maps.Equal(actual, readable) {
@@ -120,7 +121,7 @@ func TestMembershipTimestampNeverFalls(t *testing.T) {
 	} {
 		applyOperation(writer, documents, operation)
 		loaded, err := catalog.Load(writer.Reader, writer.State)
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		principals := documents.GetView(org).GetPrincipals("a")
 		if principals.MembershipTimestamp <= previous {
 			t.Errorf("%v moved the timestamp from %d to %d", operation.Kind, previous, principals.MembershipTimestamp)

@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -22,7 +24,7 @@ func TestFilesOfAnotherAnalysisVersionAreIndexedAgain(t *testing.T) {
 		settings.Scheme = []byte(strings.Replace(analysis.BenchmarkSchemeJSON, `"filters"`, test.option+`"filters"`, 1))
 		var err error
 		f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), settings)
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		if status := f.generation.GetStatus(); int(status.DocumentsDone) != test.expectedCount {
 			t.Fatalf("%s status = %v, expected %d indexed documents", test.option, status, test.expectedCount)
 		}

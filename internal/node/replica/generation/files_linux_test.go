@@ -10,6 +10,8 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -28,8 +30,8 @@ func TestFileThatCannotBeMappedIsKeptAndTheErrorNamesTheLimit(t *testing.T) {
 	f.buildSmallGeneration()
 	f.generation.Close()
 	path := f.listFiles()[0]
-	storetest.Check(t, os.Truncate(path, limitBytes))
-	storetest.Check(t, syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: limitBytes, Max: limitBytes}))
+	require.NoError(t, os.Truncate(path, limitBytes))
+	require.NoError(t, syscall.Setrlimit(syscall.RLIMIT_AS, &syscall.Rlimit{Cur: limitBytes, Max: limitBytes}))
 	_, err := f.indexer.Open(storetest.Partition, f.peers, f.catalog, 0, newSettings(false))
 	if !errors.Is(err, syscall.ENOMEM) || !strings.Contains(err.Error(), "vm.max_map_count") || len(f.listFiles()) != 1 {
 		t.Fatalf("error = %v with files %v, expected ENOMEM, the name of the sysctl, and %s", err, f.listFiles(), path)

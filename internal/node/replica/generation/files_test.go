@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -27,7 +29,7 @@ func (f *fixture) waitUntil(description string, condition func() bool) {
 
 func (f *fixture) listFiles() []string {
 	paths, err := filepath.Glob(filepath.Join(f.generation.files.directory, "*"))
-	storetest.Check(f, err)
+	require.NoError(f, err)
 	return paths
 }
 
@@ -56,8 +58,8 @@ func TestFailureOtherThanDamageStopsOpenAndDeletesNothing(t *testing.T) {
 		f := newFixture(t)
 		f.buildSmallGeneration()
 		f.generation.Close()
-		storetest.Check(t, prepareFile(f.listFiles()[0]))
-		storetest.Check(t, os.WriteFile(filepath.Join(f.generation.files.directory, "00000000000000ff.seg.tmp"), nil, 0o600))
+		require.NoError(t, prepareFile(f.listFiles()[0]))
+		require.NoError(t, os.WriteFile(filepath.Join(f.generation.files.directory, "00000000000000ff.seg.tmp"), nil, 0o600))
 		paths := f.listFiles()
 		_, err := f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(false))
 		if !errors.Is(err, expected) || !slices.Equal(f.listFiles(), paths) {
@@ -79,11 +81,11 @@ func TestDamageAfterFirstUseIsRepairedWithoutAQuery(t *testing.T) {
 			f.buildSmallGeneration()
 			path := f.listFiles()[0]
 			data, err := os.ReadFile(path)
-			storetest.Check(t, errors.Join(err, damageFile(path, data)))
+			require.NoError(t, errors.Join(err, damageFile(path, data)))
 			f.waitUntil("the damaged file is deleted", func() bool { return !slices.Contains(f.listFiles(), path) })
 			f.requireIndexEqualsStore()
 			for live := range f.pinFreshView().Index.GetSegments() {
-				storetest.Check(t, live.Verify())
+				require.NoError(t, live.Verify())
 			}
 		})
 	}

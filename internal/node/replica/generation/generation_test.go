@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -48,7 +49,7 @@ func newFixture(t *testing.T) *fixture {
 		FS: vfs.Default, Directory: t.TempDir(), Store: f.writer.Reader, Pressure: pressure.New(vfs.Default, t.TempDir()),
 		Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { t.Error(err) },
 	})
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	t.Cleanup(func() {
 		f.generation.Close()
 		f.indexer.Close()
@@ -72,9 +73,9 @@ func (f *fixture) reopenGeneration(isPaused bool) {
 	}
 	var err error
 	f.catalog, err = catalog.Load(f.writer.Reader, f.writer.State)
-	storetest.Check(f, err)
+	require.NoError(f, err)
 	f.generation, err = f.indexer.Open(storetest.Partition, f.peers, f.catalog, keyspace.Timestamp(f.writer.State.Clock), newSettings(isPaused))
-	storetest.Check(f, err)
+	require.NoError(f, err)
 }
 
 func (f *fixture) applyOperation(operation *pb.Operation) {
@@ -107,7 +108,7 @@ func (f *fixture) pinFreshView() View {
 func (f *fixture) requireIndexEqualsStore() {
 	f.Helper()
 	expected, actual := map[string]uint64{}, map[string]uint64{}
-	storetest.Check(f, f.writer.ScanDocuments(keyspace.GetOrgRange(org), func(document store.Document) error {
+	require.NoError(f, f.writer.ScanDocuments(keyspace.GetOrgRange(org), func(document store.Document) error {
 		if document.IsLive() {
 			expected[document.ID] = document.TextTimestamp
 		}
@@ -132,7 +133,7 @@ func TestFreshViewsHoldExactlyTheirCatalogUnderEditsAndRestarts(t *testing.T) {
 			for step := range int64(1500) {
 				f.applyOperation(storetest.DrawOperation(random, 300, 10+phase*1500+step))
 				if step%100 == 0 {
-					storetest.Check(t, f.writer.SweepTexts(time.Now()))
+					require.NoError(t, f.writer.SweepTexts(time.Now()))
 				}
 			}
 		}()
@@ -170,7 +171,7 @@ func TestLargeBuildSkipsSweptTextsWithoutLeavingHoles(t *testing.T) {
 		case 1:
 			f.applyOperation(storetest.NewPut(org, fmt.Sprint(i), 2, "short", nil))
 		}
-		storetest.Check(t, f.writer.SweepTexts(time.Now()))
+		require.NoError(t, f.writer.SweepTexts(time.Now()))
 	}
 	f.requireIndexEqualsStore()
 }
@@ -209,9 +210,9 @@ func TestDamagedFileIsRebuiltFromTheStore(t *testing.T) {
 		f.generation.Close()
 		paths, _ := filepath.Glob(filepath.Join(f.generation.files.directory, "*"+fileSuffix))
 		data, err := os.ReadFile(paths[0])
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		data[len(data)*percent/100] ^= 0x40
-		storetest.Check(t, os.WriteFile(paths[0], data, 0o600))
+		require.NoError(t, os.WriteFile(paths[0], data, 0o600))
 		f.reopenGeneration(false)
 
 		query := search.ParseQuery(f.generation.Scheme, "common", false)

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -28,7 +30,7 @@ func TestQueryIndexesABatchWithoutTheScheduler(t *testing.T) {
 	freeBytes := f.indexer.freeBatchBytes.Load()
 	f.applyEdit(0)
 	view, err := f.generation.PinView(t.Context(), org, 0)
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	if view.Release(); view.IsStale || f.indexer.freeBatchBytes.Load() != freeBytes {
 		t.Errorf("IsStale=%t, freeBatchBytes=%d, expected false and %d", view.IsStale, f.indexer.freeBatchBytes.Load(), freeBytes)
 	}

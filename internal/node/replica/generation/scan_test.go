@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -139,7 +140,7 @@ func TestBuildCompletesWhenCopiesFailOrAreDamaged(t *testing.T) {
 			buildOnReplicas(false, set.replicas...)
 			for _, f := range set.replicas {
 				for live := range f.pinFreshView().Index.GetSegments() {
-					storetest.Check(t, live.Verify())
+					require.NoError(t, live.Verify())
 				}
 			}
 		})

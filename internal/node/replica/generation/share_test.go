@@ -6,6 +6,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -82,7 +84,7 @@ func TestFollowerIsExactWhateverItCopiesAndWhoeverIsAhead(t *testing.T) {
 				}
 				follower.requireIndexEqualsStore()
 				for live := range follower.pinFreshView().Index.GetSegments() {
-					storetest.Check(t, live.Verify())
+					require.NoError(t, live.Verify())
 				}
 			}
 		})
@@ -102,7 +104,7 @@ func TestCopyOfLaterTextsPublishesNoExactViewOfTheRound(t *testing.T) {
 	orgIndex := follower.generation.getOrgIndex(follower.catalog.GetOrg(org))
 	round, tasks := orgIndex.planRound()
 	follower.applyRecord(second)
-	storetest.Check(t, round.copyFromLeader(1, tasks))
+	require.NoError(t, round.copyFromLeader(1, tasks))
 	round.runTask(tasks[0], round.view)
 	if !round.isPastView || orgIndex.published.Load().exactView != nil {
 		t.Errorf("isPastView = %t with exact view %p, expected true and nil", round.isPastView, orgIndex.published.Load().exactView)

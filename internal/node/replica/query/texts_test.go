@@ -6,11 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/engine/search"
-	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
 // htmlEmail is a body with an inline image of 1 MB, and a match in it.
@@ -22,7 +23,7 @@ type htmlEmail struct {
 
 func newHTMLEmail(t testing.TB, template string) htmlEmail {
 	scheme, err := analysis.ParseScheme([]byte(`{"analyzer": {"tokenizer": "unicode", "strip_html": true}}`))
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	image := make([]byte, 750_000)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(image)
 	body := strings.NewReplacer(
@@ -30,7 +31,7 @@ func newHTMLEmail(t testing.TB, template string) htmlEmail {
 	).Replace(template)
 	start := uint32(strings.Index(body, "printer "))
 	_, compressedBody, err := document.DecodeTitle(document.EncodeContent(nil, []byte(body), nil).Text)
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	return htmlEmail{search.ParseQuery(scheme, "printer", false), search.Hit{ChunkStart: start, ChunkEnd: start + 7}, []byte(body), compressedBody}
 }
 
@@ -42,7 +43,7 @@ func TestHTMLSnippetReadsTheWholeBodyOnlyIfItDependsOnIt(t *testing.T) {
 		"printer <!-- TEXT IMAGE --> end":             true,
 	} {
 		email, text := newHTMLEmail(t, template), &pb.HitText{}
-		storetest.Check(t, fillSnippet(text, email.query, email.match, email.compressedBody))
+		require.NoError(t, fillSnippet(text, email.query, email.match, email.compressedBody))
 		if expected, _ := email.query.BuildSnippet(email.match, email.body, 0); text.Snippet != expected {
 			t.Errorf("%s: snippet is %q, expected %q", template, text.Snippet, expected)
 		}
@@ -58,7 +59,7 @@ func BenchmarkHTMLSnippet(b *testing.B) {
 			email := newHTMLEmail(b, template)
 			b.ReportAllocs()
 			for b.Loop() {
-				storetest.Check(b, fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody))
+				require.NoError(b, fillSnippet(&pb.HitText{}, email.query, email.match, email.compressedBody))
 			}
 		})
 	}

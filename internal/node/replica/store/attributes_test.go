@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -40,7 +41,7 @@ func TestAttributeUpdatesCommuteWithPutsAndDeletes(t *testing.T) {
 			return writer
 		}
 		source, restored := applyShuffled(operations), storetest.OpenWriter(t, vfs.NewMem())
-		storetest.Check(t, restored.RestorePartition(storetest.Partition, 1, writeSnapshot(t, source)))
+		require.NoError(t, restored.RestorePartition(storetest.Partition, 1, writeSnapshot(t, source)))
 		replayed := applyShuffled(exportChanges(t, source))
 		for i, writer := range []*storetest.Writer{restored, applyShuffled(slices.Repeat(operations, 2)), replayed} {
 			if !slices.Equal(listValues(t, writer), listValues(t, source)) {
@@ -48,7 +49,7 @@ func TestAttributeUpdatesCommuteWithPutsAndDeletes(t *testing.T) {
 			}
 			for index, version := range versions {
 				document, err := writer.GetDocument("org", fmt.Sprint(index))
-				storetest.Check(t, err)
+				require.NoError(t, err)
 				isLive := contentVersions[index]%3 != 0
 				if document.IsLive() != isLive || document.GetVisibleVersion() != version ||
 					isLive && string(document.GetVisibleAttributes()) != fmt.Sprint(version) {
@@ -73,7 +74,7 @@ func TestRepairKeepsLaterAttributeUpdate(t *testing.T) {
 		copied.ApplyOperation(change)
 	}
 	document, err := copied.GetDocument("org", "d")
-	if storetest.Check(t, err); !document.IsLive() || string(document.GetVisibleAttributes()) != "6" {
+	if require.NoError(t, err); !document.IsLive() || string(document.GetVisibleAttributes()) != "6" {
 		t.Fatalf("the copy has %v, expected the repaired text with the attributes of version 6", document.StoredDocument)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/base/document"
@@ -74,14 +75,14 @@ func openBenchmark(b *testing.B, source corpus.Source) *storeBenchmark {
 	}
 	var err error
 	s.Store, err = store.Open(store.Config{FS: vfs.Default, Directory: s.directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: func(err error) { b.Error(err) }})
-	storetest.Check(b, errors.Join(err, generators.Wait()))
-	b.Cleanup(func() { storetest.Check(b, s.Close()) })
+	require.NoError(b, errors.Join(err, generators.Wait()))
+	b.Cleanup(func() { require.NoError(b, s.Close()) })
 	return s
 }
 
 func (s *storeBenchmark) getUsage() (cpuTime time.Duration, writtenBytes int64) {
 	var usage syscall.Rusage
-	storetest.Check(s.b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
+	require.NoError(s.b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), usage.Oublock * 512
 }
 
@@ -110,23 +111,23 @@ func (s *storeBenchmark) measureWrites(name string, batchSize int, pickDocument 
 			put.Content.TextDigest[0]++
 			s.state.Clock++
 			_, err := batch.ApplyOperation(put, keyspace.Timestamp(s.state.Clock))
-			storetest.Check(s.b, err)
+			require.NoError(s.b, err)
 			s.keys[index] = batch.Updates[len(batch.Updates)-1].Document.GetTextKey()
 			compressedBytes += len(put.Content.Text)
 		}
-		storetest.Check(s.b, errors.Join(batch.Commit(s.state), batch.Close()))
+		require.NoError(s.b, errors.Join(batch.Commit(s.state), batch.Close()))
 		if first%10_000 == 0 {
-			storetest.Check(s.b, s.SweepTexts(time.Now()))
+			require.NoError(s.b, s.SweepTexts(time.Now()))
 		}
 	}
-	storetest.Check(s.b, errors.Join(s.SweepTexts(time.Now()), s.Sync()))
+	require.NoError(s.b, errors.Join(s.SweepTexts(time.Now()), s.Sync()))
 	s.waitUntilIdle()
 	endCPU, endBytes := s.getUsage()
 	var diskBytes, textBytes int64
 	for _, put := range s.puts {
 		textBytes += int64(put.Content.TextBytes)
 	}
-	storetest.Check(s.b, filepath.Walk(s.directory, func(_ string, info fs.FileInfo, err error) error {
+	require.NoError(s.b, filepath.Walk(s.directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			diskBytes += info.Size()
 		}
@@ -143,8 +144,8 @@ func (s *storeBenchmark) measureReads(name string, random *rand.Rand) {
 		for chunk := range slices.Chunk(keys, 4096) {
 			if order == "sequence" {
 				list, err := s.ListTexts(chunk)
-				storetest.Check(s.b, err)
-				storetest.Check(s.b, store.ReadListedTexts(list, func(int, store.TextKey, []byte, []byte) error { return nil }))
+				require.NoError(s.b, err)
+				require.NoError(s.b, store.ReadListedTexts(list, func(int, store.TextKey, []byte, []byte) error { return nil }))
 				continue
 			}
 			for _, key := range chunk {

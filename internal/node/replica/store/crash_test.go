@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -41,12 +42,12 @@ func TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches(t *testing.T) {
 			}
 			writer.State.Clock++
 			_, err := batch.ApplyOperation(put, keyspace.Timestamp(writer.State.Clock))
-			storetest.Check(t, err)
+			require.NoError(t, err)
 		}
 		writer.State.AppliedIndex++
-		storetest.Check(t, errors.Join(batch.Commit(writer.State), batch.Close()))
+		require.NoError(t, errors.Join(batch.Commit(writer.State), batch.Close()))
 	}
-	storetest.Check(t, writer.Sync())
+	require.NoError(t, writer.Sync())
 
 	mutex.Lock()
 	defer mutex.Unlock()
@@ -54,7 +55,7 @@ func TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches(t *testing.T) {
 	for _, crash := range append(crashes, disk.CrashClone(vfs.CrashCloneCfg{})) {
 		recovered, currentCount := storetest.OpenWriter(t, crash), 0
 		appliedIndex := recovered.State.AppliedIndex
-		storetest.Check(t, recovered.ScanDocuments(keyspace.FullRange, func(document store.Document) (err error) {
+		require.NoError(t, recovered.ScanDocuments(keyspace.FullRange, func(document store.Document) (err error) {
 			var put *pb.Operation
 			if put, err = recovered.BuildPut(document); uint64(put.Version) != appliedIndex {
 				t.Fatalf("version of %s = %d, expected the applied index %d", document.ID, put.Version, appliedIndex)

@@ -14,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -40,7 +41,7 @@ func createFlushedStore(t *testing.T) string {
 			_, _ = random.Read(text) // It cannot fail.
 			writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(index), 1, base64.StdEncoding.EncodeToString(text), nil))
 			if (index+1)%documentsPerFlush == 0 {
-				storetest.Check(t, writer.Sync())
+				require.NoError(t, writer.Sync())
 			}
 		}
 	})
@@ -81,9 +82,9 @@ func readWholeStore(directory string) (err error) {
 func TestDamagedFileIsHarmlessOrReportedAsCorruption(t *testing.T) {
 	original := createFlushedStore(t)
 	paths, err := filepath.Glob(filepath.Join(original, "*"))
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	nestedPaths, err := filepath.Glob(filepath.Join(original, "*", "*"))
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	for _, path := range append(paths, nestedPaths...) {
 		content, err := os.ReadFile(path)
 		if err != nil || len(content) == 0 {
@@ -99,11 +100,11 @@ func TestDamagedFileIsHarmlessOrReportedAsCorruption(t *testing.T) {
 		}
 		for description, damaged := range variants {
 			directory := t.TempDir()
-			storetest.Check(t, os.CopyFS(directory, os.DirFS(original)))
+			require.NoError(t, os.CopyFS(directory, os.DirFS(original)))
 			damagedPath := filepath.Join(directory, strings.TrimPrefix(path, original))
-			storetest.Check(t, os.Remove(damagedPath))
+			require.NoError(t, os.Remove(damagedPath))
 			if damaged != nil {
-				storetest.Check(t, os.WriteFile(damagedPath, damaged, 0o600))
+				require.NoError(t, os.WriteFile(damagedPath, damaged, 0o600))
 			}
 			if err := readWholeStore(directory); err != nil && !store.IsCorruption(err) {
 				t.Errorf("%s %s: %v", path, description, err)

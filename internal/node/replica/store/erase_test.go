@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -28,7 +29,7 @@ func writeSnapshot(t *testing.T, writer *storetest.Writer) *bytes.Buffer {
 	var stream bytes.Buffer
 	snapshot := writer.NewSnapshot(storetest.Partition)
 	_, err := snapshot.WriteTo(&stream)
-	storetest.Check(t, cmp.Or(err, snapshot.Close()))
+	require.NoError(t, cmp.Or(err, snapshot.Close()))
 	return &stream
 }
 
@@ -44,7 +45,7 @@ func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
 		writer.ApplyOperation(repair)
 	}
 	textKeys := map[store.TextKey]bool{}
-	storetest.Check(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) error {
+	require.NoError(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) error {
 		if document.IsLive() {
 			textKeys[document.GetTextKey()] = document.Org == "org1"
 		}
@@ -56,15 +57,15 @@ func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
 	if actual := readPartitionChanges(t, writer.Store, storetest.Partition); !slices.EqualFunc(actual, expected, (*pb.Change).EqualVT) {
 		t.Errorf("before the purge, the partition has %d changes, which differ from the expected %d", len(actual), len(expected))
 	}
-	storetest.Check(t, writer.PurgeErasures(t.Context()))
-	storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Second)))
+	require.NoError(t, writer.PurgeErasures(t.Context()))
+	require.NoError(t, writer.SweepTexts(time.Now().Add(time.Second)))
 
 	stream, restored := writeSnapshot(t, writer), storetest.OpenWriter(t, vfs.NewMem())
 	// The erasure's key, its value and its position.
 	if count := bytes.Count(stream.Bytes(), []byte("org0")); count != 3 {
 		t.Errorf("the snapshot names the erased organization %d times, expected 3", count)
 	}
-	storetest.Check(t, restored.RestorePartition(storetest.Partition, 1, stream))
+	require.NoError(t, restored.RestorePartition(storetest.Partition, 1, stream))
 	if actual := readPartitionChanges(t, restored.Store, storetest.Partition); !slices.EqualFunc(actual, expected, (*pb.Change).EqualVT) {
 		t.Errorf("the restored partition has %d changes, which differ from the expected %d", len(actual), len(expected))
 	}
@@ -75,7 +76,7 @@ func TestErasureLeavesOnlyTheNameInSnapshots(t *testing.T) {
 	}
 	var err error
 	restored.State, _, err = restored.GetPartition(storetest.Partition)
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	if result, _ := restored.ApplyOperation(storetest.NewPut("org0", "late", 1, "text", nil)); result.Outcome != pb.Outcome_OUTCOME_ORG_ERASED {
 		t.Errorf("a late put has the outcome %s, expected ORG_ERASED", result.Outcome)
 	}
@@ -125,9 +126,9 @@ func BenchmarkEraseOrg(b *testing.B) {
 				for i := range documentCount {
 					writer.State.Clock++
 					_, err := batch.ApplyOperation(storetest.NewPut("org", fmt.Sprint(i), 1, "text", nil), keyspace.Timestamp(writer.State.Clock))
-					storetest.Check(b, err)
+					require.NoError(b, err)
 				}
-				storetest.Check(b, cmp.Or(batch.Commit(writer.State), batch.Close(), writer.Sync()))
+				require.NoError(b, cmp.Or(batch.Commit(writer.State), batch.Close(), writer.Sync()))
 				b.StartTimer()
 				writer.ApplyOperation(newErasure("org"))
 			}
@@ -149,7 +150,7 @@ func TestPutInFeedOmitsACLOfLaterRepair(t *testing.T) {
 		copied.ApplyOperation(change.Operation)
 	}
 	document, err := copied.GetDocument("org", "d")
-	if storetest.Check(t, err); !document.IsLive() || !slices.Equal(document.Acl.GetAllow(), []string{"user:new"}) {
+	if require.NoError(t, err); !document.IsLive() || !slices.Equal(document.Acl.GetAllow(), []string{"user:new"}) {
 		t.Fatalf("the copy has %v, expected the text and the repaired ACL", document.StoredDocument)
 	}
 }
@@ -157,14 +158,14 @@ func TestPutInFeedOmitsACLOfLaterRepair(t *testing.T) {
 func TestErasureReadsNoRegisterAndLeavesTheStateUnchanged(t *testing.T) {
 	s := openFailingStore(t, vfs.NewMem(), syscall.EIO, ".sst", errorfs.OpFileReadAt)
 	s.ApplyOperation(storetest.NewPut("org", "d", 1, "text", nil))
-	storetest.Check(t, s.Sync())
+	require.NoError(t, s.Sync())
 	batch, stateBytes := s.NewBatch(storetest.Partition), s.State.SizeVT()
 	s.isFailing.Store(true)
 	_, err := batch.ApplyOperation(newErasure("org"), keyspace.Timestamp(s.State.Clock+1))
 	s.isFailing.Store(false)
-	storetest.Check(t, errors.Join(err, batch.Commit(s.State), batch.Close()))
+	require.NoError(t, errors.Join(err, batch.Commit(s.State), batch.Close()))
 	state, _, err := s.GetPartition(storetest.Partition)
-	if storetest.Check(t, err); state.SizeVT() != stateBytes {
+	if require.NoError(t, err); state.SizeVT() != stateBytes {
 		t.Errorf("the state, which every record rewrites, grew from %d to %d bytes", stateBytes, state.SizeVT())
 	}
 }
@@ -180,19 +181,19 @@ func TestSplitBeforePurgeKeepsErasureInBothParts(t *testing.T) {
 	batch := writer.NewBatch(storetest.Partition)
 	split := &pb.Split{ChildId: childID, ChildRange: childKeys.Encode(), Clock: writer.State.Clock + 1}
 	_, err := batch.CommitSplit(writer.State, &pb.Configuration{}, split, true)
-	storetest.Check(t, errors.Join(err, batch.Close()))
+	require.NoError(t, errors.Join(err, batch.Close()))
 	for _, keys := range []keyspace.Range{keyspace.DecodeRange(writer.State.Range), childKeys} {
-		storetest.Check(t, writer.ScanDocuments(keys, func(document store.Document) error { return fmt.Errorf("%s is not erased", document.ID) }))
+		require.NoError(t, writer.ScanDocuments(keys, func(document store.Document) error { return fmt.Errorf("%s is not erased", document.ID) }))
 	}
 	if changes := readPartitionChanges(t, writer.Store, childID); len(changes) != 0 || !writer.IsErased("org", childKeys.First) {
 		t.Errorf("the child accepts writes, or has the changes %v", changes)
 	}
-	storetest.Check(t, errors.Join(writer.PurgeErasures(t.Context()), writer.SweepTexts(time.Now().Add(time.Second))))
+	require.NoError(t, errors.Join(writer.PurgeErasures(t.Context()), writer.SweepTexts(time.Now().Add(time.Second))))
 	for _, id := range []keyspace.PartitionID{storetest.Partition, childID} {
 		var stream bytes.Buffer
 		snapshot := writer.NewSnapshot(id)
 		_, err := snapshot.WriteTo(&stream)
-		if storetest.Check(t, errors.Join(err, snapshot.Close())); bytes.Contains(stream.Bytes(), []byte("secret")) {
+		if require.NoError(t, errors.Join(err, snapshot.Close())); bytes.Contains(stream.Bytes(), []byte("secret")) {
 			t.Errorf("partition %d has erased registers after the purge", id)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -18,7 +19,7 @@ func TestOpenWaitsForSpaceForEachMetadataFile(t *testing.T) {
 	for _, operation := range operations {
 		writer.ApplyOperation(operation)
 	}
-	storetest.Check(t, writer.Sync())
+	require.NoError(t, writer.Sync())
 
 	type attempt struct {
 		kind errorfs.OpKind

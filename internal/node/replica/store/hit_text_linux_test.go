@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -27,14 +28,14 @@ func BenchmarkColdPage(b *testing.B) {
 		written, _ := writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(i), 1, string(body), nil))
 		keys[i] = store.TextKey{Key: keyspace.GetDocumentKey("org", fmt.Sprint(i)), Timestamp: keyspace.Timestamp(written.Timestamp)}
 	}
-	storetest.Check(b, writer.Sync())
+	require.NoError(b, writer.Sync())
 	paths, err := filepath.Glob("*/*/*.text")
-	storetest.Check(b, err)
+	require.NoError(b, err)
 	// The test store's files are small, and hold equally many texts.
 	evictText := func(index int) store.TextKey {
 		file, err := os.Open(paths[index*len(paths)/documentCount])
-		storetest.Check(b, err)
-		storetest.Check(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
+		require.NoError(b, err)
+		require.NoError(b, errors.Join(unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED), file.Close()))
 		return keys[index]
 	}
 	for _, prefetches := range []bool{false, true} {
@@ -50,7 +51,7 @@ func BenchmarkColdPage(b *testing.B) {
 					writer.PrefetchHitText(page[i])
 				}
 				for _, key := range page {
-					storetest.Check(b, writer.ReadHitText(key, func(_, _ []byte) error { return nil }))
+					require.NoError(b, writer.ReadHitText(key, func(_, _ []byte) error { return nil }))
 				}
 			}
 		})

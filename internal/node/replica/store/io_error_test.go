@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -50,7 +51,7 @@ func TestFlushOnFullDiskIsPacedAndResumes(t *testing.T) {
 				t.Errorf("%v, operation %d: 3 flushes failed within %s", errno, kind, elapsed)
 			}
 			s.isFailing.Store(false)
-			storetest.Check(t, <-synced)
+			require.NoError(t, <-synced)
 		}
 	}
 }
@@ -67,7 +68,7 @@ func TestFailedSyncOfTextIsFatalAndNeverReferencedAfterRestart(t *testing.T) {
 	filesystem := vfs.NewCrashableMem()
 	s := openFailingStore(t, filesystem, syscall.EIO, ".text", errorfs.OpFileSyncTo, errorfs.OpFileSyncData)
 	s.ApplyOperation(storetest.NewPut("acme", "a", 1, "durable", nil))
-	storetest.Check(t, s.Sync())
+	require.NoError(t, s.Sync())
 	s.isFailing.Store(true)
 	s.ApplyOperation(storetest.NewPut("acme", "a", 2, "lost by the disk", nil))
 	if err := <-s.fatalErrors; !errors.Is(err, syscall.EIO) {
@@ -79,7 +80,7 @@ func TestFailedSyncOfTextIsFatalAndNeverReferencedAfterRestart(t *testing.T) {
 		t.Fatalf("a later Sync returned %v, expected EIO", err)
 	}
 	document, err := storetest.OpenWriter(t, filesystem.CrashClone(vfs.CrashCloneCfg{})).GetDocument("acme", "a")
-	if storetest.Check(t, err); document.Version != 1 {
+	if require.NoError(t, err); document.Version != 1 {
 		t.Errorf("the restarted store has version %d, expected 1, so that the log repeats the write", document.Version)
 	}
 }
@@ -88,7 +89,7 @@ func TestUnreadableSectorIsCorruption(t *testing.T) {
 	for _, suffix := range []string{".text", ".sst"} {
 		s := openFailingStore(t, vfs.NewMem(), syscall.EIO, suffix, errorfs.OpFileReadAt)
 		_, updates := s.ApplyOperation(storetest.NewPut("acme", "a", 1, "text", nil))
-		storetest.Check(t, s.Sync())
+		require.NoError(t, s.Sync())
 		s.isFailing.Store(true)
 		err := s.ReadText(updates[0].Document.GetTextKey(), func(_, _ []byte) error { return nil })
 		if !store.IsCorruption(err) || len(s.fatalErrors) == 0 {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
@@ -20,7 +21,7 @@ func TestHitTextsFollowRelocationsAndEndWithTheirFiles(t *testing.T) {
 	for id := range keys {
 		writer.ApplyOperation(newLongPut(id, 1))
 		document, err := writer.GetDocument("org", fmt.Sprint("d", id))
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		keys[id] = document.GetTextKey()
 	}
 	readText := func(id int) error {
@@ -34,10 +35,10 @@ func TestHitTextsFollowRelocationsAndEndWithTheirFiles(t *testing.T) {
 	for id := 1; id < documentCount; id += 2 {
 		writer.ApplyOperation(storetest.NewDelete("org", fmt.Sprint("d", id), 2))
 	}
-	storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Hour)))
+	require.NoError(t, writer.SweepTexts(time.Now().Add(time.Hour)))
 	// Only the cache still has this location.
-	storetest.Check(t, readText(documentCount-1))
-	storetest.Check(t, collectGarbage(writer, 1000*time.Hour))
+	require.NoError(t, readText(documentCount-1))
+	require.NoError(t, collectGarbage(writer, 1000*time.Hour))
 	for id := range 2 * documentCount {
 		if err := readText(id % documentCount); id%2 == 0 && err != nil || id%2 == 1 && !errors.Is(err, store.ErrTextNotFound) {
 			t.Errorf("document %d: error = %v", id%documentCount, err)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -20,7 +21,7 @@ func TestPrefetchingChangesNoResult(t *testing.T) {
 			operations[i] = storetest.DrawOperation(random, 20+5*int(round), 5+round)
 		}
 		batch := prefetching.NewBatch(storetest.Partition)
-		storetest.Check(t, batch.PrefetchDocuments(operations))
+		require.NoError(t, batch.PrefetchDocuments(operations))
 		for _, operation := range operations {
 			expected, _ := plain.ApplyOperation(operation)
 			actual, err := batch.ApplyOperation(operation, keyspace.Timestamp(plain.State.Clock))
@@ -28,10 +29,10 @@ func TestPrefetchingChangesNoResult(t *testing.T) {
 				t.Fatalf("round %d: %v gives %v and error %v, expected %v", round, operation, actual, err, expected)
 			}
 		}
-		storetest.Check(t, batch.Commit(plain.State))
-		storetest.Check(t, batch.Close())
+		require.NoError(t, batch.Commit(plain.State))
+		require.NoError(t, batch.Close())
 		if round%4 == 0 {
-			storetest.Check(t, prefetching.Sync())
+			require.NoError(t, prefetching.Sync())
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -179,7 +180,7 @@ func TestRepeatedReplayWithoutRepairCountsKeepsRepair(t *testing.T) {
 		copied.ApplyOperation(change)
 	}
 	document, err := copied.GetDocument("org", "d")
-	if storetest.Check(t, err); document.Version != 3 {
+	if require.NoError(t, err); document.Version != 3 {
 		t.Fatalf("the copy has version %d, expected 3", document.Version)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -20,7 +21,7 @@ func readPartitionChanges(t *testing.T, s *store.Store, id keyspace.PartitionID)
 	t.Helper()
 	snapshot := s.NewSnapshot(id)
 	response, err := snapshot.ReadChanges(&pb.ReadChangesRequest{LastTimestamp: math.MaxUint64, Limit: math.MaxInt32, MaxBytes: math.MaxInt32})
-	storetest.Check(t, cmp.Or(err, snapshot.Close()))
+	require.NoError(t, cmp.Or(err, snapshot.Close()))
 	return response.Changes
 }
 
@@ -39,21 +40,21 @@ func TestSplitPartitionsHoldEachChangeOnce(t *testing.T) {
 		batch := split.NewBatch(id)
 		batch.Ancestors, state.Clock = state.Ancestors, whole.State.Clock
 		_, err := batch.ApplyOperation(operation, keyspace.Timestamp(state.Clock))
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		if keys := keyspace.DecodeRange(state.Range); step%200 == 0 && keys.First != key {
 			keys.First = key
 			child, err := batch.CommitSplit(state, &pb.Configuration{}, &pb.Split{ChildId: uint32(len(states) + 1), ChildRange: keys.Encode(), Clock: state.Clock}, true)
-			storetest.Check(t, err)
+			require.NoError(t, err)
 			states = append(states, child)
 		} else {
-			storetest.Check(t, batch.Commit(state))
+			require.NoError(t, batch.Commit(state))
 		}
-		storetest.Check(t, batch.Close())
+		require.NoError(t, batch.Close())
 		if step%70 == 0 {
 			var stream bytes.Buffer
 			snapshot := split.NewSnapshot(id)
 			_, err := snapshot.WriteTo(&stream)
-			storetest.Check(t, cmp.Or(err, snapshot.Close(), split.DeletePartition(id), split.RestorePartition(id, 1, &stream)))
+			require.NoError(t, cmp.Or(err, snapshot.Close(), split.DeletePartition(id), split.RestorePartition(id, 1, &stream)))
 		}
 	}
 	var actual []*pb.Change
@@ -68,10 +69,10 @@ func TestSplitPartitionsHoldEachChangeOnce(t *testing.T) {
 
 	// The first partition covers the whole range again, so it would list any entry that remains.
 	for i := range states {
-		storetest.Check(t, split.DeletePartition(keyspace.PartitionID(i+1)))
+		require.NoError(t, split.DeletePartition(keyspace.PartitionID(i+1)))
 	}
 	batch := split.NewBatch(storetest.Partition)
-	storetest.Check(t, cmp.Or(batch.Commit(whole.State), batch.Close()))
+	require.NoError(t, cmp.Or(batch.Commit(whole.State), batch.Close()))
 	if remaining := readPartitionChanges(t, split.Store, storetest.Partition); len(remaining) > 0 {
 		t.Fatalf("%d changes remain after all partitions are deleted", len(remaining))
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -23,7 +24,7 @@ import (
 // describeRegisters lists every register's value, without timestamps.
 func describeRegisters(t *testing.T, writer *storetest.Writer) (lines []string) {
 	t.Helper()
-	storetest.Check(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) (err error) {
+	require.NoError(t, writer.ScanDocuments(keyspace.FullRange, func(document store.Document) (err error) {
 		var put *pb.Operation
 		if document.IsLive() {
 			put, err = writer.BuildPut(document)
@@ -32,7 +33,7 @@ func describeRegisters(t *testing.T, writer *storetest.Writer) (lines []string) 
 			document.Acl.GetVersion(), document.Acl.GetAllow(), document.Acl.GetDeny()))
 		return err
 	}))
-	storetest.Check(t, writer.ScanMemberships(keyspace.FullRange, func(m store.Membership) {
+	require.NoError(t, writer.ScanMemberships(keyspace.FullRange, func(m store.Membership) {
 		lines = append(lines, fmt.Sprint(m.Org, m.Group, m.Principal, m.Version, m.Removed))
 	}))
 	return lines
@@ -111,7 +112,7 @@ func TestChangesReproduceTheRegisters(t *testing.T) {
 	snapshot := source.NewSnapshot(storetest.Partition)
 	for scanned := uint64(0); scanned < source.State.Clock; {
 		page, err := snapshot.ReadChanges(&pb.ReadChangesRequest{FirstTimestamp: scanned + 1, LastTimestamp: math.MaxUint64, Limit: 7, MaxBytes: 300})
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		for _, change := range page.Changes {
 			if change.Timestamp <= scanned {
 				t.Fatalf("change timestamp %d is not after %d", change.Timestamp, scanned)
@@ -121,7 +122,7 @@ func TestChangesReproduceTheRegisters(t *testing.T) {
 		}
 		scanned = page.ScannedTimestamp
 	}
-	storetest.Check(t, snapshot.Close())
+	require.NoError(t, snapshot.Close())
 	requireEqualRegisters(t, source, target)
 }
 
@@ -130,15 +131,15 @@ func TestRestoreReplacesThePartitionEvenAfterAnInterruptedOne(t *testing.T) {
 	var stream bytes.Buffer
 	snapshot := source.NewSnapshot(storetest.Partition)
 	_, err := snapshot.WriteTo(&stream)
-	storetest.Check(t, errors.Join(err, snapshot.Close()))
+	require.NoError(t, errors.Join(err, snapshot.Close()))
 	if err := target.RestorePartition(storetest.Partition, 400, bytes.NewReader(stream.Bytes()[:stream.Len()/2])); err == nil {
 		t.Fatal("a truncated snapshot was restored")
 	}
 	if state, _, _ := target.GetPartition(storetest.Partition); state.AppliedIndex != 0 {
 		t.Fatalf("applied index after an interrupted restore = %d, expected 0", state.AppliedIndex)
 	}
-	storetest.Check(t, target.RestorePartition(storetest.Partition, 400, &stream))
-	storetest.Check(t, target.SweepTexts(time.Now().Add(time.Hour)))
+	require.NoError(t, target.RestorePartition(storetest.Partition, 400, &stream))
+	require.NoError(t, target.SweepTexts(time.Now().Add(time.Hour)))
 	requireEqualRegisters(t, source, target)
 }
 
@@ -149,7 +150,7 @@ func TestCrashRewindsToAPrefixAtOrPastTheLastSync(t *testing.T) {
 		for i, operation := range operations {
 			writer.ApplyOperation(operation)
 			if random.IntN(80) == 0 {
-				storetest.Check(t, errors.Join(writer.SweepTexts(time.Now()), writer.Sync()))
+				require.NoError(t, errors.Join(writer.SweepTexts(time.Now()), writer.Sync()))
 				syncedCount = i + 1
 			}
 		}
@@ -168,7 +169,7 @@ func TestSupersededTextIsReadableUntilItIsSwept(t *testing.T) {
 		return writer.ReadText(updates[0].Document.GetTextKey(), func(_, _ []byte) error { return nil })
 	}
 	writer.ApplyOperation(storetest.NewPut("o", "d", 2, "new", nil))
-	storetest.Check(t, errors.Join(writer.SweepTexts(time.Now().Add(-time.Hour)), readOldText(), writer.SweepTexts(time.Now().Add(time.Hour))))
+	require.NoError(t, errors.Join(writer.SweepTexts(time.Now().Add(-time.Hour)), readOldText(), writer.SweepTexts(time.Now().Add(time.Hour))))
 	if err := readOldText(); !errors.Is(err, store.ErrTextNotFound) {
 		t.Fatalf("error = %v, expected ErrTextNotFound", err)
 	}
@@ -190,12 +191,12 @@ func (r sweepingReader) Read(data []byte) (int, error) {
 func TestSweepDuringRestoreLeaksNoText(t *testing.T) {
 	source := openWithOperations(t, []*pb.Operation{storetest.NewPut("o", "d", 1, "secret", nil)})
 	document, err := source.GetDocument("o", "d")
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	source.ApplyOperation(storetest.NewDelete("o", "d", 2))
 	target := storetest.OpenWriter(t, vfs.NewMem())
 	stream := sweepingReader{iotest.OneByteReader(writeSnapshot(t, source)), target}
-	storetest.Check(t, target.RestorePartition(storetest.Partition, 9, stream))
-	storetest.Check(t, target.SweepTexts(time.Now().Add(time.Hour)))
+	require.NoError(t, target.RestorePartition(storetest.Partition, 9, stream))
+	require.NoError(t, target.SweepTexts(time.Now().Add(time.Hour)))
 	if err := target.ReadText(document.GetTextKey(), func(_, _ []byte) error { return nil }); !errors.Is(err, store.ErrTextNotFound) {
 		t.Fatalf("error for the deleted text is %v, expected %v", err, store.ErrTextNotFound)
 	}

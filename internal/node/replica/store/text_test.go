@@ -17,6 +17,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -58,13 +59,13 @@ func collectGarbage(writer *storetest.Writer, age time.Duration) error {
 func readTextFiles(t *testing.T, filesystem vfs.FS) (contents []byte, names []string) {
 	t.Helper()
 	names, err := filesystem.List(textDirectory)
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	slices.Sort(names)
 	for _, name := range names {
 		file, err := filesystem.Open(filesystem.PathJoin(textDirectory, name))
-		storetest.Check(t, err)
+		require.NoError(t, err)
 		content, err := io.ReadAll(file)
-		storetest.Check(t, errors.Join(err, file.Close()))
+		require.NoError(t, errors.Join(err, file.Close()))
 		contents = append(contents, content...)
 	}
 	return contents, names
@@ -97,10 +98,10 @@ func TestCrashAtAnyWriteLeavesEveryTextReadable(t *testing.T) {
 			writer.ApplyOperation(operation)
 			switch random.IntN(40) {
 			case 0:
-				storetest.Check(t, writer.Sync())
+				require.NoError(t, writer.Sync())
 				syncedCount.Store(uint64(i + 1))
 			case 1:
-				storetest.Check(t, collectGarbage(writer, 0))
+				require.NoError(t, collectGarbage(writer, 0))
 			}
 		}
 		mutex.Lock()
@@ -122,7 +123,7 @@ func TestCrashAtAnyWriteLeavesEveryTextReadable(t *testing.T) {
 				for _, operation := range operations[appliedCount:] {
 					recovered.ApplyOperation(operation)
 				}
-				storetest.Check(t, collectGarbage(recovered, 0))
+				require.NoError(t, collectGarbage(recovered, 0))
 				requireEqualRegisters(t, writer, recovered)
 			})
 		}
@@ -140,12 +141,12 @@ func TestCollectionBoundsGarbageAndErasesOldTexts(t *testing.T) {
 	for _, operation := range current {
 		liveBytes += len(operation.Content.GetText())
 	}
-	storetest.Check(t, collectGarbage(writer, 0))
+	require.NoError(t, collectGarbage(writer, 0))
 	// Headers, IDs and checksums take 2% to 3%.
 	if contents, _ := readTextFiles(t, filesystem); len(contents) > liveBytes*114/100 {
 		t.Errorf("the files have %d bytes for %d live bytes", len(contents), liveBytes)
 	}
-	storetest.Check(t, collectGarbage(writer, 8*24*time.Hour))
+	require.NoError(t, collectGarbage(writer, 8*24*time.Hour))
 	contents, _ := readTextFiles(t, filesystem)
 	for _, operation := range operations {
 		if text := operation.Content.GetText(); text != nil && bytes.Contains(contents, text) != (current[operation.Id] == operation) {
@@ -154,7 +155,7 @@ func TestCollectionBoundsGarbageAndErasesOldTexts(t *testing.T) {
 	}
 	requireEqualRegisters(t, openWithOperations(t, operations), writer)
 
-	storetest.Check(t, errors.Join(writer.DeletePartition(storetest.Partition), collectGarbage(writer, 0)))
+	require.NoError(t, errors.Join(writer.DeletePartition(storetest.Partition), collectGarbage(writer, 0)))
 	if _, names := readTextFiles(t, filesystem); len(names) > 0 {
 		t.Errorf("files of a deleted partition = %q, expected none", names)
 	}
@@ -170,12 +171,12 @@ func TestSnapshotSurvivesTheCollectionOfItsTexts(t *testing.T) {
 	for _, operation := range operations[200:] {
 		source.ApplyOperation(operation)
 	}
-	storetest.Check(t, collectGarbage(source, 0))
+	require.NoError(t, collectGarbage(source, 0))
 	var stream bytes.Buffer
 	_, err := snapshot.WriteTo(&stream)
 	_, pinnedNames := readTextFiles(t, filesystem)
 	target := storetest.OpenWriter(t, vfs.NewMem())
-	storetest.Check(t, errors.Join(err, snapshot.Close(), collectGarbage(source, 0), target.RestorePartition(storetest.Partition, 200, &stream)))
+	require.NoError(t, errors.Join(err, snapshot.Close(), collectGarbage(source, 0), target.RestorePartition(storetest.Partition, 200, &stream)))
 	requireEqualRegisters(t, openWithOperations(t, operations[:200]), target)
 	if _, names := readTextFiles(t, filesystem); len(names) > len(pinnedNames)/4 {
 		t.Errorf("%d of %d files remain after the snapshot was closed", len(names), len(pinnedNames))
@@ -220,7 +221,7 @@ func TestReadsWritesAndSweepsRaceWithRelocation(t *testing.T) {
 	})
 	for isCollecting := true; isCollecting; {
 		applyPut(newLongPut(constantCount+len(operations)%editedCount, int64(len(operations))))
-		storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Hour)))
+		require.NoError(t, writer.SweepTexts(time.Now().Add(time.Hour)))
 		select {
 		case <-collected:
 			isCollecting = false
@@ -228,7 +229,7 @@ func TestReadsWritesAndSweepsRaceWithRelocation(t *testing.T) {
 		}
 	}
 	cancel()
-	storetest.Check(t, workers.Wait())
+	require.NoError(t, workers.Wait())
 	requireEqualRegisters(t, openWithOperations(t, operations), writer)
 	for _, key := range keys[constantCount:max(constantCount, len(keys)-editedCount)] {
 		if err := writer.ReadText(key, func(_, _ []byte) error { return nil }); !errors.Is(err, store.ErrTextNotFound) {
@@ -248,23 +249,23 @@ func TestDamagedTextIsCorruption(t *testing.T) {
 			original := vfs.NewCrashableMem()
 			writer := storetest.OpenWriter(t, original)
 			_, updates := writer.ApplyOperation(newLongPut(1, 1))
-			storetest.Check(t, writer.Sync())
+			require.NoError(t, writer.Sync())
 			filesystem := original.CrashClone(vfs.CrashCloneCfg{})
 			content, names := readTextFiles(t, filesystem)
 			path := filesystem.PathJoin(textDirectory, names[0])
-			storetest.Check(t, filesystem.Remove(path))
+			require.NoError(t, filesystem.Remove(path))
 			if content = damage(content); content != nil {
 				file, err := filesystem.Create(path, vfs.WriteCategoryUnspecified)
-				storetest.Check(t, err)
+				require.NoError(t, err)
 				_, err = file.Write(content)
-				storetest.Check(t, errors.Join(err, file.Close()))
+				require.NoError(t, errors.Join(err, file.Close()))
 			}
 			var reportCount atomic.Int32
 			damaged := storetest.OpenWriterWithHandler(t, filesystem, func(error) { reportCount.Add(1) })
 			readErr := damaged.ReadText(updates[0].Document.GetTextKey(), func(_, _ []byte) error { return nil })
 			snapshot := damaged.NewSnapshot(storetest.Partition)
 			_, streamErr := snapshot.WriteTo(io.Discard)
-			storetest.Check(t, snapshot.Close())
+			require.NoError(t, snapshot.Close())
 			if !store.IsCorruption(readErr) || !store.IsCorruption(streamErr) || reportCount.Load() != 2 {
 				t.Errorf("errors = %v and %v with %d reports, expected corruption and 2 reports", readErr, streamErr, reportCount.Load())
 			}
@@ -301,11 +302,11 @@ func TestFullDiskStallsSyncAndLosesNothing(t *testing.T) {
 			if isFull.Store(false); refusedFlushCount.Load() < 2 {
 				t.Fatalf("Sync returned %v on a full disk", <-synced)
 			}
-			storetest.Check(t, <-synced)
+			require.NoError(t, <-synced)
 			for _, operation := range operations[100:] {
 				writer.ApplyOperation(operation)
 			}
-			storetest.Check(t, errors.Join(collectGarbage(writer, 0), writer.Sync()))
+			require.NoError(t, errors.Join(collectGarbage(writer, 0), writer.Sync()))
 			requireEqualRegisters(t, openWithOperations(t, operations), storetest.OpenWriter(t, memory.CrashClone(vfs.CrashCloneCfg{})))
 		})
 	}
@@ -319,11 +320,11 @@ func TestListedTextsAreReadUnlessAbsentOrRelocated(t *testing.T) {
 		keys = append(keys, updates[0].Document.GetTextKey())
 	}
 	writer.ApplyOperation(storetest.NewDelete("org", "d7", 2))
-	storetest.Check(t, writer.SweepTexts(time.Now().Add(time.Hour)))
+	require.NoError(t, writer.SweepTexts(time.Now().Add(time.Hour)))
 	list, err := writer.ListTexts(keys)
-	storetest.Check(t, err)
+	require.NoError(t, err)
 	countTexts := func() (count int) {
-		storetest.Check(t, store.ReadListedTexts(list, func(index int, key store.TextKey, id, text []byte) error {
+		require.NoError(t, store.ReadListedTexts(list, func(index int, key store.TextKey, id, text []byte) error {
 			if count++; key != keys[index] || string(id) != newLongPut(index, 1).Id || !bytes.Equal(text, newLongPut(index, 1).Content.Text) {
 				t.Errorf("text %d has key %v, ID %q and %d bytes", index, key, id, len(text))
 			}
@@ -334,7 +335,7 @@ func TestListedTextsAreReadUnlessAbsentOrRelocated(t *testing.T) {
 	if count := countTexts(); count != 99 {
 		t.Errorf("read %d texts, expected 99", count)
 	}
-	storetest.Check(t, collectGarbage(writer, 8*24*time.Hour))
+	require.NoError(t, collectGarbage(writer, 8*24*time.Hour))
 	if count := countTexts(); count >= 99 {
 		t.Errorf("read %d texts after some were relocated, expected fewer than 99", count)
 	}

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -51,20 +52,12 @@ func openWriter(t testing.TB, filesystem vfs.FS, directory string, textFileBytes
 	opened, err := store.Open(store.Config{
 		FS: filesystem, Directory: directory, Logger: slog.New(slog.DiscardHandler), OnFatalError: onCorruption, TextFileBytes: textFileBytes,
 	})
-	Check(t, err)
-	t.Cleanup(func() { Check(t, opened.Close()) })
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	state, _, err := opened.GetPartition(Partition)
-	Check(t, err)
+	require.NoError(t, err)
 	state.Range, state.Clock = keyspace.FullRange.Encode(), max(state.Clock, 1000)
 	return &Writer{opened, state, t}
-}
-
-// Check ends the test if err is not nil.
-func Check(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
 }
 
 // ApplyOperation commits one operation.
@@ -74,9 +67,9 @@ func (w *Writer) ApplyOperation(operation *pb.Operation) (*pb.WriteResult, []sto
 	w.State.AppliedIndex++
 	w.State.Clock += uint64(store.CountPositions(operation))
 	result, err := batch.ApplyOperation(operation, keyspace.Timestamp(w.State.Clock))
-	Check(w.t, err)
-	Check(w.t, batch.Commit(w.State))
-	Check(w.t, batch.Close())
+	require.NoError(w.t, err)
+	require.NoError(w.t, batch.Commit(w.State))
+	require.NoError(w.t, batch.Close())
 	return result, batch.Updates
 }
 
