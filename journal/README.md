@@ -1,7 +1,7 @@
 # Journal
 
-One entry for each key decision: the problem, the options with their measurements, and what failed. Figures are those of the
-commit and machine that an entry names.
+One entry for each key decision: the problem, the options with their measurements, and what failed. Figures, package names and test names
+are those of the commit and machine that an entry describes.
 
 ## Rebuild and cutover
 
@@ -10,30 +10,43 @@ commit and machine that an entry names.
 | [Baseline](baseline.md) | How fast was the first version that kept every promise? |
 | [Who builds a generation](who-builds.md) | Does each replica index for itself, or copy? How large is a unit? |
 | [Build priority](build-priority.md) | How does a build use idle cores without slowing queries? |
+| [Build pipeline](build-pipeline.md) | What do nodes spend on a build, and who builds when a peer or the network is slow? |
+| [The worker](worker.md) | Where does a build worker's time go, and what did each change gain? |
+| [Indexing scheduler](indexing-scheduler.md) | How do organizations share indexing, and when is a segment file written and unmapped? |
+| [Segment size and batches](segment-size.md) | How large are segments, when is an edit indexed, and what does the gate wait for? |
 | [Rebuild roofline](rebuild-roofline.md) | Where does a rebuild's time go, and why are its targets missed? |
 | [Cutover](cutover.md) | How do the gate, the route and the rollback work? |
 | [Staged rollout](staged-rollout.md) | Who decides an organization's generation, and what does a rollback undo? |
 | [Catalog and read barrier](catalog-and-read-barrier.md) | Why can a generation that is behind never leak or resurrect a document? |
 
-## Search
+## Text and the index
 
 | Entry | Question |
 | --- | --- |
 | [Analysis](analysis.md) | How is text analyzed quickly, with one definition of each scheme? |
-| [The worker](worker.md) | Where does a build worker's time go, and what did each change gain? |
 | [Presets](presets.md) | How does a cutover to a preset lose no hit, and at what cost? |
 | [Index](index.md) | What does a segment hold, and how do statistics stay exact? |
-| [Query engine](query-engine.md) | What made queries faster on large organizations, and where is Lucene faster? |
 | [Stored impacts](impacts.md) | Why was the engine slow on large organizations, and what did a new format gain and cost? |
 | [Position lists](position-lists.md) | How did the index get a fifth smaller, what did phrases, prefixes and lists gain, and why are paragraphs still slow? |
 | [Query syntax](query-syntax.md) | Why is a query clauses of sequences, how is a prefix scored, and why do scores have their own logarithm? |
-| [Mapped damage](mapped-damage.md) | How does a search know that the bytes it read were the verified ones? |
-| [Request path](request-path.md) | What does a query cost outside the engine? |
-| [Cold reads](cold-reads.md) | How do queries stay fast when the indexes are six times the page cache? |
-| [Queries over many partitions](fan-out.md) | Which messages can a query do without, and why is one read barrier enough? |
-| [Messages, wake-ups and syncs](messaging.md) | Why did moving messages take half of the live load's CPU time? |
+| [Query engine](query-engine.md) | What made queries faster on large organizations, and where is Lucene faster? |
 | [Helpdesk search](helpdesk-search.md) | How do prefixes, totals, sorting, HTML, erasure and repair fit in? |
+| [Cold reads](cold-reads.md) | How do queries stay fast when the indexes are six times the page cache? |
+| [Mapped damage](mapped-damage.md) | How does a search know that the bytes it read were the verified ones? |
+
+## Serving requests
+
+| Entry | Question |
+| --- | --- |
 | [Router](router.md) | How are JSON, cursors, the feed and changing memberships handled? |
+| [The router's CPU time](router-cpu.md) | What does a request cost besides its work? |
+| [Request path](request-path.md) | What does a query cost outside the engine? |
+| [Queries over many partitions](fan-out.md) | Which messages can a query do without, and why is one read barrier enough? |
+| [Query protocol](query-protocol.md) | How are the rounds of a search checked, shared between organizations, and made cheaper? |
+| [Compared values](compared-values.md) | Which values may one process compare with those of another? |
+| [Messages, wake-ups and syncs](messaging.md) | Why did moving messages take half of the live load's CPU time? |
+| [Overload](overload.md) | What is refused, so that revocations are not? |
+| [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
 
 ## Storage and replication
 
@@ -43,9 +56,12 @@ commit and machine that an entry names.
 | [Log width](log-width.md) | One log or many? |
 | [Old disks](old-disks.md) | How does a node prove that its disk is current? |
 | [Partial failures](partial-failures.md) | How does a partition serve past a broken link, or one full or slow disk? |
+| [Divergence](divergence.md) | How do replicas notice that they differ? |
 | [Document bodies](document-bodies.md) | Where are texts stored? |
 | [Write path](write-path.md) | Where does the time of an edit or a bulk load go? |
 | [Catalog memory](catalog-memory.md) | How much heap does a document take? |
+| [Repairs](repairs.md) | How does a lowered version survive replay, and how do attribute updates commute? |
+| [Erasure](erasure.md) | How does erased data leave every file without stalling apply? |
 
 ## Cluster and operations
 
@@ -55,16 +71,13 @@ commit and machine that an entry names.
 | [Placement](placement.md) | Which replica moves, and when is it ready? |
 | [Coordination](coordination.md) | What do idle groups, the map and the controller cost with many nodes? |
 | [Failover](failover.md) | What do queries see when a node is killed, paused, slowed or restarted? |
-| [Overload](overload.md) | What is refused, so that revocations are not? |
-| [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
-| [The router's CPU time](router-cpu.md) | What does a request cost besides its work? |
+| [Access](access.md) | How is a token revoked on stateless routers? |
 | [Mistakes of clients and operators](client-mistakes.md) | Which inputs left access in place, and how does a client leave a paused router? |
 | [API types and the PostgreSQL example](integration.md) | Where is a field declared, and which version is safe for a database? |
-| [Access](access.md) | How is a token revoked on stateless routers? |
-| [Deployment](deployment.md) | What of the container file and the systemd units has run? |
 | [Import and export](import-export.md) | How does an export end under load, and an import resume? |
+| [Deployment](deployment.md) | What of the container file and the systemd units has run? |
 
-## Testing and measuring
+## Testing and reviews
 
 | Entry | Question |
 | --- | --- |
@@ -72,21 +85,19 @@ commit and machine that an entry names.
 | [Chaos](chaos.md) | Which bugs did seeded faults find? |
 | [Faults on separate machines](real-machine-faults.md) | What happens under load when whole machines fail? |
 | [Independent promise check](promise-check.md) | What does a black-box check, written from the docs, find? |
-| [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
-| [Review of the design](design-review.md) | What was written twice, dead or misplaced, and why were the tests slow? |
 | [Protocol model](protocol-model.md) | Do the barrier, the gate and the route hold in every interleaving? |
 | [End-to-end tests](end-to-end-tests.md) | Can the tests on real processes fail, and what do they cost? |
+| [Review of the safety-critical code](library-review.md) | Which defects did reading find? |
+| [Review of the design](design-review.md) | What was written twice, dead or misplaced, and why were the tests slow? |
+| [Second review](second-review.md) | What did an independent review of the changes since 0.1.0 find? |
+
+## Measuring
+
+| Entry | Question |
+| --- | --- |
 | [Corpus](corpus.md) | Is the synthetic text as hard as real text? |
+| [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |
 | [Wide profile](wide-profile.md) | What limits a run with tens of millions of documents? |
 | [50 million documents on 96 machines](large-runs.md) | What breaks at scale? |
+| [Sizing model](sizing-model.md) | What do those runs predict for 900 million documents, and with what error? |
 | [Fixes for large clusters](large-fixes.md) | Why were catch-up, the gate and the cutover slow there? |
-| [Peer benchmark](peer-benchmark.md) | How is OpenSearch measured fairly? |
-| [Compared values](compared-values.md) | Which values may one process compare with those of another? |
-| [Query protocol](query-protocol.md) | How are the rounds of a search checked, shared between organizations, and made cheaper? |
-| [Repairs](repairs.md) | How does a lowered version survive replay, and how do attribute updates commute? |
-| [Erasure](erasure.md) | How does erased data leave every file without stalling apply? |
-| [Divergence](divergence.md) | How do replicas notice that they differ? |
-| [Indexing scheduler](indexing-scheduler.md) | How do organizations share indexing, and when is a segment file written and unmapped? |
-| [Segment size and batches](segment-size.md) | How large are segments, when is an edit indexed, and what does the gate wait for? |
-| [Build pipeline](build-pipeline.md) | What do nodes spend on a build, and who builds when a peer or the network is slow? |
-| [Second review](second-review.md) | What did an independent review of the changes since 0.1.0 find? |
