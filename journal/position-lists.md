@@ -35,13 +35,13 @@ Mean µs of a query, median and range of three pairs. Lists and prefixes are fro
 | Helpdesk mix | | | 4,806 (4,461–5,150) | 1,638 (1,481–1,728) |
 | Prefix; sorted list with a total | 14,259; 81,454 (one pair, no threshold) | 775; 19,022 | 5,828; 25,233 | 1,079; 5,126 |
 
-Against Lucene 10.3.2 (`benchmarks/peers query-engine`), our queries per CPU-second over its, in two pairs. Lucene finds no best chunk, and does not rank a prefix.
+Against Lucene 10.3.2 (`benchmarks/peers query-engine`), our queries per CPU-second over its, for each pair of runs. Lucene finds no best chunk, and does not rank a prefix.
 **Only phrases reach the target of 2.**
 
 | Corpus | `or` | `and` | Phrase | Prefix |
 | --- | --- | --- | --- | --- |
-| Real text | 0.57; 0.73 | 1.08; 0.89 | 3.6; 3.2 | 1.5; 1.7 |
-| A million short documents, one pair | 0.59 | 0.54 | 5.2 | 0.66 |
+| Real text | 0.57; 0.73; 0.76 | 1.08; 0.89; 1.20 | 3.6; 3.2; 3.6 | 1.5; 1.7; 1.6 |
+| A million short documents | 0.59; 0.46 | 0.54; 0.50 | 5.2; 9.1 | 0.66; 0.55 |
 
 On short documents a paragraph takes 1.8 times as long as in 0.1.0, and `and` 1.0 to 1.3 times. On real text `or` was 0 to 30% slower.
 
@@ -117,4 +117,4 @@ They pass a checkpoint between units of work, so a node can slice their time. A 
 ## What remains
 
 Paragraphs are 2% of the queries and 35 to 40% of the time. With the paragraph chunker they take four times as long again (82 ms on the fresh shape, from 103).
-Only postings by chunk would change that. Without the kernels, as on arm64, the large shape is hardly faster than before (0.97 of the time).
+Postings by chunk might change that. Without the kernels, as on arm64, the large shape is hardly faster than before (0.97 of the time).
