@@ -109,6 +109,9 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	if isServing {
 		s.copyOrgs(ctx, units)
 	}
+	_, _, voters := g.peers.GetNodes()
+	g.indexer.scheduler.registerScan(sumBytes(units) / int64(max(len(voters), 1)))
+	defer g.indexer.scheduler.unregisterScan()
 	start := time.Now()
 	scannedBytes := s.runUnits(units)
 	catchUpStart := time.Now()

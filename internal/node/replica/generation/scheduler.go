@@ -34,6 +34,10 @@ const (
 // much memory, if all terms are distinct.
 const taskBytesPerCore = 4 << 20
 
+// scanBytesPerWorker is the text for which scans get one more worker. A new worker's page faults and
+// cold analysis cache cost as much CPU time as indexing about 20 MiB.
+const scanBytesPerWorker = 64 << 20
+
 type job struct {
 	class jobClass
 	// flow is the unit of fairness, usually an organization. cost is in bytes of input.
@@ -51,6 +55,10 @@ type scheduler struct {
 	mutex    sync.Mutex
 	queues   [jobClassCount]fairQueue
 	isClosed bool
+	// scanBytes is this node's share of the scans that have started since scanCount was 0. It does not
+	// decrease before that, because the workers of a finished scan are warm.
+	scanCount int
+	scanBytes int64
 }
 
 type fairQueue struct {
@@ -99,7 +107,7 @@ func startScheduler(coreCount int, getWorkerLimit func() int) *scheduler {
 		idleMergeClass:  {maxRunningCount: 1},
 		persistClass:    {maxRunningCount: coreCount},
 		backgroundClass: {maxRunningCount: max(1, coreCount/2)},
-		claimClass:      {maxRunningCount: coreCount/4 + 1},
+		claimClass:      {maxRunningCount: getClaimLimit(coreCount)},
 		unitClass:       {maxRunningCount: coreCount, usesWorkers: true},
 		overdueClass:    {maxRunningCount: 1},
 		reclaimClass:    {maxRunningCount: 1},
@@ -169,11 +177,37 @@ func (s *scheduler) getCostAhead(class jobClass, cost int64) (costAhead int64) {
 	return costAhead / int64(s.getRunningLimit(queue))
 }
 
-func (s *scheduler) getRunningLimit(queue *fairQueue) int {
-	if queue.usesWorkers {
-		return min(queue.maxRunningCount, max(1, s.getWorkerLimit()))
+// registerScan raises the limit of unitClass for a scan of which this node expects to index textBytes.
+func (s *scheduler) registerScan(textBytes int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.scanCount, s.scanBytes = s.scanCount+1, s.scanBytes+textBytes
+	s.queues[claimClass].wakeup.Signal()
+	s.queues[unitClass].wakeup.Signal()
+}
+
+func (s *scheduler) unregisterScan() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.scanCount--; s.scanCount == 0 {
+		s.scanBytes = 0
 	}
-	return queue.maxRunningCount
+}
+
+func getClaimLimit(workerCount int) int { return workerCount/4 + 1 }
+
+func (s *scheduler) getRunningLimit(queue *fairQueue) int {
+	limit, scanWorkerCount := queue.maxRunningCount, int(s.scanBytes/scanBytesPerWorker)+1
+	switch queue {
+	case &s.queues[claimClass]:
+		limit = min(limit, getClaimLimit(scanWorkerCount))
+	case &s.queues[unitClass]:
+		limit = min(limit, scanWorkerCount)
+	}
+	if queue.usesWorkers {
+		return min(limit, max(1, s.getWorkerLimit()))
+	}
+	return limit
 }
 
 func (s *scheduler) canStartLocked(queue *fairQueue) bool {

@@ -74,3 +74,41 @@ func TestQueuedLargeTasksRefuseOnlyLargeTexts(t *testing.T) {
 		t.Errorf("HasCapacityForText is %t for a large text and %t for a small one, expected false and true", large, small)
 	}
 }
+
+func TestScansGetWorkersInProportionToTheirText(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const coreCount = 16
+		s := startScheduler(coreCount, func() int { return coreCount })
+		defer s.close()
+		released := make(chan struct{})
+		defer close(released)
+		for range 4 * coreCount {
+			s.submitJob(job{class: unitClass, run: func() { <-released }})
+		}
+		checkRunningCount := func(state string, expected int) {
+			synctest.Wait()
+			if actual := s.queues[unitClass].runningCount; actual != expected {
+				t.Errorf("%s: runningCount = %d, expected %d", state, actual, expected)
+			}
+		}
+		finishJobs := func() {
+			for range coreCount {
+				released <- struct{}{}
+			}
+		}
+		s.registerScan(scanBytesPerWorker / 2)
+		checkRunningCount("one small scan", 1)
+		s.registerScan(2 * scanBytesPerWorker)
+		checkRunningCount("two scans", 3)
+		s.registerScan(100 * scanBytesPerWorker)
+		checkRunningCount("with a large scan", coreCount)
+		s.unregisterScan()
+		s.unregisterScan()
+		finishJobs()
+		checkRunningCount("one scan remaining", coreCount)
+		s.unregisterScan()
+		s.registerScan(scanBytesPerWorker)
+		finishJobs()
+		checkRunningCount("a later build", 2)
+	})
+}
