@@ -39,6 +39,7 @@ func (c *clusterComparison) newCommand() *cobra.Command {
 	flags.IntVar(&profile.DocumentCount, "documents", profile.DocumentCount, "number of synthetic documents")
 	flags.IntVar(&profile.NodeCount, "nodes", profile.NodeCount, "number of data nodes")
 	flags.IntVar(&profile.CoreCount, "cores", profile.CoreCount, "cores of the whole cluster, which also set the live load")
+	flags.DurationVar(&profile.WarmUpDuration, "warm-up", profile.WarmUpDuration, "time under the measured traffic before the measurement")
 	flags.DurationVar(&profile.ServeDuration, "serve", profile.ServeDuration, "time under traffic after each switch, or of each measurement")
 
 	flags.StringVar(&r.config.Binary, "binary", "", "`PATH` of the executable (genswitch)")
@@ -50,7 +51,6 @@ func (c *clusterComparison) newCommand() *cobra.Command {
 	flags.BoolVar(&r.peer.UsesParallelGC, "parallel-gc", true, "use the parallel garbage collector instead of G1 (peer)")
 	flags.IntVar(&r.rehearsalDocumentCount, "rehearsal-documents", 10_000, "corpus size of the discarded runs that warm the JVMs (peer)")
 	flags.DurationVar(&r.rehearsalDuration, "rehearsal", 20*time.Second, "time under traffic in each of those runs (peer)")
-	flags.DurationVar(&c.peerWarmUpDuration, "peer-warm-up", c.peerWarmUpDuration, "time under the measured traffic before the measurement (peer)")
 	flags.BoolVar(&index.UsesRequestCache, "request-cache", false, "cache the results of searches (peer)")
 	flags.StringToStringVar(&index.ExtraSettings, "index-setting", index.ExtraSettings, "further `NAME=VALUE` settings of every index (peer)")
 	flags.IntVar(&index.ShardCount, "shards", index.ShardCount, "primary shards of each index (peer)")
@@ -113,7 +113,6 @@ func (r *clusterRun) measurePeer(ctx context.Context) (_ string, err error) {
 		}
 		slog.Info("rehearsed", "figures", figures)
 	}
-	config.Profile.WarmUpDuration = cmp.Or(r.peerWarmUpDuration, config.Profile.WarmUpDuration)
 	return r.measureThroughGateway(ctx, cluster, r.measure, config)
 }
 

@@ -22,8 +22,6 @@ type clusterComparison struct {
 	measure       measureFunc
 	// rehearsals warm the peer's JVMs. Their figures are discarded.
 	rehearsals []measureFunc
-	// peerWarmUpDuration, if not 0, replaces the profile's for the peer.
-	peerWarmUpDuration time.Duration
 	// peerProcessorCount is the number of CPUs for which each of the peer's nodes sizes its thread pools.
 	peerProcessorCount int
 }
@@ -32,8 +30,8 @@ func listClusterComparisons() []*clusterComparison {
 	small := bench.Profile{Name: "peers", DocumentCount: 50_000, OrgCount: 200, NodeCount: 3, RouterCount: 2, CoreCount: 12,
 		LargestOrgPartitionCount: 2, WarmUpDuration: 3 * time.Second, ServeDuration: 4 * time.Second}
 	queries, writes := small, small
-	queries.DocumentCount, queries.WarmUpDuration = 30_000, 10*time.Second
-	writes.DocumentCount, writes.ServeDuration = 30_000, 8*time.Second
+	queries.DocumentCount, queries.WarmUpDuration = 30_000, 100*time.Second
+	writes.DocumentCount, writes.WarmUpDuration, writes.ServeDuration = 30_000, 100*time.Second, 8*time.Second
 	job := bench.Profile{Name: "peers", DocumentCount: 100_000, OrgCount: 200, NodeCount: 6, RouterCount: 2, CoreCount: 24,
 		LargestOrgPartitionCount: 4, WarmUpDuration: 5 * time.Second, ServeDuration: 2 * time.Second}
 	return []*clusterComparison{
@@ -45,10 +43,10 @@ func listClusterComparisons() []*clusterComparison {
 		{name: "queries", summary: "Highest query rate at a p99 of 150 ms, with live edits", measure: measureQueries, profile: queries,
 			index: opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 12, IsSorted: true, HasTermVectors: true,
 				UsesSegmentReplication: true, MergesAfterReindex: true},
-			rehearsals: []measureFunc{measureQueries}, peerWarmUpDuration: 100 * time.Second, peerProcessorCount: 4},
+			rehearsals: []measureFunc{measureQueries}, peerProcessorCount: 4},
 		{name: "writes", summary: "Bulk MB/s and durable single edits a second, with two indexes", measure: measureWrites, profile: writes,
 			index:      opensearch.IndexConfig{ShardCount: 3, CopyCount: 3, SliceCount: 1, ExtraSettings: map[string]string{"merge_on_flush.enabled": "false"}},
-			rehearsals: []measureFunc{measureWrites}, peerWarmUpDuration: 100 * time.Second, peerProcessorCount: 6},
+			rehearsals: []measureFunc{measureWrites}, peerProcessorCount: 6},
 	}
 }
 
