@@ -125,6 +125,17 @@ func checkAttributeScope(t *testing.T, org *organization) {
 			require.NoError(t, err)
 		}
 	}
+	sorted := client.SearchRequest{Query: "*", Limit: 1, Sort: &client.Sort{Attribute: "secret"}}
+	sorted.Cursor = org.searchUntilFresh(unscoped, sorted).NextCursor
+	_, err := scoped.Search(org.ctx, org.name, sorted)
+	requireCode(t, err, client.CodeForbidden)
+	sorted.Sort = nil
+	_, err = scoped.Search(org.ctx, org.name, sorted)
+	requireCode(t, err, client.CodeInvalidRequest)
+
+	update := client.AttributeUpdate{Version: 1 << 40, Attributes: client.Attributes{"status": "open", "secret": "updated"}}
+	_, err = org.api.SetAttributes(org.ctx, org.name, formatID(12), update)
+	require.NoError(t, err)
 	document, err := scoped.GetDocument(org.ctx, org.name, formatID(12))
 	if require.NoError(t, err); !reflect.DeepEqual(document.Attributes, client.Attributes{"status": "open"}) {
 		t.Errorf("attributes = %v, expected only the status", document.Attributes)
