@@ -46,6 +46,7 @@ are those of the commit and machine that an entry describes.
 | [Compared values](compared-values.md) | Which values may one process compare with those of another? |
 | [Messages, wake-ups and syncs](messaging.md) | Why did moving messages take half of the live load's CPU time? |
 | [Overload](overload.md) | What is refused, so that revocations are not? |
+| [Isolation](isolation.md) | What do four floods, or one impaired node, cost the other organizations? |
 | [Slow clients](slow-clients.md) | How does a router keep stalled uploads and floods from locking others out? |
 
 ## Storage and replication
