@@ -14,41 +14,43 @@ func (c *testCluster) setPairCut(first, second int, isCut bool) {
 }
 
 func TestLeadershipStaysWithVoterThatReachesAll(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 1)
-	c.setPairCut(nodeA, nodeB, true)
-	c.requireValues(1, c.appendValues(1, 1, 0), nodeB)
-	c.waitUntil("C leads", func() bool { return c.getStatus(nodeC, 1).IsLeader })
-	leader, _ := c.findReplica(nodeC, 1)
-	c.waitUntil("the preferred leader has been healthy for long", func() (isHealthy bool) {
-		leader.update(func() {
-			if isHealthy = leader.countHealthyTicks(newMemberID(c.nodes[nodeA].id, 0)) > 4*electionTicks; leader.transfers.lastTick != 0 {
-				t.Error("C returned the leadership to a node that cannot reach B")
-			}
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.setPairCut(nodeA, nodeB, true)
+		c.requireValues(1, c.appendValues(1, 1, 0), nodeB)
+		c.waitUntil("C leads", func() bool { return c.getStatus(nodeC, 1).IsLeader })
+		leader, _ := c.findReplica(nodeC, 1)
+		c.waitUntil("the preferred leader has been healthy for long", func() (isHealthy bool) {
+			leader.update(func() {
+				if isHealthy = leader.countHealthyTicks(newMemberID(c.nodes[nodeA].id, 0)) > 4*electionTicks; leader.transfers.lastTick != 0 {
+					t.Error("C returned the leadership to a node that cannot reach B")
+				}
+			})
+			return isHealthy
 		})
-		return isHealthy
+		c.requireValues(1, c.appendValues(1, 1, 0), nodeA, nodeB, nodeC)
+		c.setPairCut(nodeA, nodeB, false)
+		c.waitUntil("the preferred leader leads again", func() bool { return c.getStatus(nodeA, 1).IsLeader })
 	})
-	c.requireValues(1, c.appendValues(1, 1, 0), nodeA, nodeB, nodeC)
-	c.setPairCut(nodeA, nodeB, false)
-	c.waitUntil("the preferred leader leads again", func() bool { return c.getStatus(nodeA, 1).IsLeader })
 }
 
 func TestLeadershipLeavesSlowDisk(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 1)
-	process := c.nodes[nodeA].process.Load()
-	process.onDiskOperation.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData {
-			time.Sleep(electionTicks * testTickInterval) // Too short for isDiskStalled.
-		}
-		return nil
-	})))
-	c.waitUntil("another node leads", func() bool {
-		c.appendValues(1, 1, 0)
-		return c.getStatus(nodeB, 1).IsLeader || c.getStatus(nodeC, 1).IsLeader
-	})
-	process.onDiskOperation.Store(nil)
-	c.waitUntil("the preferred leader leads again", func() bool {
-		c.appendValues(1, 1, 0)
-		return c.getStatus(nodeA, 1).IsLeader
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		process := c.nodes[nodeA].process.Load()
+		process.onDiskOperation.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				time.Sleep(electionTicks * testTickInterval) // Too short for isDiskStalled.
+			}
+			return nil
+		})))
+		c.waitUntil("another node leads", func() bool {
+			c.appendValues(1, 1, 0)
+			return c.getStatus(nodeB, 1).IsLeader || c.getStatus(nodeC, 1).IsLeader
+		})
+		process.onDiskOperation.Store(nil)
+		c.waitUntil("the preferred leader leads again", func() bool {
+			c.appendValues(1, 1, 0)
+			return c.getStatus(nodeA, 1).IsLeader
+		})
 	})
 }
 

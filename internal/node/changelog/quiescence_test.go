@@ -3,6 +3,7 @@ package changelog
 import (
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -33,12 +34,15 @@ func (c *testCluster) waitUntilQuiescent() {
 	})
 }
 
-func startQuiescentCluster(t *testing.T, nodeCount, groupCount int) *testCluster {
+// runWithQuiescentCluster runs test on a fake clock. On a real one, a late goroutine fails a probe or starts an election.
+func runWithQuiescentCluster(t *testing.T, nodeCount, groupCount int, test func(*testing.T, *testCluster)) {
 	t.Parallel()
-	c := startCluster(t, 1, nodeCount, 3, groupCount, nil)
-	c.setPlacement(0, 1, 2)
-	c.waitUntilQuiescent()
-	return c
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t, 1, nodeCount, 3, groupCount, nil)
+		c.setPlacement(0, 1, 2)
+		c.waitUntilQuiescent()
+		test(t, c)
+	})
 }
 
 func (c *testCluster) waitUntilLedByOthers(nodeIndex int) {
@@ -52,72 +56,78 @@ func (c *testCluster) waitUntilLedByOthers(nodeIndex int) {
 }
 
 func TestQuiescentGroupServesAndQuiescesAgain(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 2)
-	values := c.appendValues(1, 3, 0)
-	c.waitUntilQuiescent()
-	c.requireValues(1, values, 0, 1, 2)
-	c.waitUntilQuiescent()
+	runWithQuiescentCluster(t, 3, 2, func(t *testing.T, c *testCluster) {
+		values := c.appendValues(1, 3, 0)
+		c.waitUntilQuiescent()
+		c.requireValues(1, values, 0, 1, 2)
+		c.waitUntilQuiescent()
+	})
 }
 
 func TestStoppedLeaderOfQuiescentGroupsIsReplacedWithoutRequest(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 3)
-	c.stopNode(0)
-	c.waitUntilLedByOthers(0)
-	c.startNode(0)
-	c.waitUntilQuiescent()
-	if !c.getStatus(0, 1).IsLeader {
-		t.Error("the group quiesced before its preferred leader led again")
-	}
+	runWithQuiescentCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.stopNode(0)
+		c.waitUntilLedByOthers(0)
+		c.startNode(0)
+		c.waitUntilQuiescent()
+		if !c.getStatus(0, 1).IsLeader {
+			t.Error("the group quiesced before its preferred leader led again")
+		}
+	})
 }
 
 func TestSilentLeaderInOneGroupWakesItsOtherGroups(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 3)
-	c.setIsolated(0, true)
-	c.requireValues(1, nil, 1)
-	c.waitUntilLedByOthers(0)
+	runWithQuiescentCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.setIsolated(0, true)
+		c.requireValues(1, nil, 1)
+		c.waitUntilLedByOthers(0)
+	})
 }
 
 func TestDeposedQuiescentLeaderServesNothing(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 1)
-	c.setIsolated(0, true)
-	c.requireValues(1, nil, 1)
-	c.waitUntil("the majority acknowledges a value", func() bool {
-		return slices.ContainsFunc([]int{1, 2}, func(nodeIndex int) bool {
-			_, _, err := c.proposeValue(nodeIndex, 1, 0)
-			return err == nil
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.setIsolated(0, true)
+		c.requireValues(1, nil, 1)
+		c.waitUntil("the majority acknowledges a value", func() bool {
+			return slices.ContainsFunc([]int{1, 2}, func(nodeIndex int) bool {
+				_, _, err := c.proposeValue(nodeIndex, 1, 0)
+				return err == nil
+			})
 		})
+		c.requireNoService(1, 0)
 	})
-	c.requireNoService(1, 0)
 }
 
 func TestPlacedLearnerServesReadsAndNeverVotes(t *testing.T) {
-	c := startQuiescentCluster(t, 4, 1)
-	values := c.appendValues(1, 3, 0)
-	setLearners := func(version uint64, learners ...NodeID) {
-		for nodeIndex := range c.nodes {
-			if group, _ := c.findReplica(nodeIndex, 1); group != nil {
-				group.SetPlacement(version, c.placement, learners...)
+	runWithQuiescentCluster(t, 4, 1, func(t *testing.T, c *testCluster) {
+		values := c.appendValues(1, 3, 0)
+		setLearners := func(version uint64, learners ...NodeID) {
+			for nodeIndex := range c.nodes {
+				if group, _ := c.findReplica(nodeIndex, 1); group != nil {
+					group.SetPlacement(version, c.placement, learners...)
+				}
 			}
 		}
-	}
-	setLearners(10, c.nodes[3].id)
-	c.requireValues(1, values, 3)
-	setLearners(10, c.nodes[3].id)
-	c.waitUntilQuiescent()
-	if status := c.getStatus(0, 1); len(status.Voters) != 3 || !slices.Equal(status.Learners, c.collectNodeIDs(3)) {
-		t.Fatalf("status is %+v, expected node 3 as a learner", status)
-	}
-	setLearners(11)
-	c.waitUntilPlaced(0, 1, 2)
+		setLearners(10, c.nodes[3].id)
+		c.requireValues(1, values, 3)
+		setLearners(10, c.nodes[3].id)
+		c.waitUntilQuiescent()
+		if status := c.getStatus(0, 1); len(status.Voters) != 3 || !slices.Equal(status.Learners, c.collectNodeIDs(3)) {
+			t.Fatalf("status is %+v, expected node 3 as a learner", status)
+		}
+		setLearners(11)
+		c.waitUntilPlaced(0, 1, 2)
+	})
 }
 
 func TestHandoverMovesEveryLeadershipAndKeepsItAway(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 3)
-	c.getHost(0).HandOverLeadership(t.Context())
-	c.waitUntilLedByOthers(0)
-	c.requireValues(1, c.appendValues(1, 1, 0), 0)
-	time.Sleep(observationPeriod)
-	c.waitUntilLedByOthers(0)
+	runWithQuiescentCluster(t, 3, 3, func(t *testing.T, c *testCluster) {
+		c.getHost(0).HandOverLeadership(t.Context())
+		c.waitUntilLedByOthers(0)
+		c.requireValues(1, c.appendValues(1, 1, 0), 0)
+		time.Sleep(observationPeriod)
+		c.waitUntilLedByOthers(0)
+	})
 }
 
 func TestHeartbeatsAreDelayedUnlessPeerNeedsThem(t *testing.T) {
@@ -153,16 +163,17 @@ func TestOvertakenCommitIndexLeavesFollowerQuiescent(t *testing.T) {
 }
 
 func TestLeaderReadsWithoutItsFastestFollower(t *testing.T) {
-	c := startQuiescentCluster(t, 3, 1)
-	leader, _ := c.findReplica(0, 1)
-	c.requireValues(1, nil, 0)
-	var fastest NodeID
-	leader.update(func() { fastest = leader.barrier.fastestFollower.getNodeID() })
-	c.setIsolated(slices.Index(c.collectNodeIDs(0, 1, 2), fastest), true)
-	c.requireNoError(leader.WaitForReadBarrier(t.Context()))
-	leader.update(func() {
-		if leader.barrier.fastestFollower.getNodeID() == fastest {
-			t.Errorf("fastestFollower is still the isolated node %d", fastest)
-		}
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		leader, _ := c.findReplica(0, 1)
+		c.requireValues(1, nil, 0)
+		var fastest NodeID
+		leader.update(func() { fastest = leader.barrier.fastestFollower.getNodeID() })
+		c.setIsolated(slices.Index(c.collectNodeIDs(0, 1, 2), fastest), true)
+		c.requireNoError(leader.WaitForReadBarrier(t.Context()))
+		leader.update(func() {
+			if leader.barrier.fastestFollower.getNodeID() == fastest {
+				t.Errorf("fastestFollower is still the isolated node %d", fastest)
+			}
+		})
 	})
 }

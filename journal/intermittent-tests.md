@@ -1,0 +1,21 @@
+# Intermittent tests
+
+All figures are from a shared 32-core machine at a load average of 30 to 160. [Chaos runs](chaos.md#changes-to-the-test-itself) has the planted
+defect that hung.
+
+| Test | Seen | Cause | Change |
+| --- | --- | --- | --- |
+| `changelog.TestForkSendsItsInitialStateToEmptyMember` | A timeout in 1 of 3 runs of the core packages with the race detector | Ticks are 5 ms, so a late goroutine started an election. The replica whose apply the test blocks won, and acknowledged nothing. Forcing that transfer reproduced the hang. | The test returns the leadership. With the forced transfer, 10 of 10 runs pass. |
+| `changelog.TestLeadershipStaysWithVoterThatReachesAll` | An extra transfer in 1 of 5 runs of its package | Inferred: a late probe or an election made two voters look equally fit. | Every test of a quiescent cluster runs in `testing/synctest`: 25 of 25 runs with the race detector. |
+| `client.TestEveryAttemptOfASwitchNamesTheEpochBeforeIt` | A data race | Readiness probes call the test's handler concurrently. | A mutex. |
+
+## Fake clocks
+
+The tests of `control` and `dispatch` use real gRPC and TLS over `transporttest.Network`, which is in memory, so `testing/synctest` can advance
+the clock. They fell from 10.1 and 9.1 s to 2.4 and 2.8 s. Two needed a change: a sleep of exactly a limit no longer exceeds it, and a loop that
+never sleeps stops the clock. A goroutine that waits for a mutex stops it too, so `TestSweepKeepsTextThatCatalogLists` looks for that
+goroutine's stack in place of its sleep.
+
+The other tests of `changelog`, `TestRandomFaults` among them, still use the real clock, so their seeds do not fix their timing.
+
+`goleak` found no leaked goroutine when it was added to the core packages.
