@@ -102,6 +102,60 @@ The same runs first showed genswitch 3.8 times as fast for `or` on real text, an
 which starved its compilers on 4 vCPUs: it made 2,857 `or` queries where it makes 11,765. They need 8 to 28 s beside one thread. That probably explains the outliers of
 [earlier comparisons](query-engine.md#against-lucene) too. The warm-up now runs on one thread until the compilers are idle. `index-engine` was not checked for the same defect.
 
+## Rebuilding on a cluster from `genswitch up`
+
+The published ratio to `_reindex` was 6.8, but a cluster from plain `genswitch up` gave 1.3 to 1.8. These runs use the 341 MB of real text, without traffic.
+**The 32-core machine was busy** (load average 65 to 140), and a side's runs differ by up to 38%.
+
+    taskset -c 24-31 genswitch up --data-dir data --base-port 0
+    genswitch import real.ndjson --allow everyone --data-dir data               # then 22 s, until its segments are written
+    genswitch generation create g2 --scheme SCHEME --wait --data-dir data       # the benchmark scheme
+    genswitch generation cutover g2 --data-dir data
+
+CPU time is that of all processes, workers included, from the create until 3 s after the cutover. Each run has a new cluster, which makes three copies.
+OpenSearch is one node on the same 8 cores, with one copy, 6 shards and slices, the parallel collector and no ACL fields, measured until 3 s after the flush.
+Six reindexes of the whole corpus warmed it; its compilers then took at most 1% of a run. The light analyzer is the standard tokenizer, lowercasing and Porter.
+
+| MB per CPU-second, three alternating runs | Runs | Median | Over light | Over matching |
+| --- | --- | --- | --- | --- |
+| OpenSearch, light analyzer | 9.1; 10.9; 8.4 | 9.1 | | |
+| OpenSearch, matching analyzer | 7.9; 6.3; 6.7 | 6.7 | | |
+| 0.1.0, 8 cores | 20.4; 19.8; 18.6 | 19.8 | 2.2 | 3.0 |
+| 0.1.0, 32 cores | 13.7; 14.6; 15.0 | 14.6 | 1.6 | 2.2 |
+| **With the worker limit (bf9fcf5), 8 cores** | 27.8; 34.7; 38.2 | 34.7 | 3.8 | 5.2 |
+| **The same, 32 cores** | 40.2; 31.9; 36.5 | 36.5 | 4.0 | 5.5 |
+
+The targets, 60 MB and 6 times, are missed. Both earlier ratios came from 0.1.0's design, under different conditions:
+
+| Change from the row above | genswitch | OpenSearch | Ratio |
+| --- | --- | --- | --- |
+| As published, from `peers reindex` | 31.9 | 4.7 | 6.8 |
+| One JVM warmed on 2 GB of this text, in place of three on 67 MB of synthetic text; no ACL fields; another machine. Not separated. | 31.9 | 6.7 | 4.8 |
+| The light analyzer | 31.9 | 9.1 | 3.5 |
+| 0.1.0 from `up` on this machine, on 6 cores with `GOMAXPROCS=2`, as the benchmark sets it: 6 workers (24.8; 25.9; 28.6) | 25.9 | 9.1 | 2.8 |
+| Without that variable, each node counts all 8 cores as its own: 24 workers | 19.8 | 9.1 | 2.2 |
+| 32 cores: 40 to 72 workers | 14.6 | 9.1 | 1.6 |
+
+### Workers in proportion to the text
+
+A new worker costs about 0.3 CPU-seconds: the kernel zeroes its heap, and it analyzes every word once more. A node now runs one worker for each 64 MiB of its share of
+the scans, up to its cores. Builds of more than 64 MiB for each core are unchanged. Three rebuilds of one cluster for each row, on 32 cores, with three rows running at once:
+
+| Text for each worker | Units, MiB | Workers | CPU-seconds | Seconds | Load average |
+| --- | --- | --- | --- | --- | --- |
+| No limit | 1 to 16 | 38 to 50 | 23.1; 22.9; 20.8 | 2.0 to 2.3 | 70 |
+| 32 MiB | 1 to 16 | 10 to 12 | 14.4; 10.4; 12.2 | 1.8 to 2.2 | 70 |
+| **64 MiB** | 1 to 16 | 6 | 11.1; 9.8; 9.2 | 1.9 to 2.5 | 70 |
+| 128 MiB | 1 to 16 | 5 to 6, with those of overdue units | 13.4; 11.4; 10.1 | 5.9 to 8.1 | 130 |
+| 64 MiB | 4 | 5 to 6 | 13.8; 11.0; 11.5 | 4.1 to 5.1 | 130 |
+| 64 MiB | 8 to 16 | 4 to 6 | 14.3; 10.1; 10.7 | 3.9 to 5.3 | 130 |
+
+- Before the limit, commit 940e037 made 21.8, 18.6 and 19.9 MB per CPU-second on 8 cores, no more than 0.1.0: the fixed costs hid the faster worker.
+- Larger units were expected to help, and showed no gain. An idle cluster takes 0.1 cores, which is 6% of a run.
+- Each row's first rebuild may include the import's last segments, which are written 10 s after it ends. Hence the 22 s above.
+- On an idle machine, a small build probably takes longer with fewer workers. That was not measured.
+- What remains is 5.9 to 9.1 s in the workers and 2.4 to 3.3 s in the nodes and routers. Zeroing the workers' pages is still 13% of the profile; no function of the program exceeds 5%.
+
 ## Wrong guesses
 
 - Three JVMs on 4 cores were expected to be a fair small version of `queries`. OpenSearch held 74, 0 and 73 queries a second there, against 448 to 895
