@@ -14,6 +14,8 @@ are those of the commit and machine that an entry describes.
 | [The worker](worker.md) | Where does a build worker's time go, and what did each change gain? |
 | [Indexing scheduler](indexing-scheduler.md) | How do organizations share indexing, and when is a segment file written and unmapped? |
 | [Segment size and batches](segment-size.md) | How large are segments, when is an edit indexed, and what does the gate wait for? |
+| [One load controller](load-controller.md) | How does background work share the disk, the network and the cores with requests? |
+| [Runs on nine machines](medium-runs.md) | How fast is the main job on separate machines, and what breaks its guards? |
 | [Rebuild roofline](rebuild-roofline.md) | Where does a rebuild's time go, and why are its targets missed? |
 | [Cutover](cutover.md) | How do the gate, the route and the rollback work? |
 | [Staged rollout](staged-rollout.md) | Who decides an organization's generation, and what does a rollback undo? |
