@@ -68,14 +68,14 @@ func TestRegressionSeedWithManyMovesEndsInTime(t *testing.T) {
 }
 
 // Seed 10005 searched a segment with flipped bits. Seeds 10024 and 10032 left a clone behind as a dead member.
-// Seed 10082 retried a repair that had applied a later delete.
+// Seed 10082 retried a repair that had applied a later delete. Seed 10157 compacted the log during a shutdown.
 func TestRegressionSeedsWithRepairsBreakNoPromise(t *testing.T) {
 	if !*runsRegressionSeeds {
 		t.Skip("needs the flag -regressions")
 	}
 	t.Parallel()
-	for _, seed := range []uint64{10005, 10024, 10032, 10082} {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:41])) })
+	for seed, kindCount := range map[uint64]int{10005: 41, 10024: 41, 10032: 41, 10082: 41, 10157: 43} {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:kindCount])) })
 	}
 }
 
