@@ -429,6 +429,7 @@ func (m *GenerationStatus) CloneVT() *GenerationStatus {
 	r.BytesDone = m.BytesDone
 	r.BytesTotal = m.BytesTotal
 	r.DiskBytes = m.DiskBytes
+	r.IsReplaying = m.IsReplaying
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1114,6 +1115,9 @@ func (this *GenerationStatus) EqualVT(that *GenerationStatus) bool {
 		return false
 	}
 	if this.DiskBytes != that.DiskBytes {
+		return false
+	}
+	if this.IsReplaying != that.IsReplaying {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2361,6 +2365,16 @@ func (m *GenerationStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsReplaying {
+		i--
+		if m.IsReplaying {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.DiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
 		i--
@@ -3099,6 +3113,9 @@ func (m *GenerationStatus) SizeVT() (n int) {
 	}
 	if m.DiskBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
+	}
+	if m.IsReplaying {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5802,6 +5819,26 @@ func (m *GenerationStatus) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsReplaying", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsReplaying = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

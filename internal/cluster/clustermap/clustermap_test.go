@@ -164,3 +164,13 @@ func TestReplicaIsUnhealthyWhileReplacedVoterRemains(t *testing.T) {
 		}
 	}
 }
+
+func TestReplicaIsIndexingWhileItReplaysItsLog(t *testing.T) {
+	configuration := &pb.Configuration{Generations: []*pb.Generation{{Id: 1, Ready: true}}}
+	for _, isReplaying := range []bool{false, true} {
+		status := &pb.GenerationStatus{GenerationId: 1, Built: true, LagSeconds: 1, IsReplaying: isReplaying}
+		if lacksReadyGeneration(&pb.ReplicaStatus{Generations: []*pb.GenerationStatus{status}}, configuration) != isReplaying {
+			t.Errorf("lacksReadyGeneration is %t for %v", !isReplaying, status)
+		}
+	}
+}

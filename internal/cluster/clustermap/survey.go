@@ -81,9 +81,13 @@ func FindGenerationStatus(replica *pb.ReplicaStatus, generationID uint64) *pb.Ge
 	return nil
 }
 
-// lacksReadyGeneration reports whether replica has yet to build a generation that queries can name.
+// minReplayLagSeconds keeps an edit from passing for a replay because its leader's clock is behind.
+const minReplayLagSeconds = 0.1
+
+// lacksReadyGeneration reports whether replica has yet to build, or to replay its log into, a generation that queries can name.
 func lacksReadyGeneration(replica *pb.ReplicaStatus, configuration *pb.Configuration) bool {
 	return slices.ContainsFunc(configuration.GetGenerations(), func(generation *pb.Generation) bool {
-		return generation.Ready && !FindGenerationStatus(replica, generation.Id).GetBuilt()
+		status := FindGenerationStatus(replica, generation.Id)
+		return generation.Ready && (!status.GetBuilt() || status.IsReplaying && status.LagSeconds > minReplayLagSeconds && !generation.Paused)
 	})
 }

@@ -226,7 +226,8 @@ func (g *Generation) GetReplayLag(org *catalog.Org) time.Duration {
 
 // GetStatus reports progress and lag.
 func (g *Generation) GetStatus() *pb.GenerationStatus {
-	lag := g.getScheduledBacklog().GetAge()
+	backlog := g.getScheduledBacklog()
+	lag := backlog.GetAge()
 	g.mutex.RLock()
 	defer g.mutex.RUnlock()
 	total, done := g.scan.total, g.scan.done
@@ -238,6 +239,7 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 		GenerationId: g.GetSettings().Id, Built: g.scan.isDurable, LagSeconds: lag.Seconds(), DiskBytes: uint64(g.files.getTotalBytes()),
 		DocumentsDone: uint64(min(done.DocumentCount, total.DocumentCount)), DocumentsTotal: uint64(total.DocumentCount),
 		BytesDone: uint64(min(done.TextBytes, total.TextBytes)), BytesTotal: uint64(total.TextBytes),
+		IsReplaying: !backlog.IsAfter(keyspace.Timestamp(g.openTime.UnixNano())),
 	}
 }
 
