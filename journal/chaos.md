@@ -31,7 +31,7 @@ faults at once, or one fault inside a window of a few milliseconds, such as betw
 | 4017, 4041 | Lost writes, older versions, a deleted document and a leak | **A wrong answer, and a loss of data.** Pebble takes damage to the last record of its manifest for a torn write, and opened at the flush before a split. The child's log was replayed on an empty partition, because applied index 0 passed for a bootstrapped group. In 4017 the difference outlasted that disk, evidently through a snapshot, and the gate refused the cutover for the remaining 4 minutes. | Each sync leaves a marker file that the database must have reached. Independently, a fork without its initial state is corrupt. | `TestDamagedFileIsHarmlessOrReportedAsCorruption`, `TestForkWithoutItsInitialStateIsCorrupt` |
 | 10005 | 14 violations of `fresh_complete` | **A wrong answer.** Bits flipped in mapped segments, and fresh answers lacked a document for 3 s, until the scrubber came. With only `flip_segment_bits`, 1 of seeds 81 to 86 failed before the fix, and none after it. | A segment is verified again after a search if its file was written or read from the disk. | `TestDamagedPageNeverChangesAnAnswer` |
 | 10082 | A retried repair gets 409 | The first attempt had applied a later delete in its place, and a retry was recognized only by its own version. | It is `superseded`. | `TestRetriedRepairThatAppliedARemovalIsSuperseded` |
-| 10157 | An undamaged log is corrupt after a planned reboot, and a partition stays down | **A loss of one node's data.** Depositing a shutdown token stops replicas while the host runs. A compaction, which a full disk had delayed until then, took them for removed and released their segments. | **Not fixed yet.** | |
+| 10157 | An undamaged log is corrupt after a planned reboot, and a partition stays down | **A loss of one node's data.** Depositing a shutdown token stops replicas while the host runs. A compaction, which a full disk had delayed until then, took them for removed and released their segments. | Nothing is released while a stopped replica remains. | `TestCompactionAfterShutdownTokenKeepsTheStoppedReplica` |
 | 283 | 89 violations of `no_earlier_route` | **A wrong answer from the Go client.** A rollback was canceled with another request's 409 as the context's cause. net/http wraps the cause, `errors.As` found the 409, and `IsOutcomeUnknown` said "not applied" of a rollback that took effect. Any caller that writes from an errgroup could hit this. | A transport error no longer wraps an `Error`. | `TestWriteCanceledByAnotherRefusalHasUnknownOutcome` |
 | 7006 | 2 violations of `no_refused_write` | **A wrong answer.** A put was applied, and all nodes were killed before its reply. The organization was then erased, so the router's own retry got `org_erased`, and the client was told that a write which a query had shown was not applied. A repair's 409 had the same flaw. | The router counts the attempts that no node refused, across splits too, and answers 503 if there was another. | `TestRetryAfterUnknownOutcomeIsNeverRefused` |
 | 3048, 3195 | A new partition never gets a leader | A split named the parent's four voters as founders while the parent was removing one. That one never applied the split, or was a retired identity, so the child lost its majority, or its disk proof waited for ever, after a single further fault. | A split is refused until the parent's voters are its placement. | `TestVoterThatIsBeingReplacedFoundsNoFork` |

@@ -26,6 +26,8 @@ const (
 
 var errLogQueueFull = apierror.New(apierror.Overloaded, "the queue of the write-ahead log is full")
 
+var errReplicaStopped = apierror.New(apierror.Unavailable, "a stopped replica still has records in the old segments of the log")
+
 // compaction releases the segments before cutoff. Each group truncates the entries in them that it has
 // applied, and copies the rest and its state to the end of the log, so neither an idle nor a stalled
 // group retains a segment.
@@ -58,7 +60,7 @@ func (h *Host) compactLog() {
 		err = h.endSegment() // Refused writes would never fill the segment, whose end deletes the released ones.
 	}
 	// A full disk only postpones the compaction.
-	if err != nil && !diskspace.IsFull(err) && !errors.Is(err, errLogQueueFull) {
+	if err != nil && !diskspace.IsFull(err) && !errors.Is(err, errLogQueueFull) && !errors.Is(err, errReplicaStopped) {
 		h.reportFatalError(err)
 	}
 }
@@ -143,8 +145,11 @@ func (h *Host) runCompaction(plan compaction) error {
 		}
 		group.update(func() { group.vacateSegments(plan.cutoff, index) })
 	}
+	if slices.ContainsFunc(h.GetGroups(), func(group *Group) bool { return group.context.Err() != nil }) {
+		return errReplicaStopped
+	}
 	h.incarnations.rewriteRecord()
-	// A group that did not run has been replaced by a tombstone, unless the host is stopping.
+	// A group that did not run has been replaced by a tombstone.
 	if h.waitUntilDurable(h.rewriteTombstones()) != nil || h.context.Err() != nil {
 		return errHostStopped
 	}

@@ -71,3 +71,21 @@ func TestShutdownTokenIsValidOnce(t *testing.T) {
 		})
 	}
 }
+
+func TestCompactionAfterShutdownTokenKeepsTheStoppedReplica(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+	c.stopNode(nodeA)
+	group, _ := c.findReplica(nodeB, 1)
+	c.waitUntil("the replica of B is stopped", func() bool {
+		c.getHost(nodeB).DepositShutdownTokens(t.Context())
+		return group.context.Err() != nil
+	})
+	if err := c.getHost(nodeB).PurgeLog(t.Context()); err == nil {
+		t.Error("PurgeLog released segments that the stopped replica has not vacated")
+	}
+	c.stopNode(nodeB)
+	c.startNode(nodeB)
+	c.requireValues(1, acknowledged, nodeB, nodeC)
+}
