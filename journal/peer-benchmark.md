@@ -156,6 +156,27 @@ the scans, up to its cores. Builds of more than 64 MiB for each core are unchang
 - On an idle machine, a small build probably takes longer with fewer workers. That was not measured.
 - What remains is 5.9 to 9.1 s in the workers and 2.4 to 3.3 s in the nodes and routers. Zeroing the workers' pages is still 13% of the profile; no function of the program exceeds 5%.
 
+## Serving 150,000 documents, with equal warm-up
+
+Single runs of bf9fcf5 on the busy machine (load average 90 to 110, and 280 at the end of the peer's `writes`), with the data on tmpfs. Both sides had 100 s of the measured traffic first.
+Neither used its 12 cores fully, and other programs ran on them, so only the rows per CPU-second compare the two.
+
+    peers queries peer|genswitch --documents 150000 --seed 9701
+    peers writes peer|genswitch --documents 150000 --seed 9702 --serve 12s
+
+| Figure | genswitch | OpenSearch | Ratio |
+| --- | --- | --- | --- |
+| **Queries per CPU-second, edits included** | 596 | 89 | 6.7 |
+| Closed loop, queries a second (busy cores) | 1,825 (3.1) | 850 (9.6) | 2.1 |
+| Queries a second at p99 150 ms | 1,516 | 722 | 2.1 |
+| Mean hits | 7.15 | 7.17 | |
+| **Edits per CPU-second** | 427 | 66 | 6.5 |
+| Edits a second (busy cores) | 2,475 (5.8) | 460 (7.0) | 5.4 |
+| **Bulk load, MB per CPU-second** | 9.15 | 1.31 | 7.0 |
+| Bulk load, MB/s | 56.7 | 13.4 | 4.2 |
+
+genswitch refused 0.2% of the saturating edits. Why it got a third of OpenSearch's CPU time under contention in `queries` was not traced.
+
 ## Wrong guesses
 
 - Three JVMs on 4 cores were expected to be a fair small version of `queries`. OpenSearch held 74, 0 and 73 queries a second there, against 448 to 895
