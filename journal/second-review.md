@@ -53,8 +53,15 @@ The first is charged twice its body, 126 MiB. Like other charges, that leaves ou
 | Three upgrades from 0.1.0 after 400 random writes, repairs and resets, with a split and two erasures. One node was stopped, one killed and one far behind. | Equal feeds, documents, hits and tokens, and no divergence after 300 more. `strip_html` generations found the addresses that 0.1.0 dropped. |
 | 5,000 random searches of 25,000 real documents under edits and deletes, with ACLs, filters, sorts, totals and cursors | Equal to 0.1.0. Ranked prefixes, whose scores changed, equal the start of a page of 1,000. |
 | 3,500 puts, deletes, attribute updates and repairs, whose feed pages were replayed in order, and twice in random order | No difference in the source or either copy. |
-| 6,489 queries that `simple` answers, from random Unicode words | The presets lost 8, all prefixes: 6 of combining marks alone, one that ends in two, and `I+*`. |
+| 6,489 queries that `simple` answers, from random Unicode words | The presets lost 8, all prefixes: 7 whose last token has only combining marks, and `I+*`. |
 | 240 s under the race detector: 53 cutovers, 20 split requests, 10 erasures and 8 restarts, beside facets and 3,995 probes of memberships and attributes | No race, logged error or wrong answer. |
+
+I then read the changes up to dc243b3, among them scoring from the first round's view and indexing on demand, and repeated some checks. 10,000 more
+searches, half on eight partitions, equalled 0.1.0. 0 of 32,615 hedged answers leaked, and a second run under the race detector was clean. None of 2,000
+snippets of HTML showed a long comment, script or attribute, although only a prefix of the body is now decompressed.
+
+**I missed one fault** in code that I had read: a compaction released the log of a replica that a shutdown token had stopped. [Seed 10157](chaos.md) found it.
+I had checked tokens against copies of a disk, but not against the other users of a stopped replica. Those others hold.
 
 ## Tests that existed before
 
@@ -72,6 +79,7 @@ Three workloads changed:
   The design needs that, and the guarantees now say so.
 - A switch over plain HTTP without `if_epoch`, and a pause or resume from any client, can still be applied late.
 - The alert sees only as much of a refused body as the client goes on sending.
+- A partition whose size is over three quarters one organization's memberships does not split, and logs a warning every 10 s.
 - 0.1.0 kept no superseded writes, so a repair after the upgrade cannot know of a revocation that lost before it.
 
 ## What I read
