@@ -14,7 +14,7 @@ normal priority; texts are in Pebble with value separation; every call is a unar
 ## The qualifying runs
 
 Both ran on a 32-core machine at a load average of 130 to 320 from other work, so they show that
-the answers are right under severe starvation, and nothing about speed. `docs/benchmarks.md` has the
+the answers are right under severe starvation, and nothing about speed. `docs/development/benchmarks.md` has the
 baseline's figures from an idle machine.
 
 | Run | Checks | Violations | Create to cutover | Worst 10 s query p99 | Stale, refused or failed |

@@ -12,7 +12,7 @@ while it writes its manifest.
 - **Value separation.** Texts pass through the memtable into blob files. It is in the history, up to the commit
   "Store texts in append-only files that Pebble points to".
 - **Text files** (kept). Texts are appended to node-wide files, and Pebble holds their locations.
-  [docs/formats/store.md](../docs/formats/store.md) has the format, the ordering rules and the collector's policy.
+  [docs/development/formats/store.md](../docs/development/formats/store.md) has the format, the ordering rules and the collector's policy.
 
 ## Measurements
 

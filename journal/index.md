@@ -1,7 +1,7 @@
 # The inverted index
 
 The index has to build near the speed of analysis, stay under 0.45 of the text, absorb single edits, give exact scores over
-live documents, and rank by the best chunk. [The format](../docs/formats/segment.md) is the result.
+live documents, and rank by the best chunk. [The format](../docs/development/formats/segment.md) is the result.
 
 Figures are for one thread on the real-text corpus (341 MB, 200 organizations) with the benchmark scheme, on a shared 32-vCPU
 AMD EPYC guest whose load average was 20 to 300. Identical runs differed by up to 75%, so alternatives ran at the same time

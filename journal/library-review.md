@@ -10,7 +10,7 @@ It is one reading, not a proof. Each defect below has a test that failed before 
 | `changelog`, `wal` | etcd-io/raft 3.7.0: `Step`, `stepFollower`, `restore`, `switchToConfig`, the leader's `MsgReadIndex`, `read_only.go` | A sole voter answers ReadIndex before it has committed in its term, and the barrier guards that. A transfer vote passes the lease, as the proof needs. A snapshot that matches the log only advances the commit index, and its file is discarded. |
 | `store`, `textfile` | Pebble 2.1.7: `Flush`, `AsyncFlush`, `commitWrite`, `DisableWAL` | A flush waits for the newest memtable. Texts are synced before each manifest write, and a relocation is flushed before its source is deleted. |
 | `transport`, `dispatch` | gRPC 1.86.0: `mem.NewBuffer`, `MaterializeToBuffer` | No decoded message aliases a pooled buffer. A write is not refused as overloaded after an unknown outcome, also across a split. |
-| `replica`, `generation`; the gate, delivery, route and splits of `control` | The invariants in `docs/architecture.md` | Views, cache keys and copied segments all go by the catalog. |
+| `replica`, `generation`; the gate, delivery, route and splits of `control` | The invariants in `docs/development/architecture.md` | Views, cache keys and copied segments all go by the catalog. |
 
 The placement planner, the search engine and most of the router and the catalog were not read.
 

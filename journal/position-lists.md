@@ -11,7 +11,7 @@ equal code differed by up to 25% between cores. [`benchmarks/engine`](../benchma
 
 ## Design
 
-- **All documents share one position space, and a term is one Elias-Fano list in it** ([format](../docs/formats/segment.md)). Document gaps, frequencies,
+- **All documents share one position space, and a term is one Elias-Fano list in it** ([format](../docs/development/formats/segment.md)). Document gaps, frequencies,
   peaks and skip tables are gone, and the builder is a counting sort of positions. A phrase is an intersection of lists.
 - **Champions** are a term's title occurrences and its best 1/32 of chunk impacts. Ranking reads them one term at a time, in all segments, and each list
   lowers the bound of every other document. Most searches end there.

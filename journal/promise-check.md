@@ -133,7 +133,7 @@ A review of that fix found that `max` could drop the NaN of a later chunk, which
 2. **Undoing a staged rollout removed the rollback target.** After a cutover to g2, a 10% rollout of g3 and a rollback from g3, a rollback
    from g2 was `no_rollback_target`. Fixed by 8f99b02, and checked by `check_rollback_after_undone_rollout`.
 3. **Prefix queries and `strip_html` were specified but not implemented** at 8f99b02. They pass at f921118.
-4. **Documentation,** at 44cd690. The README links a missing `docs/benchmarks.md`. `docs/api.md` called staged rollouts unsupported.
+4. **Documentation,** at 44cd690. The README links a missing `docs/development/benchmarks.md`. `docs/api.md` called staged rollouts unsupported.
    The fault file holds `{"id": ..., "plan": {...}}`, not a plan, and a bare plan is silently ignored. Not stated: a cursor can repeat or
    skip a document that is edited between pages, and a second rollback returns to the generation that the first one left.
 

@@ -4,7 +4,7 @@
 
 The targets are 60 MB per CPU-second without traffic, and 25 MB/s for each core under the live load. A throwaway indexer with a simple
 tokenizer reached 123 MB per CPU-second, decompression included, so they looked reachable. Neither is met. This entry records what
-stands between that loop and the cluster. [Benchmarks](../docs/benchmarks.md) has the current figures.
+stands between that loop and the cluster. [Benchmarks](../docs/development/benchmarks.md) has the current figures.
 
 ## From the loop to the cluster
 
@@ -68,7 +68,7 @@ Huge pages had shown no gain in the throwaway loop. The difference is probably t
 
     genswitch bench rebuild --profile standard --cores 7 --nodes 3 --no-traffic --documents N [--text cjk|logs] [--mean-bytes N] [--organizations N]
 
-The table is in [Benchmarks](../docs/benchmarks.md#other-texts). Two rows are below or near half of prose:
+The table is in [Benchmarks](../docs/development/benchmarks.md#other-texts). Two rows are below or near half of prose:
 
 - **200-byte documents** are bound by the document, at about 40 µs for each over three replicas: the store's read, the catalog, the
   segment's table and the gate. 31 MB per CPU-second would need 8 µs, and the gate alone takes 1.6 µs on each replica.

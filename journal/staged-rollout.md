@@ -96,7 +96,7 @@ organizations) and no other traffic. The machine had 32 cores and was shared, at
 
 | Operation | Small input | Large input |
 | --- | --- | --- |
-| `rebuild --scheme technical` | 1.9 and 2.2 s (two runs) | See the [benchmarks](../docs/bench.md) |
+| `rebuild --scheme technical` | 1.9 and 2.2 s (two runs) | See the [benchmarks](../docs/development/bench.md) |
 | A stage, with its gate | `percent`: 25 to 51 ms | 1,000 `orgs` of 256 bytes: 80 to 109 ms |
 | `POST /v1/compare` | 10 queries: 12 to 18 ms | 10,000 queries: 8.6 to 10.9 s |
 | `POST .../explain` | A document of 6 chunks: 6 to 7 ms | 8 MB and a query of 16 KB: 0.56 to 0.67 s |

@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/changelog"
 )
 
-// The entries of a data directory. docs/formats/node.md describes them.
+// The entries of a data directory. docs/development/formats/node.md describes them.
 const (
 	lockFileName     = "LOCK"
 	mapFileName      = "cluster-map"

@@ -1,7 +1,7 @@
 // Package attribute encodes the attributes of a document and matches them against filters.
 //
 // The encoding is canonical, so equal JSON values have equal bytes, and scalars of one type compare
-// bytewise in value order. docs/formats/attributes.md has the layout.
+// bytewise in value order. docs/development/formats/attributes.md has the layout.
 package attribute
 
 import (

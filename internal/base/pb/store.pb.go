@@ -289,7 +289,7 @@ func (x *StoredMembership) GetHistory() *RegisterHistory {
 // What a repair, and a replay after one, need to know of a register besides its value.
 type RegisterHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Acknowledged writes other than the current one. docs/formats/store.md has the encoding.
+	// Acknowledged writes other than the current one. docs/development/formats/store.md has the encoding.
 	PastWrites []byte `protobuf:"bytes,1,opt,name=past_writes,json=pastWrites,proto3" json:"past_writes,omitempty"`
 	// Whether the current write has arrived only from a feed.
 	IsReplayed bool    `protobuf:"varint,2,opt,name=is_replayed,json=isReplayed,proto3" json:"is_replayed,omitempty"`

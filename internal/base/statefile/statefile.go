@@ -1,5 +1,5 @@
 // Package statefile stores one protobuf message in a small file that is versioned, checksummed
-// and replaced atomically. docs/formats/node.md has the layout.
+// and replaced atomically. docs/development/formats/node.md has the layout.
 package statefile
 
 import (

@@ -10,7 +10,7 @@ import (
 	"github.com/zeebo/xxh3"
 )
 
-// docs/formats/transfer.md has the layout of a backup.
+// docs/development/formats/transfer.md has the layout of a backup.
 const (
 	backupVersion = 1
 	headerPrefix  = `{"genswitch_backup":`

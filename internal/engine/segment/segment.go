@@ -1,6 +1,6 @@
 // Package segment builds, merges, stores and reads immutable inverted indexes. A segment indexes
 // documents of one organization under one scheme, and is a self-contained byte slice;
-// docs/formats/segment.md specifies it.
+// docs/development/formats/segment.md specifies it.
 //
 // All titles and bodies share one position space, and a term is the list of its positions. Its documents
 // and chunk frequencies are derived from those and the document table, so overlapping chunks cost nothing.

@@ -1,5 +1,5 @@
 // Package history records what clients sent to a cluster and got back, and checks that record
-// against the promises of the API. docs/formats/history.md describes the file and the rules.
+// against the promises of the API. docs/development/formats/history.md describes the file and the rules.
 package history
 
 import (

@@ -9,7 +9,7 @@ import (
 	"strings"
 )
 
-// The byte layout is specified in docs/formats/log.md.
+// The byte layout is specified in docs/development/formats/log.md.
 const (
 	segmentMagic  = "GSWL"
 	formatVersion = 2

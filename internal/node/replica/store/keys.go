@@ -9,7 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
-// The first byte of a key names its table. docs/formats/store.md gives the layouts. Registers and
+// The first byte of a key names its table. docs/development/formats/store.md gives the layouts. Registers and
 // texts are ordered by keyspace.Key and not by partition, so a split moves none of them.
 const (
 	tableConfiguration = 'c'
