@@ -19,3 +19,10 @@ goroutine's stack in place of its sleep.
 The other tests of `changelog`, `TestRandomFaults` among them, still use the real clock, so their seeds do not fix their timing.
 
 `goleak` found no leaked goroutine when it was added to the core packages.
+
+## Two more, from repeated runs on 8 cores
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| `TestRestartDoesNotRecreateRemovedFork` | By reading: it stopped the node before the tombstone was durable, so the old replica was opened again. | It waits for the log. |
+| `TestFaultRunFollowsItsSchedule` | Every package ran four clusters at once, and the load average reached 200. A `stale` answer then lacked an edit from 6 s earlier. | All packages together run one cluster for each core. The test is unchanged. |

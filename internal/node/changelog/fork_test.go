@@ -159,6 +159,8 @@ func TestRestartDoesNotRecreateRemovedFork(t *testing.T) {
 		}
 		return c.getHost(nodeC).GetGroup(forkID) == nil
 	})
+	// Close discards a queued tombstone, and the replica is then opened again instead of being created.
+	c.requireNoError(c.getHost(nodeC).waitUntilDurable(c.getHost(nodeC).appendRecords()))
 	c.stopNode(nodeC)
 	c.startNode(nodeC)
 	c.requireValues(parentID, inherited, nodeC)

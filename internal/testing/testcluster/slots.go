@@ -3,11 +3,13 @@ package testcluster
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -21,7 +23,7 @@ var parallelSlots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerTes
 var findSourceRoot = sync.OnceValues(func() (string, error) { return localcluster.FindSourceRoot(context.Background()) })
 
 // RunInParallel is t.Parallel for a test with a cluster: it allows one such test for every two cores.
-// `go test` also runs several packages at a time, each with as many.
+// `go test` also runs several packages at a time, and all of them together run one for every core.
 func RunInParallel(t *testing.T) { acquireSlot(t, unix.LOCK_SH) }
 
 // RunExclusively is RunInParallel for a test whose open-loop traffic needs two cores. If the machine has
@@ -34,6 +36,7 @@ func acquireSlot(t *testing.T, lockMode int) {
 	parallelSlots <- struct{}{}
 	t.Cleanup(func() { <-parallelSlots })
 	if cap(parallelSlots) > 1 {
+		acquireMachineSlot(t)
 		return
 	}
 	// Two directories of the source tree serve as locks. The outer one keeps a stream of shared locks
@@ -44,6 +47,26 @@ func acquireSlot(t *testing.T, lockMode int) {
 	}
 	defer lockDirectory(t, root, unix.LOCK_EX)()
 	t.Cleanup(lockDirectory(t, filepath.Join(root, "internal"), lockMode))
+}
+
+// acquireMachineSlot locks one of GOMAXPROCS files, which the test processes of all packages share, until the test ends.
+func acquireMachineSlot(t *testing.T) {
+	const pollInterval = 100 * time.Millisecond
+	for ; ; time.Sleep(pollInterval) {
+		for slot := range runtime.GOMAXPROCS(0) {
+			file, err := os.Create(filepath.Join(os.TempDir(), fmt.Sprintf("genswitch-test-slot-%d-%d", os.Getuid(), slot)))
+			if err != nil {
+				t.Fatal(err)
+			}
+			if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+				t.Cleanup(func() { _ = file.Close() })
+				return
+			}
+			if _ = file.Close(); !errors.Is(err, unix.EWOULDBLOCK) {
+				t.Fatal(err)
+			}
+		}
+	}
 }
 
 func lockDirectory(t *testing.T, path string, lockMode int) (unlock func()) {
