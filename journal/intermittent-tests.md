@@ -20,9 +20,11 @@ The other tests of `changelog`, `TestRandomFaults` among them, still use the rea
 
 `goleak` found no leaked goroutine when it was added to the core packages.
 
-## Two more, from repeated runs on 8 cores
+## From repeated runs on 8 cores
 
 | Test | Cause | Change |
 | --- | --- | --- |
 | `TestRestartDoesNotRecreateRemovedFork` | By reading: it stopped the node before the tombstone was durable, so the old replica was opened again. | It waits for the log. |
 | `TestFaultRunFollowsItsSchedule` | Every package ran four clusters at once, and the load average reached 200. A `stale` answer then lacked an edit from 6 s earlier. | All packages together run one cluster for each core. The test is unchanged. |
+| The same test, afterwards | A fault of the gate. A round left the backlog just before it published its index, so the audit could read the earlier index and report a superseded text. No answer was wrong. | The audit pins the index under the round's mutex (`TestPinnedIndexHasEveryChangeThatLeftTheBacklog`). |
+| `TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches` | By reading: Pebble's own flush had not started before the final one, so no crash fell between two. | It waits for that flush. |

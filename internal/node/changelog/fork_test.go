@@ -157,7 +157,8 @@ func TestRestartDoesNotRecreateRemovedFork(t *testing.T) {
 				fork.SetPlacement(1, c.collectNodeIDs(nodeA, nodeB, 3))
 			}
 		}
-		return c.getHost(nodeC).GetGroup(forkID) == nil
+		_, tombstone := c.getHost(nodeC).findReplica(forkID)
+		return tombstone != nil
 	})
 	// Close discards a queued tombstone, and the replica is then opened again instead of being created.
 	c.requireNoError(c.getHost(nodeC).waitUntilDurable(c.getHost(nodeC).appendRecords()))

@@ -119,8 +119,11 @@ func (o *orgIndex) pinStaleView() (View, error) {
 
 // PinIndex returns a view with an organization's index as it is now, and no catalog.
 func (g *Generation) PinIndex(org *catalog.Org) View {
-	files := g.files.pinFiles()
-	return View{Index: g.getOrgIndex(org).published.Load().index, files: files}
+	o, files := g.getOrgIndex(org), g.files.pinFiles()
+	// A round advances the watermark and then publishes its index, both under the mutex.
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	return View{Index: o.published.Load().index, files: files}
 }
 
 // WaitForWatermark returns when an organization's changes up to timestamp are indexed, at once if

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -33,6 +34,12 @@ func TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches(t *testing.T) {
 		}
 		return nil
 	})))
+	countCrashes := func() int {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return len(crashes)
+	}
+	initialCount := countCrashes()
 	for version := range int64(batchCount) {
 		batch := writer.NewBatch(storetest.Partition)
 		for i := range documentCount {
@@ -47,6 +54,8 @@ func TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches(t *testing.T) {
 		writer.State.AppliedIndex++
 		require.NoError(t, errors.Join(batch.Commit(writer.State), batch.Close()))
 	}
+	// A flush that has not started yet would take all batches at once.
+	require.Eventually(t, func() bool { return countCrashes() > initialCount }, time.Minute, time.Millisecond)
 	require.NoError(t, writer.Sync())
 
 	mutex.Lock()
