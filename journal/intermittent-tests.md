@@ -28,3 +28,5 @@ The other tests of `changelog`, `TestRandomFaults` among them, still use the rea
 | `TestFaultRunFollowsItsSchedule` | Every package ran four clusters at once, and the load average reached 200. A `stale` answer then lacked an edit from 6 s earlier. | All packages together run one cluster for each core. The test is unchanged. |
 | The same test, afterwards | A fault of the gate. A round left the backlog just before it published its index, so the audit could read the earlier index and report a superseded text. No answer was wrong. | The audit pins the index under the round's mutex (`TestPinnedIndexHasEveryChangeThatLeftTheBacklog`). |
 | `TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches` | By reading: Pebble's own flush had not started before the final one, so no crash fell between two. | It waits for that flush. |
+| `TestMainJobUnderTrafficKeepsAndExercisesEveryPromise` | The rebuild's clock started 1.5 ms after that of its first step. | Both start from one reading. |
+| The planted defect `score-indexed-view`, on 32 cores | The checker reported 5 older versions but no leak. Each edit's round renews the view that the defect uses, so a leak was left to chance. | The trigger sends 600 permission changes and no edit, and still requires `no_leak`. |

@@ -44,6 +44,13 @@ func readFromLaggingReplica(j *injection) error {
 	}, func() error { return waitForWrites(400)(j) })
 }
 
+// changeOnlyPermissions sends no edit, so that no indexing round picks up a revocation before its probe.
+func changeOnlyPermissions(j *injection) error {
+	j.stopTraffic()
+	defer j.workload.StartTraffic(workload.Traffic{PermissionChangesPerSecond: 100, ProbeShare: 1})()
+	return waitForWrites(600)(j)
+}
+
 // cutPower ends the traffic first, so that no later edit overwrites what the power loss discards.
 func cutPower(j *injection) error {
 	j.stopTraffic()
@@ -79,7 +86,7 @@ var plantedDefects = []plantedDefect{
 		expectedRules: []history.Rule{history.RuleNoLostWrite},
 	},
 	{
-		bugs: []fault.Bug{fault.ScoreIndexedView}, phase: workload.PhaseServe, trigger: waitForWrites(600),
+		bugs: []fault.Bug{fault.ScoreIndexedView}, phase: workload.PhaseServe, trigger: changeOnlyPermissions,
 		expectedRules: []history.Rule{history.RuleNoLeak},
 	},
 	{

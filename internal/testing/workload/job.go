@@ -70,7 +70,6 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 	var timings JobTimings
 	var createTime time.Time
 	build := func() (err error) {
-		createTime = time.Now()
 		timings.SnapshotBytes, err = w.buildGeneration(ctx, job)
 		return err
 	}
@@ -113,6 +112,9 @@ func (w *Workload) RunMainJob(ctx context.Context, job Job) (JobTimings, error) 
 			job.OnPhase(step.phase)
 		}
 		start := time.Now()
+		if step.phase == PhaseBuild {
+			createTime = start
+		}
 		if err := step.run(); err != nil {
 			return timings, err
 		}
