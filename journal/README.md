@@ -8,6 +8,7 @@ are those of the commit and machine that an entry describes.
 | Entry | Question |
 | --- | --- |
 | [Baseline](baseline.md) | How fast was the first version that kept every promise? |
+| [Figures of 0.1.0](figures-0.1.0.md) | What did the first release measure, also at large scale? |
 | [Who builds a generation](who-builds.md) | Does each replica index for itself, or copy? How large is a unit? |
 | [Build priority](build-priority.md) | How does a build use idle cores without slowing queries? |
 | [Build pipeline](build-pipeline.md) | What do nodes spend on a build, and who builds when a peer or the network is slow? |

@@ -182,3 +182,15 @@ Of the 100 runs, 83 had a split, 75 a step that adds, drains or replaces a node,
 
 On the shared machine, at a load average of 30 to 160, while the server changed: 195 runs from seed 10001, on 24 commits from ff07a47 to 58857b8.
 5 failed, and the tables above explain each: three defects of the server, and one of the test, twice. The 40 regression seeds before 10157 passed on c3df941.
+
+## Three campaigns on separate machines
+
+Each ran 102 new seeds on three machines of 8 cores, and no seed failed.
+
+| Commit | Seeds | Checks |
+| --- | --- | --- |
+| b985c23 | 31190 to 31291 | Not summed |
+| 348fbe5, after the fix of seed 10157 | 41292 to 41393 | Not summed |
+| 3b7cb05, after the fix of the gate's race | 51292 to 51393 | 18.4 million |
+
+The first campaign passed although both of those faults were present, so 100 seeds do not exclude a rare one.

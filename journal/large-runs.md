@@ -44,7 +44,7 @@ With little or no traffic, it built the second half of a generation in about 45 
 Latency includes refused requests. The maximum of visibility runs to the end of a repeated probe, so it includes the probes' own latency; the checker's rule asks whether an answer
 that began after 5 s lacked the edit.
 
-![Latency and lag through both jobs of the quarter](../docs/development/rebuild.svg)
+![Latency and lag through both jobs of the quarter](rebuild-24-nodes.svg)
 
 [The main job of `large`](large-job.svg) is drawn in the same way, by `benchmarks/cluster/plot_run.py`. Its machines, as minimum / mean / maximum, with [each one during the scan](large-machines.csv):
 

@@ -68,7 +68,7 @@ Huge pages had shown no gain in the throwaway loop. The difference is probably t
 
     genswitch bench rebuild --profile standard --cores 7 --nodes 3 --no-traffic --documents N [--text cjk|logs] [--mean-bytes N] [--organizations N]
 
-The table is in [Benchmarks](../docs/development/benchmarks.md#other-texts). Two rows are below or near half of prose:
+The table is in [the figures of 0.1.0](figures-0.1.0.md#other-texts). Two rows are below or near half of prose:
 
 - **200-byte documents** are bound by the document, at about 40 µs for each over three replicas: the store's read, the catalog, the
   segment's table and the gate. 31 MB per CPU-second would need 8 µs, and the gate alone takes 1.6 µs on each replica.
