@@ -30,3 +30,7 @@ The other tests of `changelog`, `TestRandomFaults` among them, still use the rea
 | `TestCrashDuringFlushKeepsPrefixOfLargeAndSmallBatches` | By reading: Pebble's own flush had not started before the final one, so no crash fell between two. | It waits for that flush. |
 | `TestMainJobUnderTrafficKeepsAndExercisesEveryPromise` | The rebuild's clock started 1.5 ms after that of its first step. | Both start from one reading. |
 | The planted defect `score-indexed-view`, on 32 cores | The checker reported 5 older versions but no leak. Each edit's round renews the view that the defect uses, so a leak was left to chance. | The trigger sends 600 permission changes and no edit, and still requires `no_leak`. |
+| `TestConsoleNeverMisleads` | By reading: the click had no effect, at the moment when the growing warning moves the button. | It clicks the element instead of its coordinates. |
+| `TestPurgeRemovesAppliedEntriesFromAllFiles` | A follower was receiving a snapshot, and refused the purge as designed. | It retries, as the store does, and checks the files after the first success. |
+
+Ten consecutive passes of the whole suite have not been shown since these changes.

@@ -161,6 +161,7 @@ func (f *operatorFixture) checkOutage() {
 	f.waitUntil(`!document.querySelector("#route-bar").checkVisibility()`)
 	f.saveScreenshot("no majority")
 	require.NoError(f.t, f.cluster.Routers[0].Kill())
-	f.clickElement("#compare")
+	// The warning grows now and moves the button, so a click by coordinates could miss it.
+	f.waitUntil(`compare.checkVisibility() && !compare.disabled && (compare.click(), true)`)
 	f.waitForText("#comparison", "use the console of another router")
 }
