@@ -33,4 +33,4 @@ The other tests of `changelog`, `TestRandomFaults` among them, still use the rea
 | `TestConsoleNeverMisleads` | By reading: the click had no effect, at the moment when the growing warning moves the button. | It clicks the element instead of its coordinates. |
 | `TestPurgeRemovesAppliedEntriesFromAllFiles` | A follower was receiving a snapshot, and refused the purge as designed. | It retries, as the store does, and checks the files after the first success. |
 
-Ten consecutive passes of the whole suite have not been shown since these changes.
+After these changes the whole suite ran four times on 32 cores, and passed each time. Ten consecutive passes have not been shown.

@@ -46,6 +46,7 @@ were prefixes of a random length, each drawn from a random document.
 | Documents | Queries | Newly empty with `english`; `technical`; `multilingual` |
 | --- | --- | --- |
 | Every sixth document of the real-text corpus (8,403) | 10,000 | 0; 0; 0 |
+| The whole corpus (50,418), at c133b40 | 10,000 | 0; 0; 0 |
 | The Universal Declaration of Human Rights in 532 translations, an organization each | 10,000 | 0; 0; 0 |
 
 The test through HTTP found one fault that the property tests could not: Unicode lists the Ukrainian apostrophe U+02BC as a letter, so it
