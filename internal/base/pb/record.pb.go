@@ -860,8 +860,8 @@ type Record struct {
 	VerificationId uint64 `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// The first record of a partition carries its range.
 	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
-	// 1. Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest,
-	// since other replicas have applied it without them.
+	// 2. A record of version 0 or 1 is applied by the rules of that version, as other replicas have applied it.
+	// Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// A record with a split has no other effect.
 	Split         *Split `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`

@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-const recordFormatVersion = 1
+const recordFormatVersion = 2
 
 // applyResult is the outcome of one record. It is a function of the log alone.
 type applyResult struct {

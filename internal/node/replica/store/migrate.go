@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	formatVersion = 3
-	// minFormatVersion is that of release 0.1.0.
+	formatVersion = 4
+	// minFormatVersion is that of release 0.1.0, and the only one whose rows need conversion.
 	minFormatVersion = 2
 )
 
@@ -31,7 +31,16 @@ func (s *Store) upgradeFormat() error {
 	if version == formatVersion || err != nil {
 		return err
 	}
-	err = s.scanSpan(pebble.KeyRange{Start: []byte{tablePartitions}, End: []byte{tablePartitions + 1}}, func(key, value []byte) error {
+	if version == minFormatVersion {
+		if err := s.upgradePartitions(); err != nil {
+			return err
+		}
+	}
+	return s.db.Set([]byte{tableFormat}, []byte{formatVersion}, pebble.NoSync)
+}
+
+func (s *Store) upgradePartitions() error {
+	return s.scanSpan(pebble.KeyRange{Start: []byte{tablePartitions}, End: []byte{tablePartitions + 1}}, func(key, value []byte) error {
 		state := &pb.StoredPartition{}
 		if err := decodeMessage(value, state); err != nil || state.Range == nil {
 			return err
@@ -43,10 +52,6 @@ func (s *Store) upgradeFormat() error {
 		}
 		return errors.Join(err, batch.Close())
 	})
-	if err != nil {
-		return err
-	}
-	return s.db.Set([]byte{tableFormat}, []byte{formatVersion}, pebble.NoSync)
 }
 
 // upgradePartition converts a partition of format version 2, which lists its erasures in its state and

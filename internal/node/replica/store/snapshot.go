@@ -133,7 +133,7 @@ func (b *Batch) commitRestore(header *pb.SnapshotHeader) (err error) {
 		for _, erasure := range b.erasures {
 			err = errors.Join(err, writeErasure(b.batch, erasure))
 		}
-		if header.FormatVersion < formatVersion {
+		if header.FormatVersion == minFormatVersion {
 			err = errors.Join(err, b.upgradePartition(header.Partition))
 		}
 	}
