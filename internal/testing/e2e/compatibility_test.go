@@ -28,10 +28,10 @@ const (
 var dataDirectoryName = flag.String("data-directory-name", "", "make TestWriteDataDirectory write the archive of this name")
 
 // startSingleNode starts or restarts the cluster in directory, once no other run of the test has its ports.
-func startSingleNode(t *testing.T, directory string) *fixture {
+func startSingleNode(t *testing.T, binary, directory string) *fixture {
 	t.Helper()
 	config := localcluster.Config{
-		Binary: testcluster.GetBinary(t), DataDirectory: directory, StartTimeout: conditionTimeout, BasePort: archivedBasePort,
+		Binary: binary, DataDirectory: directory, StartTimeout: conditionTimeout, BasePort: archivedBasePort,
 		NodeCount: 1, RouterCount: 1, PartitionCount: 2, SplitOrgs: map[string]int{archivedOrg: 2},
 	}
 	var cluster *localcluster.Cluster
@@ -55,16 +55,13 @@ func TestDataDirectoriesOfEarlierVersionsOpen(t *testing.T) {
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
-			directory := testcluster.CreateDirectory(t)
-			archive, err := zip.OpenReader(path)
-			require.NoError(t, err)
-			require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+			directory := extractArchive(t, path)
 			runCommand(t, 0, "credentials", "create", filepath.Join(directory, localcluster.CredentialsDirectoryName))
 			var operations []client.Operation
 			encoded, err := os.ReadFile(filepath.Join(directory, operationsFileName))
 			require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &operations)))
 
-			f := startSingleNode(t, directory)
+			f := startSingleNode(t, testcluster.GetBinary(t), directory)
 			org := f.newOrganization(archivedOrg)
 			org.recordOperations(operations...)
 			org.requireStoredDocuments()
@@ -86,7 +83,7 @@ func TestWriteDataDirectory(t *testing.T) {
 		t.Skip("needs the flag -data-directory-name")
 	}
 	directory := testcluster.CreateDirectory(t)
-	f := startSingleNode(t, directory)
+	f := startSingleNode(t, testcluster.GetBinary(t), directory)
 	org := f.newOrganization(archivedOrg)
 	var operations []client.Operation
 	writeRange := func(start, end int, newOperation func(index int) client.Operation) {
@@ -102,18 +99,29 @@ func TestWriteDataDirectory(t *testing.T) {
 	// A split flushes the store. SIGKILL then leaves changes that only the log holds.
 	_, err := callUntilAnswered(f.ctx, func() (any, error) { return f.api.SplitOrg(f.ctx, archivedOrg, 4) })
 	require.NoError(t, err)
-	node := f.Nodes[0]
 	writeRange(40, 80, org.newChange)
-	f.killProcesses(node)
+	f.writeArchive(filepath.Join(archiveDirectory, *dataDirectoryName+".zip"), t.TempDir(), operationsFileName, operations)
+}
 
-	staging := t.TempDir()
-	for name, value := range map[string]any{operationsFileName: operations, "layout.json": f.Layout} {
+func extractArchive(t *testing.T, path string) (directory string) {
+	directory = testcluster.CreateDirectory(t)
+	archive, err := zip.OpenReader(path)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(os.CopyFS(directory, archive), archive.Close()))
+	return directory
+}
+
+// writeArchive kills the node, and archives its data directory, the files of staging, and record as recordName.
+func (f *fixture) writeArchive(path, staging, recordName string, record any) {
+	t, node := f.t, f.Nodes[0]
+	f.killProcesses(node)
+	for name, value := range map[string]any{recordName: record, "layout.json": f.Layout} {
 		encoded, err := json.Marshal(value)
 		require.NoError(t, errors.Join(err, os.WriteFile(filepath.Join(staging, name), encoded, 0o600)))
 	}
 	require.NoError(t, os.CopyFS(filepath.Join(staging, node.Name), os.DirFS(node.DataDirectory)))
 
-	file, err := os.OpenFile(filepath.Join(archiveDirectory, *dataDirectoryName+".zip"), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
 	require.NoError(t, errors.Join(archive.AddFS(os.DirFS(staging)), archive.Close(), file.Close()))

@@ -1,0 +1,214 @@
+package e2e
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/testing/testcluster"
+)
+
+const (
+	releaseDirectory      = "testdata/releases"
+	readsFileName         = "reads.json"
+	fullBackupName        = "full.ndjson"
+	incrementalBackupName = "increment.ndjson"
+)
+
+var (
+	releaseName   = flag.String("release-name", "", "make TestWriteReleaseArchive write the archive of this name")
+	releaseBinary = flag.String("release-binary", "", "the binary whose files TestWriteReleaseArchive archives")
+)
+
+// recordedRead is a request and a release's response. An empty Token is the root token.
+type recordedRead struct {
+	Method, Path, Body, Token string
+	Status                    int
+	Response                  map[string]any
+}
+
+// sendRead returns read with the first response that is not transient or stale.
+func (f *fixture) sendRead(read recordedRead) recordedRead {
+	f.t.Helper()
+	waitUntil(f.t, read.Path+" is answered", func() error {
+		request, err := http.NewRequestWithContext(f.ctx, read.Method, f.GetRouterURLs()[0]+read.Path, strings.NewReader(read.Body))
+		require.NoError(f.t, err)
+		request.Close = true
+		request.Header.Set("Authorization", "Bearer "+cmp.Or(read.Token, f.Token))
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(f.t, err)
+		read.Status, read.Response = response.StatusCode, nil
+		require.NoError(f.t, errors.Join(json.NewDecoder(response.Body).Decode(&read.Response), response.Body.Close()))
+		if read.Status == http.StatusServiceUnavailable || read.Status == http.StatusTooManyRequests || read.Response["stale"] == true {
+			return fmt.Errorf("status %d: %v", read.Status, read.Response)
+		}
+		return nil
+	})
+	return read
+}
+
+// requireRecordedReads allows a response to have more fields than the recorded one, and another error text.
+func (f *fixture) requireRecordedReads(reads []recordedRead) {
+	f.t.Helper()
+	for _, expected := range reads {
+		actual := f.sendRead(expected)
+		require.Equal(f.t, expected.Status, actual.Status, "%s %s: %v", expected.Path, expected.Body, actual.Response)
+		if _, isSearch := expected.Response["hits"]; isSearch {
+			require.Equal(f.t, getHitVersions(expected), getHitVersions(actual), "%s %s", expected.Path, expected.Body)
+			continue
+		}
+		for field, value := range expected.Response {
+			if field != "detail" {
+				require.Equal(f.t, value, actual.Response[field], "field %s of %s", field, expected.Path)
+			}
+		}
+	}
+}
+
+func getHitVersions(search recordedRead) map[any]any {
+	versions := map[any]any{}
+	for _, hit := range search.Response["hits"].([]any) {
+		fields := hit.(map[string]any)
+		versions[fields["id"]] = fields["version"]
+	}
+	return versions
+}
+
+// The archives share their ports, so they run one after another.
+func TestReleasesOpenAndRestore(t *testing.T) {
+	testcluster.RunInParallel(t)
+	paths, err := filepath.Glob(filepath.Join(releaseDirectory, "*.zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		directory := extractArchive(t, path)
+		var reads []recordedRead
+		encoded, err := os.ReadFile(filepath.Join(directory, readsFileName))
+		require.NoError(t, errors.Join(err, json.Unmarshal(encoded, &reads)))
+		require.NotEmpty(t, reads)
+
+		t.Run(filepath.Base(path)+"/data directory", func(t *testing.T) {
+			f := startSingleNode(t, testcluster.GetBinary(t), directory)
+			f.requireRecordedReads(reads)
+			// A cluster's own older backup undoes nothing.
+			restoreBackup(f, filepath.Join(directory, fullBackupName))
+			f.killProcesses(f.Nodes...)
+			f.restartProcesses(f.Nodes...)
+			f.requireRecordedReads(reads)
+		})
+		t.Run(filepath.Base(path)+"/backups", func(t *testing.T) {
+			f := startFixture(t, localcluster.Config{PartitionCount: 2})
+			restoreBackup(f, filepath.Join(directory, fullBackupName))
+			restoreBackup(f, filepath.Join(directory, incrementalBackupName))
+			// A backup has no tokens.
+			f.requireRecordedReads(slices.DeleteFunc(reads, func(read recordedRead) bool { return read.Token != "" }))
+		})
+	}
+}
+
+// writeEveryRegisterKind writes registers whose IDs start with prefix, and returns the reads that show them.
+func writeEveryRegisterKind(org *organization, prefix string) (reads []recordedRead) {
+	const stuckVersion = 1767225600000
+	t, orgPath, group := org.t, "/v1/orgs/"+org.name, prefix+"-contractors"
+	newStuck := func(operation client.Operation) client.Operation {
+		operation.Version = stuckVersion
+		return operation
+	}
+	newEdit := func(id string) client.Operation {
+		put := org.newPut(id)
+		put.ACL = nil
+		return put
+	}
+	for _, name := range []string{"plain", "deleted", "revoked", "denied", "tagged", "stuck", "repaired-put", "repaired-delete", "repaired-acl", "deleted-after-repair"} {
+		put := org.newPut(prefix + "-" + name)
+		put.Attributes = map[string]any{"status": "open"}
+		org.writeOperations(put)
+		for _, query := range []string{"", "?user=" + readerUser, "?user=member", "?user=former"} {
+			reads = append(reads, recordedRead{Method: http.MethodGet, Path: orgPath + "/documents/" + put.ID + query})
+		}
+	}
+	denial := org.newRevocation(prefix + "-denied")
+	denial.Deny = []string{"group:" + group}
+	org.writeOperations(denial, org.newDelete(prefix+"-deleted"), org.newRevocation(prefix+"-revoked"), newStuck(newEdit(prefix+"-stuck")))
+	for _, writes := range [][2]client.Operation{
+		{newEdit(prefix + "-repaired-put"), newEdit(prefix + "-repaired-put")},
+		{newEdit(prefix + "-repaired-delete"), org.newDelete(prefix + "-repaired-delete")},
+		{newEdit(prefix + "-deleted-after-repair"), newEdit(prefix + "-deleted-after-repair")},
+		{org.newOperation(client.OpSetACL, prefix+"-repaired-acl"), org.newRevocation(prefix + "-repaired-acl")},
+		{org.newMembership(client.OpRemoveMember, group, "user:member"), org.newMembership(client.OpAddMember, group, "user:member")},
+		{org.newMembership(client.OpAddMember, group, "user:former"), org.newMembership(client.OpRemoveMember, group, "user:former")},
+	} {
+		org.writeOperations(newStuck(writes[0]))
+		_, err := org.api.RepairRegister(org.ctx, stuckVersion, writes[1])
+		require.NoError(t, err)
+	}
+	org.writeOperations(org.newDelete(prefix + "-deleted-after-repair"))
+	update := org.newOperation(client.OpSetAttributes, prefix+"-tagged")
+	update.Attributes = map[string]any{"status": "closed"}
+	if err := org.sendOperations(update); err != nil {
+		t.Logf("the release has no attribute updates: %v", err)
+	}
+
+	erased := org.newOrganization(prefix + "-erased")
+	erased.writeOperations(erased.newPut("plain"))
+	_, err := org.api.EraseOrg(org.ctx, erased.name)
+	require.NoError(t, err)
+	reads = append(reads, recordedRead{Method: http.MethodGet, Path: "/v1/orgs/" + erased.name + "/documents/plain"},
+		recordedRead{Method: http.MethodPut, Path: "/v1/orgs/" + erased.name + "/documents/plain", Body: `{"version": 9}`})
+
+	for _, isRevoked := range []bool{false, true} {
+		token, err := org.api.CreateToken(org.ctx, client.CreateTokenRequest{Role: client.RoleSearch, Orgs: []string{org.name}})
+		require.NoError(t, err)
+		if isRevoked {
+			require.NoError(t, discardResult(org.api.RevokeToken(org.ctx, token.ID)))
+		}
+		reads = append(reads, recordedRead{Method: http.MethodPost, Path: orgPath + "/search", Body: `{"query": "ticket", "user": "former"}`, Token: token.Token})
+	}
+	return reads
+}
+
+func TestWriteReleaseArchive(t *testing.T) {
+	if *releaseName == "" {
+		t.Skip("needs the flags -release-name and -release-binary")
+	}
+	directory, staging := testcluster.CreateDirectory(t), t.TempDir()
+	f := startSingleNode(t, *releaseBinary, directory)
+	exportBackup := func(name, after string) (position string) {
+		command := exec.Command(*releaseBinary, "export", filepath.Join(staging, name), "--json", "--after", after)
+		command.Env = []string{"GENSWITCH_URL=" + f.GetRouterURLs()[0], "GENSWITCH_TOKEN=" + f.Token}
+		var summary struct{ Position string }
+		output, err := command.Output()
+		require.NoError(t, errors.Join(err, json.Unmarshal(output, &summary)))
+		return summary.Position
+	}
+	org := f.newOrganization(archivedOrg)
+	reads := writeEveryRegisterKind(org, "stored")
+	position := exportBackup(fullBackupName, "")
+	// A split flushes the store. SIGKILL then leaves changes that only the log holds.
+	_, err := callUntilAnswered(f.ctx, func() (any, error) { return f.api.SplitOrg(f.ctx, archivedOrg, 4) })
+	require.NoError(t, err)
+	reads = append(reads, writeEveryRegisterKind(org, "logged")...)
+	org.writeOperations(org.newDelete("stored-repaired-put"), org.newRevocation("stored-plain"))
+	exportBackup(incrementalBackupName, position)
+	for _, fields := range []string{`"user": "reader"`, `"user": "member"`, `"user": "former", "filter": {"status": "open"}`} {
+		reads = append(reads, recordedRead{Method: http.MethodPost, Path: "/v1/orgs/" + archivedOrg + "/search", Body: `{"query": "ticket", "limit": 100, ` + fields + `}`})
+	}
+	for i := range reads {
+		reads[i] = f.sendRead(reads[i])
+	}
+	require.NoError(t, os.CopyFS(filepath.Join(staging, localcluster.CredentialsDirectoryName), os.DirFS(filepath.Join(directory, localcluster.CredentialsDirectoryName))))
+	f.writeArchive(filepath.Join(releaseDirectory, *releaseName+".zip"), staging, readsFileName, reads)
+}
