@@ -81,8 +81,13 @@ const (
 	Outcome_OUTCOME_SUPERSEDED       Outcome = 3
 	Outcome_OUTCOME_VERSION_CONFLICT Outcome = 4
 	Outcome_OUTCOME_ORG_ERASED       Outcome = 5
-	// A repair would undo the acknowledged write whose version is in the result.
+	// A repair could undo an acknowledged write outside its interval.
 	Outcome_OUTCOME_REPAIR_OUTDATED Outcome = 6
+	// A replayed repair has met a direct write at its stuck version, which is in the result.
+	Outcome_OUTCOME_REPAIR_REQUIRED Outcome = 7
+	// Neither this operation nor a later one of the record was applied: a repair after fence_timestamp has
+	// discarded its version, so it may be a delayed attempt of the mistaken write.
+	Outcome_OUTCOME_FENCED Outcome = 8
 )
 
 // Enum value maps for Outcome.
@@ -95,6 +100,8 @@ var (
 		4: "OUTCOME_VERSION_CONFLICT",
 		5: "OUTCOME_ORG_ERASED",
 		6: "OUTCOME_REPAIR_OUTDATED",
+		7: "OUTCOME_REPAIR_REQUIRED",
+		8: "OUTCOME_FENCED",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":      0,
@@ -104,6 +111,8 @@ var (
 		"OUTCOME_VERSION_CONFLICT": 4,
 		"OUTCOME_ORG_ERASED":       5,
 		"OUTCOME_REPAIR_OUTDATED":  6,
+		"OUTCOME_REPAIR_REQUIRED":  7,
+		"OUTCOME_FENCED":           8,
 	}
 )
 
@@ -135,12 +144,14 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 }
 
 type WriteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Class         WriteClass             `protobuf:"varint,2,opt,name=class,proto3,enum=genswitch.v1.WriteClass" json:"class,omitempty"`
-	Operations    []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Class       WriteClass             `protobuf:"varint,2,opt,name=class,proto3,enum=genswitch.v1.WriteClass" json:"class,omitempty"`
+	Operations  []*Operation           `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
+	// The timestamp of an earlier FENCED result, which proves that this request was sent after the repairs up to it.
+	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -194,6 +205,13 @@ func (x *WriteRequest) GetOperations() []*Operation {
 	return nil
 }
 
+func (x *WriteRequest) GetFenceTimestamp() uint64 {
+	if x != nil {
+		return x.FenceTimestamp
+	}
+	return 0
+}
+
 type WriteResult struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Outcome Outcome                `protobuf:"varint,1,opt,name=outcome,proto3,enum=genswitch.v1.Outcome" json:"outcome,omitempty"`
@@ -204,6 +222,12 @@ type WriteResult struct {
 	// For a put with an ACL. If only the ACL conflicts, both outcomes are VERSION_CONFLICT; if only
 	// the content does, this one is UNSPECIFIED.
 	AclOutcome Outcome `protobuf:"varint,4,opt,name=acl_outcome,json=aclOutcome,proto3,enum=genswitch.v1.Outcome" json:"acl_outcome,omitempty"`
+	// For a replayed change: the version of a write that may be correct, but is not in effect because of a repair.
+	LostVersion int64 `protobuf:"varint,5,opt,name=lost_version,json=lostVersion,proto3" json:"lost_version,omitempty"`
+	// For REPAIR_OUTDATED: the register's known versions from that of the repair upward, and the highest
+	// min_stuck_version with which the repair would succeed.
+	KnownVersions   []int64 `protobuf:"varint,6,rep,packed,name=known_versions,json=knownVersions,proto3" json:"known_versions,omitempty"`
+	MinStuckVersion int64   `protobuf:"varint,7,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// The partition of the position, if it is an ancestor of this one. Otherwise 0.
 	AncestorId    uint32 `protobuf:"varint,10,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -266,6 +290,27 @@ func (x *WriteResult) GetAclOutcome() Outcome {
 		return x.AclOutcome
 	}
 	return Outcome_OUTCOME_UNSPECIFIED
+}
+
+func (x *WriteResult) GetLostVersion() int64 {
+	if x != nil {
+		return x.LostVersion
+	}
+	return 0
+}
+
+func (x *WriteResult) GetKnownVersions() []int64 {
+	if x != nil {
+		return x.KnownVersions
+	}
+	return nil
+}
+
+func (x *WriteResult) GetMinStuckVersion() int64 {
+	if x != nil {
+		return x.MinStuckVersion
+	}
+	return 0
 }
 
 func (x *WriteResult) GetAncestorId() uint32 {
@@ -1738,19 +1783,23 @@ var File_data_proto protoreflect.FileDescriptor
 const file_data_proto_rawDesc = "" +
 	"\n" +
 	"\n" +
-	"data.proto\x12\fgenswitch.v1\x1a\x10permission.proto\x1a\frecord.proto\x1a\vtoken.proto\"\x9a\x01\n" +
+	"data.proto\x12\fgenswitch.v1\x1a\x10permission.proto\x1a\frecord.proto\x1a\vtoken.proto\"\xc3\x01\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12.\n" +
 	"\x05class\x18\x02 \x01(\x0e2\x18.genswitch.v1.WriteClassR\x05class\x127\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x17.genswitch.v1.OperationR\n" +
-	"operations\"\xcf\x01\n" +
+	"operations\x12'\n" +
+	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\"\xc5\x02\n" +
 	"\vWriteResult\x12/\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x15.genswitch.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x03 \x01(\x06R\ttimestamp\x126\n" +
 	"\vacl_outcome\x18\x04 \x01(\x0e2\x15.genswitch.v1.OutcomeR\n" +
-	"aclOutcome\x12\x1f\n" +
+	"aclOutcome\x12!\n" +
+	"\flost_version\x18\x05 \x01(\x03R\vlostVersion\x12%\n" +
+	"\x0eknown_versions\x18\x06 \x03(\x03R\rknownVersions\x12*\n" +
+	"\x11min_stuck_version\x18\a \x01(\x03R\x0fminStuckVersion\x12\x1f\n" +
 	"\vancestor_id\x18\n" +
 	" \x01(\rR\n" +
 	"ancestorId\"D\n" +
@@ -1872,7 +1921,7 @@ const file_data_proto_rawDesc = "" +
 	"WriteClass\x12\x14\n" +
 	"\x10WRITE_CLASS_EDIT\x10\x00\x12\x14\n" +
 	"\x10WRITE_CLASS_BULK\x10\x01\x12\x1a\n" +
-	"\x16WRITE_CLASS_PERMISSION\x10\x02*\xb9\x01\n" +
+	"\x16WRITE_CLASS_PERMISSION\x10\x02*\xea\x01\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x15\n" +
@@ -1880,7 +1929,9 @@ const file_data_proto_rawDesc = "" +
 	"\x12OUTCOME_SUPERSEDED\x10\x03\x12\x1c\n" +
 	"\x18OUTCOME_VERSION_CONFLICT\x10\x04\x12\x16\n" +
 	"\x12OUTCOME_ORG_ERASED\x10\x05\x12\x1b\n" +
-	"\x17OUTCOME_REPAIR_OUTDATED\x10\x062\xf2\a\n" +
+	"\x17OUTCOME_REPAIR_OUTDATED\x10\x06\x12\x1b\n" +
+	"\x17OUTCOME_REPAIR_REQUIRED\x10\a\x12\x12\n" +
+	"\x0eOUTCOME_FENCED\x10\b2\xf2\a\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +

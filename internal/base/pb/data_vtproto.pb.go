@@ -28,6 +28,7 @@ func (m *WriteRequest) CloneVT() *WriteRequest {
 	r := new(WriteRequest)
 	r.PartitionId = m.PartitionId
 	r.Class = m.Class
+	r.FenceTimestamp = m.FenceTimestamp
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -55,7 +56,14 @@ func (m *WriteResult) CloneVT() *WriteResult {
 	r.Version = m.Version
 	r.Timestamp = m.Timestamp
 	r.AclOutcome = m.AclOutcome
+	r.LostVersion = m.LostVersion
+	r.MinStuckVersion = m.MinStuckVersion
 	r.AncestorId = m.AncestorId
+	if rhs := m.KnownVersions; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.KnownVersions = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -561,6 +569,9 @@ func (this *WriteRequest) EqualVT(that *WriteRequest) bool {
 			}
 		}
 	}
+	if this.FenceTimestamp != that.FenceTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -587,6 +598,21 @@ func (this *WriteResult) EqualVT(that *WriteResult) bool {
 		return false
 	}
 	if this.AclOutcome != that.AclOutcome {
+		return false
+	}
+	if this.LostVersion != that.LostVersion {
+		return false
+	}
+	if len(this.KnownVersions) != len(that.KnownVersions) {
+		return false
+	}
+	for i, vx := range this.KnownVersions {
+		vy := that.KnownVersions[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.MinStuckVersion != that.MinStuckVersion {
 		return false
 	}
 	if this.AncestorId != that.AncestorId {
@@ -1297,6 +1323,12 @@ func (m *WriteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceTimestamp))
+		i--
+		dAtA[i] = 0x79
+	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Operations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1356,6 +1388,37 @@ func (m *WriteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AncestorId))
 		i--
 		dAtA[i] = 0x50
+	}
+	if m.MinStuckVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinStuckVersion))
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.KnownVersions) > 0 {
+		var pksize2 int
+		for _, num := range m.KnownVersions {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.KnownVersions {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
+	}
+	if m.LostVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.AclOutcome != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AclOutcome))
@@ -2687,6 +2750,9 @@ func (m *WriteRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.FenceTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2708,6 +2774,19 @@ func (m *WriteResult) SizeVT() (n int) {
 	}
 	if m.AclOutcome != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AclOutcome))
+	}
+	if m.LostVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostVersion))
+	}
+	if len(m.KnownVersions) > 0 {
+		l = 0
+		for _, e := range m.KnownVersions {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.MinStuckVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinStuckVersion))
 	}
 	if m.AncestorId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AncestorId))
@@ -3315,6 +3394,16 @@ func (m *WriteRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceTimestamp", wireType)
+			}
+			m.FenceTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3429,6 +3518,120 @@ func (m *WriteResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AclOutcome |= Outcome(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostVersion", wireType)
+			}
+			m.LostVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.KnownVersions = append(m.KnownVersions, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.KnownVersions) == 0 {
+					m.KnownVersions = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.KnownVersions = append(m.KnownVersions, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownVersions", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinStuckVersion", wireType)
+			}
+			m.MinStuckVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinStuckVersion |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

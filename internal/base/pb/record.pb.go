@@ -359,8 +359,10 @@ type Operation struct {
 	Repair        *Repair `protobuf:"bytes,10,opt,name=repair,proto3" json:"repair,omitempty"`
 	AclRepair     *Repair `protobuf:"bytes,11,opt,name=acl_repair,json=aclRepair,proto3" json:"acl_repair,omitempty"`
 	FeedTimestamp uint64  `protobuf:"fixed64,12,opt,name=feed_timestamp,json=feedTimestamp,proto3" json:"feed_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lowest version that a repair may discard. 0 allows only a single write, at stuck_version.
+	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Operation) Reset() {
@@ -477,12 +479,23 @@ func (x *Operation) GetFeedTimestamp() uint64 {
 	return 0
 }
 
+func (x *Operation) GetMinStuckVersion() int64 {
+	if x != nil {
+		return x.MinStuckVersion
+	}
+	return 0
+}
+
 // The repairs that a register has had.
 type Repair struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Count int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	// No repair has discarded a version at or below this one.
-	MaxVersion    int64 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	MaxVersion int64 `protobuf:"varint,2,opt,name=max_version,json=maxVersion,proto3" json:"max_version,omitempty"`
+	// Empty for the single interval of all versions above max_version.
+	Intervals []*RepairInterval `protobuf:"bytes,3,rep,name=intervals,proto3" json:"intervals,omitempty"`
+	// Only in a reset of the feed: the register has a value, whose change carries the repairs too.
+	HasValue      bool `protobuf:"varint,4,opt,name=has_value,json=hasValue,proto3" json:"has_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +544,82 @@ func (x *Repair) GetMaxVersion() int64 {
 	return 0
 }
 
+func (x *Repair) GetIntervals() []*RepairInterval {
+	if x != nil {
+		return x.Intervals
+	}
+	return nil
+}
+
+func (x *Repair) GetHasValue() bool {
+	if x != nil {
+		return x.HasValue
+	}
+	return false
+}
+
+// The inclusive range of versions that a register's repair number count discarded.
+type RepairInterval struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Count           int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
+	MinStuckVersion int64                  `protobuf:"varint,2,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
+	// 0 if there is no upper bound.
+	StuckVersion  int64 `protobuf:"varint,3,opt,name=stuck_version,json=stuckVersion,proto3" json:"stuck_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepairInterval) Reset() {
+	*x = RepairInterval{}
+	mi := &file_record_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepairInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepairInterval) ProtoMessage() {}
+
+func (x *RepairInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepairInterval.ProtoReflect.Descriptor instead.
+func (*RepairInterval) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RepairInterval) GetCount() int64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *RepairInterval) GetMinStuckVersion() int64 {
+	if x != nil {
+		return x.MinStuckVersion
+	}
+	return 0
+}
+
+func (x *RepairInterval) GetStuckVersion() int64 {
+	if x != nil {
+		return x.StuckVersion
+	}
+	return 0
+}
+
 // What a partition knows of one generation.
 type Generation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -552,7 +641,7 @@ type Generation struct {
 
 func (x *Generation) Reset() {
 	*x = Generation{}
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +653,7 @@ func (x *Generation) String() string {
 func (*Generation) ProtoMessage() {}
 
 func (x *Generation) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[6]
+	mi := &file_record_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +666,7 @@ func (x *Generation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Generation.ProtoReflect.Descriptor instead.
 func (*Generation) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{6}
+	return file_record_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Generation) GetId() uint64 {
@@ -644,7 +733,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +745,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[7]
+	mi := &file_record_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +758,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{7}
+	return file_record_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Route) GetEpoch() uint64 {
@@ -721,7 +810,7 @@ type Rollout struct {
 
 func (x *Rollout) Reset() {
 	*x = Rollout{}
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -733,7 +822,7 @@ func (x *Rollout) String() string {
 func (*Rollout) ProtoMessage() {}
 
 func (x *Rollout) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[8]
+	mi := &file_record_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -746,7 +835,7 @@ func (x *Rollout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rollout.ProtoReflect.Descriptor instead.
 func (*Rollout) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{8}
+	return file_record_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Rollout) GetGenerationId() uint64 {
@@ -792,7 +881,7 @@ type Configuration struct {
 
 func (x *Configuration) Reset() {
 	*x = Configuration{}
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +893,7 @@ func (x *Configuration) String() string {
 func (*Configuration) ProtoMessage() {}
 
 func (x *Configuration) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[9]
+	mi := &file_record_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +906,7 @@ func (x *Configuration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Configuration.ProtoReflect.Descriptor instead.
 func (*Configuration) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{9}
+	return file_record_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Configuration) GetRevision() uint64 {
@@ -863,6 +952,8 @@ type Record struct {
 	// 2. A record of version 0 or 1 is applied by the rules of that version, as other replicas have applied it.
 	// Release 0.1.0 wrote 0: such a record adds nothing to a register's past writes or to the digest.
 	FormatVersion uint32 `protobuf:"varint,6,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// WriteRequest.fence_timestamp.
+	FenceTimestamp uint64 `protobuf:"fixed64,15,opt,name=fence_timestamp,json=fenceTimestamp,proto3" json:"fence_timestamp,omitempty"`
 	// A record with a split has no other effect.
 	Split         *Split `protobuf:"bytes,20,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -871,7 +962,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -883,7 +974,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[10]
+	mi := &file_record_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -896,7 +987,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{10}
+	return file_record_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -941,6 +1032,13 @@ func (x *Record) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *Record) GetFenceTimestamp() uint64 {
+	if x != nil {
+		return x.FenceTimestamp
+	}
+	return 0
+}
+
 func (x *Record) GetSplit() *Split {
 	if x != nil {
 		return x.Split
@@ -965,7 +1063,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -977,7 +1075,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -990,7 +1088,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -1039,7 +1137,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1051,7 +1149,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1064,7 +1162,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -1094,7 +1192,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1204,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1217,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -1166,7 +1264,7 @@ const file_record_proto_rawDesc = "" +
 	"\x03ACL\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x12\n" +
-	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xc9\x03\n" +
+	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xf5\x03\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -1181,11 +1279,18 @@ const file_record_proto_rawDesc = "" +
 	" \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x123\n" +
 	"\n" +
 	"acl_repair\x18\v \x01(\v2\x14.genswitch.v1.RepairR\taclRepair\x12%\n" +
-	"\x0efeed_timestamp\x18\f \x01(\x06R\rfeedTimestamp\"?\n" +
+	"\x0efeed_timestamp\x18\f \x01(\x06R\rfeedTimestamp\x12*\n" +
+	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\"\x98\x01\n" +
 	"\x06Repair\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x1f\n" +
 	"\vmax_version\x18\x02 \x01(\x03R\n" +
-	"maxVersion\"\xd4\x01\n" +
+	"maxVersion\x12:\n" +
+	"\tintervals\x18\x03 \x03(\v2\x1c.genswitch.v1.RepairIntervalR\tintervals\x12\x1b\n" +
+	"\thas_value\x18\x04 \x01(\bR\bhasValue\"w\n" +
+	"\x0eRepairInterval\x12\x14\n" +
+	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
+	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
+	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\"\xd4\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
@@ -1210,7 +1315,7 @@ const file_record_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
 	"\x05route\x18\x03 \x01(\v2\x13.genswitch.v1.RouteR\x05route\x12,\n" +
-	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\"\xda\x02\n" +
+	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\"\x83\x03\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -1219,7 +1324,8 @@ const file_record_proto_rawDesc = "" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
 	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12%\n" +
-	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x12)\n" +
+	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x12'\n" +
+	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\x12)\n" +
 	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\"\x9f\x01\n" +
 	"\x05Split\x12\x19\n" +
 	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
@@ -1263,23 +1369,24 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_record_proto_goTypes = []any{
-	(OperationKind)(0),    // 0: genswitch.v1.OperationKind
-	(*Key)(nil),           // 1: genswitch.v1.Key
-	(*KeyRange)(nil),      // 2: genswitch.v1.KeyRange
-	(*Content)(nil),       // 3: genswitch.v1.Content
-	(*ACL)(nil),           // 4: genswitch.v1.ACL
-	(*Operation)(nil),     // 5: genswitch.v1.Operation
-	(*Repair)(nil),        // 6: genswitch.v1.Repair
-	(*Generation)(nil),    // 7: genswitch.v1.Generation
-	(*Route)(nil),         // 8: genswitch.v1.Route
-	(*Rollout)(nil),       // 9: genswitch.v1.Rollout
-	(*Configuration)(nil), // 10: genswitch.v1.Configuration
-	(*Record)(nil),        // 11: genswitch.v1.Record
-	(*Split)(nil),         // 12: genswitch.v1.Split
-	(*Ancestor)(nil),      // 13: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),   // 14: genswitch.v1.SplitLimits
+	(OperationKind)(0),     // 0: genswitch.v1.OperationKind
+	(*Key)(nil),            // 1: genswitch.v1.Key
+	(*KeyRange)(nil),       // 2: genswitch.v1.KeyRange
+	(*Content)(nil),        // 3: genswitch.v1.Content
+	(*ACL)(nil),            // 4: genswitch.v1.ACL
+	(*Operation)(nil),      // 5: genswitch.v1.Operation
+	(*Repair)(nil),         // 6: genswitch.v1.Repair
+	(*RepairInterval)(nil), // 7: genswitch.v1.RepairInterval
+	(*Generation)(nil),     // 8: genswitch.v1.Generation
+	(*Route)(nil),          // 9: genswitch.v1.Route
+	(*Rollout)(nil),        // 10: genswitch.v1.Rollout
+	(*Configuration)(nil),  // 11: genswitch.v1.Configuration
+	(*Record)(nil),         // 12: genswitch.v1.Record
+	(*Split)(nil),          // 13: genswitch.v1.Split
+	(*Ancestor)(nil),       // 14: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),    // 15: genswitch.v1.SplitLimits
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -1290,19 +1397,20 @@ var file_record_proto_depIdxs = []int32{
 	2,  // 5: genswitch.v1.Operation.range:type_name -> genswitch.v1.KeyRange
 	6,  // 6: genswitch.v1.Operation.repair:type_name -> genswitch.v1.Repair
 	6,  // 7: genswitch.v1.Operation.acl_repair:type_name -> genswitch.v1.Repair
-	9,  // 8: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
-	7,  // 9: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
-	8,  // 10: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	5,  // 11: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	10, // 12: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 13: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	12, // 14: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 15: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	7,  // 8: genswitch.v1.Repair.intervals:type_name -> genswitch.v1.RepairInterval
+	10, // 9: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
+	8,  // 10: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
+	9,  // 11: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
+	5,  // 12: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	11, // 13: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 14: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	13, // 15: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 16: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1316,7 +1424,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -289,17 +289,21 @@ func (x *StoredMembership) GetHistory() *RegisterHistory {
 // What a repair, and a replay after one, need to know of a register besides its value.
 type RegisterHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Acknowledged writes other than the current one. docs/development/formats/store.md has the encoding.
-	PastWrites []byte `protobuf:"bytes,1,opt,name=past_writes,json=pastWrites,proto3" json:"past_writes,omitempty"`
-	// Whether the current write has arrived only from a feed.
+	// Records of format version 1 write these two instead of writes: the acknowledged writes other than
+	// the current one, and whether that has arrived only from a feed.
+	PastWrites []byte  `protobuf:"bytes,1,opt,name=past_writes,json=pastWrites,proto3" json:"past_writes,omitempty"`
 	IsReplayed bool    `protobuf:"varint,2,opt,name=is_replayed,json=isReplayed,proto3" json:"is_replayed,omitempty"`
 	Repair     *Repair `protobuf:"bytes,3,opt,name=repair,proto3" json:"repair,omitempty"`
-	// A replayed change without a repair count precedes the last repair if its timestamp is below this one.
+	// If nonzero, a replayed change without a repair count follows the register's reset from this timestamp on.
 	MinFeedTimestamp uint64 `protobuf:"fixed64,4,opt,name=min_feed_timestamp,json=minFeedTimestamp,proto3" json:"min_feed_timestamp,omitempty"`
 	// Whether the current write was there before a replayed repair.
 	PrecedesRepair bool `protobuf:"varint,5,opt,name=precedes_repair,json=precedesRepair,proto3" json:"precedes_repair,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The acknowledged writes, the current one included. docs/development/formats/store.md has the encoding.
+	Writes []byte `protobuf:"bytes,6,opt,name=writes,proto3" json:"writes,omitempty"`
+	// The highest direct write, while a replayed one supersedes it. A replayed repair can restore it.
+	DirectValue   *RegisterValue `protobuf:"bytes,7,opt,name=direct_value,json=directValue,proto3" json:"direct_value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RegisterHistory) Reset() {
@@ -367,6 +371,90 @@ func (x *RegisterHistory) GetPrecedesRepair() bool {
 	return false
 }
 
+func (x *RegisterHistory) GetWrites() []byte {
+	if x != nil {
+		return x.Writes
+	}
+	return nil
+}
+
+func (x *RegisterHistory) GetDirectValue() *RegisterValue {
+	if x != nil {
+		return x.DirectValue
+	}
+	return nil
+}
+
+// The payload of a put, an attribute update or an ACL.
+type RegisterValue struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// The text is stored under text_timestamp, and not in content.
+	Content       *Content `protobuf:"bytes,2,opt,name=content,proto3" json:"content,omitempty"`
+	TextTimestamp uint64   `protobuf:"fixed64,3,opt,name=text_timestamp,json=textTimestamp,proto3" json:"text_timestamp,omitempty"`
+	Acl           *ACL     `protobuf:"bytes,4,opt,name=acl,proto3" json:"acl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegisterValue) Reset() {
+	*x = RegisterValue{}
+	mi := &file_store_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegisterValue) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegisterValue) ProtoMessage() {}
+
+func (x *RegisterValue) ProtoReflect() protoreflect.Message {
+	mi := &file_store_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegisterValue.ProtoReflect.Descriptor instead.
+func (*RegisterValue) Descriptor() ([]byte, []int) {
+	return file_store_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RegisterValue) GetVersion() int64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RegisterValue) GetContent() *Content {
+	if x != nil {
+		return x.Content
+	}
+	return nil
+}
+
+func (x *RegisterValue) GetTextTimestamp() uint64 {
+	if x != nil {
+		return x.TextTimestamp
+	}
+	return 0
+}
+
+func (x *RegisterValue) GetAcl() *ACL {
+	if x != nil {
+		return x.Acl
+	}
+	return nil
+}
+
 // How often a register has been repaired or reset, and when last.
 type StoredReset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -378,7 +466,7 @@ type StoredReset struct {
 
 func (x *StoredReset) Reset() {
 	*x = StoredReset{}
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +478,7 @@ func (x *StoredReset) String() string {
 func (*StoredReset) ProtoMessage() {}
 
 func (x *StoredReset) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[4]
+	mi := &file_store_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +491,7 @@ func (x *StoredReset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredReset.ProtoReflect.Descriptor instead.
 func (*StoredReset) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{4}
+	return file_store_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StoredReset) GetCount() int64 {
@@ -434,7 +522,7 @@ type Erasure struct {
 
 func (x *Erasure) Reset() {
 	*x = Erasure{}
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -446,7 +534,7 @@ func (x *Erasure) String() string {
 func (*Erasure) ProtoMessage() {}
 
 func (x *Erasure) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[5]
+	mi := &file_store_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -459,7 +547,7 @@ func (x *Erasure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Erasure.ProtoReflect.Descriptor instead.
 func (*Erasure) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{5}
+	return file_store_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Erasure) GetOrg() string {
@@ -511,7 +599,7 @@ type StoredPartition struct {
 
 func (x *StoredPartition) Reset() {
 	*x = StoredPartition{}
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +611,7 @@ func (x *StoredPartition) String() string {
 func (*StoredPartition) ProtoMessage() {}
 
 func (x *StoredPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[6]
+	mi := &file_store_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +624,7 @@ func (x *StoredPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoredPartition.ProtoReflect.Descriptor instead.
 func (*StoredPartition) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{6}
+	return file_store_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *StoredPartition) GetAppliedIndex() uint64 {
@@ -607,7 +695,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +707,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_store_proto_msgTypes[7]
+	mi := &file_store_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +720,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_store_proto_rawDescGZIP(), []int{7}
+	return file_store_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotHeader) GetFormatVersion() uint32 {
@@ -690,7 +778,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xd8\x01\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xb0\x02\n" +
 	"\x0fRegisterHistory\x12\x1f\n" +
 	"\vpast_writes\x18\x01 \x01(\fR\n" +
 	"pastWrites\x12\x1f\n" +
@@ -698,7 +786,14 @@ const file_store_proto_rawDesc = "" +
 	"isReplayed\x12,\n" +
 	"\x06repair\x18\x03 \x01(\v2\x14.genswitch.v1.RepairR\x06repair\x12,\n" +
 	"\x12min_feed_timestamp\x18\x04 \x01(\x06R\x10minFeedTimestamp\x12'\n" +
-	"\x0fprecedes_repair\x18\x05 \x01(\bR\x0eprecedesRepair\"A\n" +
+	"\x0fprecedes_repair\x18\x05 \x01(\bR\x0eprecedesRepair\x12\x16\n" +
+	"\x06writes\x18\x06 \x01(\fR\x06writes\x12>\n" +
+	"\fdirect_value\x18\a \x01(\v2\x1b.genswitch.v1.RegisterValueR\vdirectValue\"\xa6\x01\n" +
+	"\rRegisterValue\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
+	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x12%\n" +
+	"\x0etext_timestamp\x18\x03 \x01(\x06R\rtextTimestamp\x12#\n" +
+	"\x03acl\x18\x04 \x01(\v2\x11.genswitch.v1.ACLR\x03acl\"A\n" +
 	"\vStoredReset\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\"\x99\x01\n" +
@@ -735,44 +830,49 @@ func file_store_proto_rawDescGZIP() []byte {
 	return file_store_proto_rawDescData
 }
 
-var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_store_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_store_proto_goTypes = []any{
 	(*StoredDocument)(nil),   // 0: genswitch.v1.StoredDocument
 	(*AttributeUpdate)(nil),  // 1: genswitch.v1.AttributeUpdate
 	(*StoredMembership)(nil), // 2: genswitch.v1.StoredMembership
 	(*RegisterHistory)(nil),  // 3: genswitch.v1.RegisterHistory
-	(*StoredReset)(nil),      // 4: genswitch.v1.StoredReset
-	(*Erasure)(nil),          // 5: genswitch.v1.Erasure
-	(*StoredPartition)(nil),  // 6: genswitch.v1.StoredPartition
-	(*SnapshotHeader)(nil),   // 7: genswitch.v1.SnapshotHeader
-	(*ACL)(nil),              // 8: genswitch.v1.ACL
-	(*Repair)(nil),           // 9: genswitch.v1.Repair
-	(*KeyRange)(nil),         // 10: genswitch.v1.KeyRange
-	(*Ancestor)(nil),         // 11: genswitch.v1.Ancestor
-	(*Split)(nil),            // 12: genswitch.v1.Split
-	(*Configuration)(nil),    // 13: genswitch.v1.Configuration
+	(*RegisterValue)(nil),    // 4: genswitch.v1.RegisterValue
+	(*StoredReset)(nil),      // 5: genswitch.v1.StoredReset
+	(*Erasure)(nil),          // 6: genswitch.v1.Erasure
+	(*StoredPartition)(nil),  // 7: genswitch.v1.StoredPartition
+	(*SnapshotHeader)(nil),   // 8: genswitch.v1.SnapshotHeader
+	(*ACL)(nil),              // 9: genswitch.v1.ACL
+	(*Repair)(nil),           // 10: genswitch.v1.Repair
+	(*Content)(nil),          // 11: genswitch.v1.Content
+	(*KeyRange)(nil),         // 12: genswitch.v1.KeyRange
+	(*Ancestor)(nil),         // 13: genswitch.v1.Ancestor
+	(*Split)(nil),            // 14: genswitch.v1.Split
+	(*Configuration)(nil),    // 15: genswitch.v1.Configuration
 }
 var file_store_proto_depIdxs = []int32{
-	8,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
+	9,  // 0: genswitch.v1.StoredDocument.acl:type_name -> genswitch.v1.ACL
 	3,  // 1: genswitch.v1.StoredDocument.content_history:type_name -> genswitch.v1.RegisterHistory
 	3,  // 2: genswitch.v1.StoredDocument.acl_history:type_name -> genswitch.v1.RegisterHistory
 	1,  // 3: genswitch.v1.StoredDocument.attribute_update:type_name -> genswitch.v1.AttributeUpdate
 	3,  // 4: genswitch.v1.AttributeUpdate.history:type_name -> genswitch.v1.RegisterHistory
 	3,  // 5: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
-	9,  // 6: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
-	10, // 7: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
-	11, // 8: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
-	10, // 9: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	11, // 10: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	12, // 11: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	5,  // 12: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	6,  // 13: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	13, // 14: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	10, // 6: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
+	4,  // 7: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
+	11, // 8: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
+	9,  // 9: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
+	12, // 10: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	13, // 11: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	12, // 12: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	13, // 13: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	14, // 14: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	6,  // 15: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	7,  // 16: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	15, // 17: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }
@@ -787,7 +887,7 @@ func file_store_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_store_proto_rawDesc), len(file_store_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
