@@ -24,7 +24,7 @@ func TestClusterServesWhileCallersRequestBatching(t *testing.T) {
 	defer calls.Wait()
 	end := time.Now().Add(2 * time.Second)
 	for _, address := range c.addresses {
-		connection, err := pool.DialMultiplexed(address, transport.InteractiveTraffic)
+		connection, err := pool.DialMultiplexed(transport.Target{Address: address}, transport.InteractiveTraffic)
 		require.NoError(t, err)
 		calls.Go(func() {
 			for ; time.Now().Before(end); time.Sleep(4 * time.Millisecond) {

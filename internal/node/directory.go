@@ -93,6 +93,16 @@ func (d *dataDirectory) loadIdentity() (*pb.NodeIdentity, error) {
 	return identity, d.saveIdentity(identity)
 }
 
+// loadClusterID returns 0 if there is no identity that loadIdentity would keep, or if an earlier version wrote it.
+func (d *dataDirectory) loadClusterID() (uint64, error) {
+	identity := &pb.NodeIdentity{}
+	err := statefile.Read(d.filesystem, d.getStatePath(identityFileName), identityMagic, identity)
+	if errors.Is(err, statefile.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		return 0, nil
+	}
+	return identity.ClusterId, err
+}
+
 func (d *dataDirectory) saveIdentity(identity *pb.NodeIdentity) error {
 	return statefile.Write(d.filesystem, d.getStatePath(identityFileName), identityMagic, identity)
 }

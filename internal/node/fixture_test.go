@@ -190,7 +190,7 @@ func (c *testCluster) writeMembership() {
 
 // readMemberships returns the node's refusal, and fails the test if its answer lacks a write.
 func (c *testCluster) readMemberships(address string) error {
-	response, err := transport.Call(c.t.Context(), c.pool, address, time.Second, pb.NewDataClient,
+	response, err := transport.Call(c.t.Context(), c.pool, transport.Target{Address: address}, time.Second, pb.NewDataClient,
 		func(ctx context.Context, client pb.DataClient) (*pb.ResolveUserResponse, error) {
 			return client.ResolveUser(ctx, &pb.ResolveUserRequest{PartitionId: uint32(c.getHomePartition().ID), Org: testOrg, User: "u"})
 		})

@@ -35,7 +35,9 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 		if err := m.bootstrapGroups(current); err != nil {
 			return fmt.Errorf("bootstrap the groups: %w", err)
 		}
-		if err := m.directory.saveIdentity(&pb.NodeIdentity{NodeId: identity.NodeId, Joined: true}); err != nil {
+	}
+	if identity.ClusterId == 0 {
+		if err := m.directory.saveIdentity(&pb.NodeIdentity{NodeId: identity.NodeId, Joined: true, ClusterId: current.Encoded.ClusterId}); err != nil {
 			return err
 		}
 	}
@@ -146,7 +148,7 @@ func (m *member) registerNode(ctx context.Context, current *clustermap.Map) (*pb
 		return client.RegisterNode(ctx, &pb.RegisterNodeRequest{Node: m.getNodeInfo()})
 	}
 	if group := m.getGroup(changelog.ControlGroupID); group != nil && (group.GetStatus().IsLeader || len(current.Control.Replicas) == 1 && current.Control.HasReplica(m.id)) {
-		return transport.Call(ctx, m.pool, m.Advertise, dispatch.CallTimeout, pb.NewControlClient, register)
+		return transport.Call(ctx, m.pool, transport.Target{Address: m.Advertise, NodeID: uint64(m.id)}, dispatch.CallTimeout, pb.NewControlClient, register)
 	}
 	return dispatch.CallControl(ctx, m.dispatcher, register)
 }

@@ -87,12 +87,16 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 }
 
 // fetchNewestMap returns the newest map on the nodes that answer, if any, and the others' errors.
+// It returns no map if they belong to different clusters.
 func fetchNewestMap(ctx context.Context, pool *transport.Pool, addresses []string) (*pb.ClusterMap, error) {
 	maps, err := callEachAddress(addresses, func(address string) (*pb.ClusterMap, error) {
 		return clustermap.FetchMap(ctx, pool, address, nil, 0)
 	})
 	var newest *pb.ClusterMap
 	for _, candidate := range maps {
+		if err := clustermap.CheckSameCluster(newest, candidate); err != nil {
+			return nil, err
+		}
 		if candidate.GetVersion() > newest.GetVersion() {
 			newest = candidate
 		}
@@ -103,7 +107,7 @@ func fetchNewestMap(ctx context.Context, pool *transport.Pool, addresses []strin
 // identifyNodes returns the distinct nodes at addresses, in that order.
 func identifyNodes(ctx context.Context, pool *transport.Pool, addresses []string) ([]*pb.NodeInfo, error) {
 	described, err := callEachAddress(addresses, func(address string) (*pb.NodeInfo, error) {
-		response, err := clustermap.DescribeNode(ctx, pool, address, &pb.DescribeNodeRequest{})
+		response, err := clustermap.DescribeNode(ctx, pool, transport.Target{Address: address}, &pb.DescribeNodeRequest{})
 		return response.GetNode(), err
 	})
 	if err != nil {
@@ -125,7 +129,7 @@ func identifyNodes(ctx context.Context, pool *transport.Pool, addresses []string
 // accepts one cluster only, which decides between concurrent calls.
 func distributeFirstMap(ctx context.Context, pool *transport.Pool, first *pb.ClusterMap) error {
 	offerMap := func(address string) (*pb.BootstrapResponse, error) {
-		return transport.Call(ctx, pool, address, bootstrapTimeout, pb.NewNodeClient,
+		return transport.Call(ctx, pool, transport.Target{Address: address}, bootstrapTimeout, pb.NewNodeClient,
 			func(ctx context.Context, client pb.NodeClient) (*pb.BootstrapResponse, error) {
 				return client.Bootstrap(ctx, &pb.BootstrapRequest{Map: first})
 			})

@@ -70,13 +70,14 @@ func (p *process) runMember(parent context.Context) (err error) {
 		return fmt.Errorf("open the replicas: %w", err)
 	}
 	defer func() { err = errors.Join(err, replicas.Close()) }()
+	salvagedLog := p.directory.loadSalvagedLog()
 	host, err := changelog.Open(changelog.Config{
 		NodeID: changelog.NodeID(m.id), Address: p.Advertise,
 		FS: m.pressure.WrapLog(p.directory.filesystem), SnapshotFS: m.pressure.WrapBackground(p.directory.filesystem, pressure.Build),
 		Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
-		SalvagedLog: p.directory.loadSalvagedLog(), BatchClock: batchClock,
+		SalvagedLog: salvagedLog, BatchClock: batchClock,
 		PreloadStateMachines: replicas.PreloadStateMachines,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
@@ -103,6 +104,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	var requests requestTracker
 	server := transport.NewServer(p.Credentials, p.countFailures, requests.interceptRequest)
+	server.SetIdentity(p.pool, transport.Identity{NodeID: identity.NodeId, PredecessorID: salvagedLog.GetOwner().GetNodeId()})
 	server.EnableBatching(batchClock)
 	server.EnableForwarding(func(id uint64, traffic transport.Traffic) (grpc.ClientConnInterface, error) {
 		return p.dialNode(changelog.NodeID(id), traffic)
@@ -174,8 +176,8 @@ func (m *member) getControlLog() control.Log {
 }
 
 // dialForLog keeps snapshots off the connection that carries probes and the controller's calls.
-func (p *process) dialForLog(address string) (grpc.ClientConnInterface, error) {
-	return p.pool.DialTraffic(address, transport.BulkTraffic)
+func (p *process) dialForLog(id changelog.NodeID, address string) (grpc.ClientConnInterface, error) {
+	return p.pool.DialTraffic(transport.Target{Address: address, NodeID: uint64(id), AcceptsSuccessor: true}, transport.BulkTraffic)
 }
 
 func (p *process) dialLogLink(ctx context.Context, address string) changelog.Link {
@@ -187,7 +189,7 @@ func (p *process) dialNode(id changelog.NodeID, traffic transport.Traffic) (grpc
 	if !found {
 		return nil, fmt.Errorf("node %d is not in the cluster map", id)
 	}
-	return p.pool.DialTraffic(address, traffic)
+	return p.pool.DialTraffic(transport.Target{Address: address, NodeID: uint64(id)}, traffic)
 }
 
 func (p *process) resolveAddress(id changelog.NodeID) (string, bool) {

@@ -91,11 +91,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	p.watcher = clustermap.NewWatcher(p.pool, config.Join, config.Logger)
 	p.dispatcher = dispatch.New(p.pool, p.watcher.GetMap)
 	defer p.dispatcher.Close()
-	stored, err := directory.loadMap()
-	if err == nil && stored != nil {
-		err = p.watcher.OfferMap(stored)
-	}
-	if err != nil {
+	if err := p.loadCluster(); err != nil {
 		return err
 	}
 
@@ -136,6 +132,25 @@ func Run(ctx context.Context, config Config) (err error) {
 			return nil
 		}
 	}
+}
+
+// loadCluster binds the process to the cluster that its data belongs to, before it opens any connection.
+func (p *process) loadCluster() error {
+	clusterID, err := p.directory.loadClusterID()
+	if err == nil {
+		err = p.pool.BindCluster(clusterID)
+	}
+	if err != nil {
+		return err
+	}
+	stored, err := p.directory.loadMap()
+	if err != nil || stored == nil {
+		return err
+	}
+	if err := p.watcher.OfferMap(stored); err != nil {
+		return fmt.Errorf("load %s in %s: %w", mapFileName, p.directory.root, err)
+	}
+	return nil
 }
 
 func isCorruption(err error) bool {

@@ -116,7 +116,7 @@ func planRecovery(ctx context.Context, pool *transport.Pool, config RecoverConfi
 		if group.ID != clustermap.ControlGroupID {
 			// A survivor that is loading a snapshot lists nothing, which must not prevent the recovery.
 			request := &pb.DescribeNodeRequest{OrgPartitionIds: []uint32{uint32(group.ID)}}
-			response, _ := clustermap.DescribeNode(ctx, pool, group.survivorAddress, request)
+			response, _ := clustermap.DescribeNode(ctx, pool, transport.Target{Address: group.survivorAddress}, request)
 			report.AtRisk[i].Orgs = slices.Sorted(slices.Values(response.GetOrgs()))
 		}
 	}
@@ -139,7 +139,7 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 	_, err = callEachAddress(plan.survivors, func(address string) (any, error) {
 		// A node refuses for as long as it remembers a lost leader: an election timeout.
 		return nil, ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() error {
-			_, err := transport.Call(ctx, pool, address, recoverNodeTimeout, pb.NewNodeClient,
+			_, err := transport.Call(ctx, pool, transport.Target{Address: address}, recoverNodeTimeout, pb.NewNodeClient,
 				func(ctx context.Context, client pb.NodeClient) (*pb.RecoverNodeResponse, error) {
 					return client.RecoverNode(ctx, &pb.RecoverNodeRequest{LostNodeIds: lostIDs})
 				})
@@ -171,6 +171,9 @@ func fetchClusterMap(ctx context.Context, pool *transport.Pool, seeds []string) 
 	}
 	if newest == nil {
 		return nil, fmt.Errorf("none of the nodes %v knows a cluster", seeds)
+	}
+	if err := pool.BindCluster(newest.ClusterId); err != nil {
+		return nil, err
 	}
 	// The lost nodes are expected to fail.
 	if other, _ := fetchNewestMap(ctx, pool, getAddresses(newest)); other.GetVersion() > newest.Version {

@@ -853,7 +853,9 @@ type NodeIdentity struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"fixed64,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Whether the identity may have joined a cluster. Until then, a restart draws a new one.
-	Joined        bool `protobuf:"varint,2,opt,name=joined,proto3" json:"joined,omitempty"`
+	Joined bool `protobuf:"varint,2,opt,name=joined,proto3" json:"joined,omitempty"`
+	// The cluster that it joined. It is 0 in a file of an earlier version, until the node has a map.
+	ClusterId     uint64 `protobuf:"fixed64,30,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -900,6 +902,13 @@ func (x *NodeIdentity) GetJoined() bool {
 		return x.Joined
 	}
 	return false
+}
+
+func (x *NodeIdentity) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
 }
 
 type WatchMapRequest struct {
@@ -3172,10 +3181,12 @@ const file_control_proto_rawDesc = "" +
 	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"_\n" +
 	"\fControlState\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12*\n" +
-	"\x03map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"?\n" +
+	"\x03map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"^\n" +
 	"\fNodeIdentity\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x06R\x06nodeId\x12\x16\n" +
-	"\x06joined\x18\x02 \x01(\bR\x06joined\"\x84\x01\n" +
+	"\x06joined\x18\x02 \x01(\bR\x06joined\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x1e \x01(\x06R\tclusterId\"\x84\x01\n" +
 	"\x0fWatchMapRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12+\n" +
 	"\x11wait_milliseconds\x18\x02 \x01(\rR\x10waitMilliseconds\x12\x1f\n" +

@@ -309,6 +309,7 @@ func (m *NodeIdentity) CloneVT() *NodeIdentity {
 	r := new(NodeIdentity)
 	r.NodeId = m.NodeId
 	r.Joined = m.Joined
+	r.ClusterId = m.ClusterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1588,6 +1589,9 @@ func (this *NodeIdentity) EqualVT(that *NodeIdentity) bool {
 		return false
 	}
 	if this.Joined != that.Joined {
+		return false
+	}
+	if this.ClusterId != that.ClusterId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3496,6 +3500,14 @@ func (m *NodeIdentity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClusterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.Joined {
 		i--
@@ -5928,6 +5940,9 @@ func (m *NodeIdentity) SizeVT() (n int) {
 	}
 	if m.Joined {
 		n += 2
+	}
+	if m.ClusterId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8704,6 +8719,16 @@ func (m *NodeIdentity) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Joined = bool(v != 0)
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterId", wireType)
+			}
+			m.ClusterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClusterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

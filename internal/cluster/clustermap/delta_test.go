@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 )
 
 func TestDeltaReproducesRandomChanges(t *testing.T) {
@@ -48,7 +49,7 @@ func TestDeltaReproducesRandomChanges(t *testing.T) {
 }
 
 func TestNodeSendsDeltaOnlyFromMapThatItHad(t *testing.T) {
-	watcher := NewWatcher(nil, nil, slog.Default())
+	watcher := NewWatcher(transporttest.NewNetwork(t).NewPool(), nil, slog.Default())
 	for version := range uint64(historyLength + 2) {
 		if err := watcher.OfferMap(buildTestMap(version+1, "a")); err != nil {
 			t.Fatal(err)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 // NodeID identifies one data directory. It has the same value as changelog.NodeID.
@@ -22,6 +23,11 @@ const ControlGroupID keyspace.PartitionID = 0
 type Node struct {
 	ID      NodeID
 	Address string
+}
+
+// GetTarget returns the target of connections that only this node may answer.
+func (n Node) GetTarget() transport.Target {
+	return transport.Target{Address: n.Address, NodeID: uint64(n.ID)}
 }
 
 // Partition is a key range and the nodes that are to hold its replicas.

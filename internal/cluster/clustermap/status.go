@@ -36,9 +36,9 @@ const (
 // IsHealthy reports whether the replica is a proven voter of a settled group with a leader, and is not indexing.
 func (s ReplicaState) IsHealthy() bool { return s == ReplicaLeader || s == ReplicaFollower }
 
-// DescribeNode asks the node at address for its identity and the requested groups.
-func DescribeNode(ctx context.Context, pool *transport.Pool, address string, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
-	return transport.Call(ctx, pool, address, describeTimeout, pb.NewNodeClient,
+// DescribeNode asks target for its identity and the requested groups.
+func DescribeNode(ctx context.Context, pool *transport.Pool, target transport.Target, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
+	return transport.Call(ctx, pool, target, describeTimeout, pb.NewNodeClient,
 		func(ctx context.Context, client pb.NodeClient) (*pb.DescribeNodeResponse, error) {
 			return client.DescribeNode(ctx, request)
 		})
@@ -50,7 +50,7 @@ type Descriptions map[NodeID]map[keyspace.PartitionID]*pb.GroupInfo
 // DescribeNodes asks all members in parallel for all their groups. It takes about a second at most.
 func (m *Map) DescribeNodes(ctx context.Context, pool *transport.Pool) Descriptions {
 	return askAllNodes(m, func(node Node) (map[keyspace.PartitionID]*pb.GroupInfo, bool) {
-		response, err := DescribeNode(ctx, pool, node.Address, &pb.DescribeNodeRequest{AllGroups: true})
+		response, err := DescribeNode(ctx, pool, node.GetTarget(), &pb.DescribeNodeRequest{AllGroups: true})
 		groups := make(map[keyspace.PartitionID]*pb.GroupInfo, len(response.GetGroups()))
 		for _, group := range response.GetGroups() {
 			groups[keyspace.PartitionID(group.Id)] = group

@@ -40,7 +40,7 @@ func NewSurvey(nodes map[NodeID]*pb.GetStatusResponse) *Survey {
 // SurveyNodes asks all members in parallel. It takes about a second at most.
 func (m *Map) SurveyNodes(ctx context.Context, pool *transport.Pool) *Survey {
 	return NewSurvey(askAllNodes(m, func(node Node) (*pb.GetStatusResponse, bool) {
-		status, err := transport.Call(ctx, pool, node.Address, describeTimeout, pb.NewDataClient,
+		status, err := transport.Call(ctx, pool, node.GetTarget(), describeTimeout, pb.NewDataClient,
 			func(ctx context.Context, client pb.DataClient) (*pb.GetStatusResponse, error) {
 				return client.GetStatus(ctx, &pb.GetStatusRequest{})
 			})

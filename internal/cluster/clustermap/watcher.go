@@ -2,7 +2,6 @@ package clustermap
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"slices"
@@ -81,18 +80,18 @@ func (w *Watcher) WaitForMap(ctx context.Context, afterVersion uint64) (*Map, er
 }
 
 // OfferMap adopts a committed map if it is newer than the current one. It refuses a map that is
-// invalid or belongs to another cluster.
+// invalid or belongs to another cluster. The first map binds the pool to its cluster.
 func (w *Watcher) OfferMap(encoded *pb.ClusterMap) error {
 	offered, err := w.GetMap().decodeNext(encoded)
 	if err != nil {
 		return err
 	}
+	if err := w.pool.BindCluster(encoded.ClusterId); err != nil {
+		return err
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if current := w.GetMap(); current != nil {
-		if current.Encoded.ClusterId != encoded.ClusterId {
-			return fmt.Errorf("the map belongs to cluster %016x, expected %016x", encoded.ClusterId, current.Encoded.ClusterId)
-		}
 		if offered.Version <= current.Version {
 			return nil
 		}
@@ -173,7 +172,13 @@ func (w *Watcher) pollNode(ctx context.Context, address string) bool {
 	if err != nil || encoded == nil {
 		return err == nil
 	}
-	if err := w.OfferMap(encoded); err != nil {
+	if w.pool.GetClusterID() == 0 {
+		encoded, err = w.chooseFirstMap(ctx, encoded)
+	}
+	if err == nil {
+		err = w.OfferMap(encoded)
+	}
+	if err != nil {
 		w.logger.Warn("ignoring a cluster map", "address", address, "error", err)
 		return false
 	}
@@ -184,7 +189,7 @@ func (w *Watcher) pollNode(ctx context.Context, address string) bool {
 // wait. known may be nil.
 func FetchMap(ctx context.Context, pool *transport.Pool, address string, known *pb.ClusterMap, wait time.Duration) (*pb.ClusterMap, error) {
 	request := &pb.WatchMapRequest{KnownVersion: known.GetVersion(), KnownNonce: known.GetNonce(), WaitMilliseconds: uint32(wait.Milliseconds())}
-	response, err := transport.Call(ctx, pool, address, wait+pollSlack, pb.NewNodeClient,
+	response, err := transport.Call(ctx, pool, transport.Target{Address: address}, wait+pollSlack, pb.NewNodeClient,
 		func(ctx context.Context, client pb.NodeClient) (*pb.WatchMapResponse, error) {
 			return client.WatchMap(ctx, request)
 		})

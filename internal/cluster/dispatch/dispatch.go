@@ -83,7 +83,7 @@ func runAttempt[Reply any](ctx context.Context, d *Dispatcher, node clustermap.N
 	call func(context.Context, grpc.ClientConnInterface) (Reply, error),
 ) attemptResult[Reply] {
 	result := attemptResult[Reply]{node: node}
-	connection, err := d.pool.DialMultiplexed(node.Address, traffic)
+	connection, err := d.pool.DialMultiplexed(node.GetTarget(), traffic)
 	if err == nil {
 		result.reply, err = call(ctx, connection)
 	}

@@ -201,7 +201,7 @@ func (c *leaderCall[Reply]) startAttempt(ctx context.Context, path callPath) {
 // runForwardedAttempt reads only immutable fields. It suspects no node, since either hop may have failed.
 func (c *leaderCall[Reply]) runForwardedAttempt(ctx context.Context, path callPath) attemptResult[Reply] {
 	result := attemptResult[Reply]{node: path.node}
-	connection, err := c.dispatcher.pool.DialForwarded(path.proxy.Address, uint64(path.node.ID), c.traffic)
+	connection, err := c.dispatcher.pool.DialForwarded(path.proxy.GetTarget(), uint64(path.node.ID), c.traffic)
 	if err == nil {
 		result.reply, err = c.call(ctx, connection)
 	}

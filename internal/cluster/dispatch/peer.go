@@ -101,7 +101,7 @@ func (d *Dispatcher) suspectNode(node clustermap.Node) {
 			if !isMember {
 				return
 			}
-			response, err := clustermap.DescribeNode(d.ctx, d.pool, current.Address, &pb.DescribeNodeRequest{})
+			response, err := clustermap.DescribeNode(d.ctx, d.pool, current.GetTarget(), &pb.DescribeNodeRequest{})
 			if err == nil && clustermap.NodeID(response.Node.GetId()) == node.ID && !response.IsRecovering {
 				return
 			}
@@ -120,7 +120,7 @@ func (d *Dispatcher) checkNode(node clustermap.Node) {
 		defer peer.isChecked.Store(false)
 		ctx, cancel := context.WithTimeout(d.ctx, probeInterval)
 		defer cancel()
-		if _, err := clustermap.DescribeNode(ctx, d.pool, node.Address, &pb.DescribeNodeRequest{}); err != nil {
+		if _, err := clustermap.DescribeNode(ctx, d.pool, node.GetTarget(), &pb.DescribeNodeRequest{}); err != nil {
 			d.suspectNode(node)
 		}
 	}()

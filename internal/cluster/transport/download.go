@@ -30,7 +30,7 @@ type DownloadHandler func(ctx context.Context, request []byte, response io.Write
 
 // RegisterDownloadService makes the server answer Pool.Download for protocol.
 func (s *Server) RegisterDownloadService(protocol string, handle DownloadHandler) {
-	s.links.services[protocol] = func(ctx context.Context, connection *tls.Conn) {
+	s.links.services[getALPNName(protocol)] = func(ctx context.Context, connection *tls.Conn) {
 		ciphertext := connection.NetConn().(*ciphertextBuffer)
 		ciphertext.isBuffering = true
 		ctx, cancel := context.WithCancel(ctx)
@@ -81,7 +81,10 @@ type bufferedSocket struct {
 
 func (s bufferedSocket) Read(data []byte) (int, error) { return s.input.Read(data) }
 
-type downloadKey struct{ address, protocol string }
+type downloadKey struct {
+	target   Target
+	protocol string
+}
 
 type downloadConnection struct {
 	*bufio.ReadWriter
@@ -127,15 +130,15 @@ func (d *idleDownloads) putConnection(ctx context.Context, key downloadKey, idle
 	d.connections[key] = append(d.connections[key], idle)
 }
 
-// Download sends request to the download service of protocol at address, and passes the response to consume.
+// Download sends request to the download service of protocol at target, and passes the response to consume.
 // A read fails when ctx ends, or after readTimeout.
-func (p *Pool) Download(ctx context.Context, address, protocol string, request Message, readTimeout time.Duration,
+func (p *Pool) Download(ctx context.Context, target Target, protocol string, request Message, readTimeout time.Duration,
 	consume func(io.Reader) error,
 ) error {
-	key := downloadKey{address, protocol}
+	key := downloadKey{target, protocol}
 	connection := p.downloads.takeConnection(key)
 	if connection == nil {
-		secured, err := p.connectTLS(ctx, address, protocol)
+		secured, err := p.connectTLS(ctx, target, protocol)
 		if err != nil {
 			return err
 		}

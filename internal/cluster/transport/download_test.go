@@ -43,7 +43,7 @@ func TestDownloadIsCompleteOrFails(t *testing.T) {
 		{"silent", 50 * time.Millisecond, os.ErrDeadlineExceeded}, {"after failures", time.Minute, nil},
 	} {
 		var received bytes.Buffer
-		err := pool.Download(t.Context(), address, protocol, &pb.RoundInterval{Org: c.name}, c.readTimeout, func(response io.Reader) error {
+		err := pool.Download(t.Context(), transport.Target{Address: address}, protocol, &pb.RoundInterval{Org: c.name}, c.readTimeout, func(response io.Reader) error {
 			_, err := received.ReadFrom(response)
 			return err
 		})

@@ -16,9 +16,9 @@ type NodeDialer func(nodeID uint64, traffic Traffic) (grpc.ClientConnInterface, 
 // EnableForwarding lets the server pass on the calls of DialForwarded. Call it before Serve.
 func (s *Server) EnableForwarding(dial NodeDialer) { s.multiplexer.dialNode = dial }
 
-// DialForwarded returns a connection whose unary calls reach a node through the server at proxyAddress.
-func (p *Pool) DialForwarded(proxyAddress string, nodeID uint64, traffic Traffic) (grpc.ClientConnInterface, error) {
-	proxy, err := p.getConnection(proxyAddress, traffic)
+// DialForwarded returns a connection whose unary calls reach a node through the server proxyTarget.
+func (p *Pool) DialForwarded(proxyTarget Target, nodeID uint64, traffic Traffic) (grpc.ClientConnInterface, error) {
+	proxy, err := p.getConnection(proxyTarget, traffic)
 	if err != nil {
 		return nil, err
 	}

@@ -240,6 +240,7 @@ func (l *Link) readFrame(length int, handle FrameHandler) error {
 // that encryption never blocks and all records of a frame share a system call.
 type ciphertextBuffer struct {
 	net.Conn
+	binding     *clusterBinding
 	isBuffering bool
 
 	// mutex is needed because the reading goroutine writes TLS alerts.
@@ -258,6 +259,11 @@ func (b *ciphertextBuffer) Write(data []byte) (int, error) {
 	}
 	*b.data = append(*b.data, data...)
 	return len(data), nil
+}
+
+func (b *ciphertextBuffer) Close() error {
+	b.binding.removeConnection(b)
+	return b.Conn.Close()
 }
 
 func (b *ciphertextBuffer) takeBytes() (data *[]byte) {

@@ -10,9 +10,13 @@ import (
 	"sync"
 
 	grpccredentials "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/tap"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
-const grpcProtocol = "h2"
+const grpcProtocol = "grpc"
 
 // connectionService serves a connection until ctx ends, and closes it.
 type connectionService func(ctx context.Context, connection *tls.Conn)
@@ -30,7 +34,10 @@ func newLinkService(serve func(*Link)) connectionService {
 // registered protocol, so links need no port of their own.
 type linkAcceptor struct {
 	grpccredentials.TransportCredentials
-	// services does not change once the server serves.
+	refusals refusalLog
+	// These do not change once the server serves.
+	binding   *clusterBinding
+	identity  Identity
 	services  map[string]connectionService
 	getConfig func() *tls.Config
 
@@ -43,21 +50,29 @@ type linkAcceptor struct {
 
 func newLinkAcceptor(credentials *Credentials) *linkAcceptor {
 	a := &linkAcceptor{TransportCredentials: grpccredentials.NewTLS(credentials.buildTLSConfig()), services: map[string]connectionService{}}
+	a.binding = newClusterBinding()
 	a.ctx, a.cancel = context.WithCancel(context.Background())
 	a.getConfig = sync.OnceValue(func() *tls.Config {
-		return credentials.buildTLSConfig(append(slices.Collect(maps.Keys(a.services)), grpcProtocol)...)
+		return credentials.buildTLSConfig(append(slices.Collect(maps.Keys(a.services)), getALPNName(grpcProtocol), fallbackProtocol)...)
 	})
 	return a
 }
 
 // ServerHandshake implements grpccredentials.TransportCredentials.
 func (a *linkAcceptor) ServerHandshake(plain net.Conn) (net.Conn, grpccredentials.AuthInfo, error) {
-	connection := tls.Server(&ciphertextBuffer{Conn: wrapSocket(plain)}, a.getConfig())
+	connection := tls.Server(&ciphertextBuffer{Conn: wrapSocket(plain), binding: a.binding}, a.getConfig())
 	if err := connection.HandshakeContext(a.ctx); err != nil {
 		return nil, nil, errors.Join(err, plain.Close())
 	}
 	state := connection.ConnectionState()
 	serve, isLink := a.services[state.NegotiatedProtocol]
+	if !isLink && state.NegotiatedProtocol != getALPNName(grpcProtocol) {
+		// refuseOtherVersion answers the calls of this connection.
+		a.refusals.logRefusal(plain.RemoteAddr().String(), errOtherVersion)
+	} else if err := a.greetClient(connection); err != nil {
+		a.refusals.logRefusal(plain.RemoteAddr().String(), err)
+		return nil, nil, errors.Join(err, connection.NetConn().Close())
+	}
 	if !isLink {
 		common := grpccredentials.CommonAuthInfo{SecurityLevel: grpccredentials.PrivacyAndIntegrity}
 		return connection, grpccredentials.TLSInfo{State: state, CommonAuthInfo: common}, nil
@@ -73,6 +88,15 @@ func (a *linkAcceptor) ServerHandshake(plain net.Conn) (net.Conn, grpccredential
 		serve(a.ctx, connection)
 	})
 	return nil, nil, grpccredentials.ErrConnDispatched
+}
+
+// refuseOtherVersion fails each call of a connection that has not negotiated grpcProtocol, before any handler runs.
+func refuseOtherVersion(ctx context.Context, _ *tap.Info) (context.Context, error) {
+	caller, isKnown := peer.FromContext(ctx)
+	if !isKnown || caller.AuthInfo.(grpccredentials.TLSInfo).State.NegotiatedProtocol != getALPNName(grpcProtocol) {
+		return ctx, apierror.New(apierror.Unavailable, "%v", errOtherVersion)
+	}
+	return ctx, nil
 }
 
 // closeLinks ends all links, and refuses new ones.

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"time"
@@ -17,14 +16,14 @@ var errLinkIdle = errors.New("the link was closed for being idle")
 // is expected to send nothing.
 func (p *Pool) DialLink(ctx context.Context, address, protocol string) *Link {
 	rejectFrame := func([][]byte) error { return fmt.Errorf("the server of protocol %q sent a message", protocol) }
-	return p.startLink(ctx, address, protocol, rejectFrame, func() bool { return false })
+	return p.startLink(ctx, Target{Address: address}, protocol, rejectFrame, func() bool { return false })
 }
 
 // startLink sends no keepalives while isIdle, and closes the link after idleConnectionTimeout of that.
-func (p *Pool) startLink(ctx context.Context, address, protocol string, handle FrameHandler, isIdle func() bool) *Link {
+func (p *Pool) startLink(ctx context.Context, target Target, protocol string, handle FrameHandler, isIdle func() bool) *Link {
 	link := newLink(ctx)
 	go func() {
-		connection, err := p.connectTLS(link.ctx, address, protocol)
+		connection, err := p.connectTLS(link.ctx, target, protocol)
 		if err != nil {
 			link.cancel(err)
 			return
@@ -34,23 +33,6 @@ func (p *Pool) startLink(ctx context.Context, address, protocol string, handle F
 		link.readFrames(handle, func() {})
 	}()
 	return link
-}
-
-func (p *Pool) connectTLS(ctx context.Context, address, protocol string) (*tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	plain, err := p.dial(ctx, address)
-	if err != nil {
-		return nil, err
-	}
-	connection := tls.Client(&ciphertextBuffer{Conn: plain}, p.credentials.buildTLSConfig(protocol))
-	if err = connection.HandshakeContext(ctx); err == nil && connection.ConnectionState().NegotiatedProtocol != protocol {
-		err = fmt.Errorf("the server does not have protocol %q", protocol)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("connect to %s: %w", address, err), plain.Close())
-	}
-	return connection, nil
 }
 
 // monitorPeer sends a keepalive after two periods without a received frame, and ends the link after a third.

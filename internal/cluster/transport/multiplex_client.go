@@ -13,7 +13,7 @@ import (
 
 const (
 	// callProtocol has pb.MultiplexedCall in one direction and pb.MultiplexedReply in the other.
-	callProtocol = "genswitch-calls/1"
+	callProtocol = "calls"
 	// maxMultiplexedRequestBytes keeps a large request from delaying the others of its link.
 	maxMultiplexedRequestBytes = 128 << 10
 )
@@ -21,8 +21,8 @@ const (
 // multiplexedConnection sends unary calls through a Link.
 type multiplexedConnection struct {
 	*grpc.ClientConn
-	pool    *Pool
-	address string
+	pool   *Pool
+	target Target
 
 	mutex   sync.Mutex
 	current *callLink // nil before the first call
@@ -88,9 +88,9 @@ func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.Multiplex
 
 func (c *multiplexedConnection) describeFailure(link *callLink) error {
 	if cause := context.Cause(link.ctx); cause != nil {
-		return apierror.New(apierror.Unavailable, "the connection to %s ended: %v", c.address, cause)
+		return apierror.New(apierror.Unavailable, "the connection to %s ended: %v", c.target.Address, cause)
 	}
-	return apierror.New(apierror.Unavailable, "%s has not read the last %d bytes of requests", c.address, maxQueuedBytes)
+	return apierror.New(apierror.Unavailable, "%s has not read the last %d bytes of requests", c.target.Address, maxQueuedBytes)
 }
 
 // getLink replaces a link that has ended.
@@ -99,7 +99,7 @@ func (c *multiplexedConnection) getLink() *callLink {
 	defer c.mutex.Unlock()
 	if c.current == nil || c.current.ctx.Err() != nil {
 		link := &callLink{waiting: map[uint64]chan *pb.MultiplexedReply{}}
-		link.Link = c.pool.startLink(c.pool.ctx, c.address, callProtocol, link.deliverReplies, link.newIdlenessCheck())
+		link.Link = c.pool.startLink(c.pool.ctx, c.target, callProtocol, link.deliverReplies, link.newIdlenessCheck())
 		context.AfterFunc(link.ctx, link.failCalls)
 		c.current = link
 	}

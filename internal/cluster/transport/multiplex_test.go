@@ -50,7 +50,7 @@ func startBlockingServer(t testing.TB, credentials *Credentials, address string)
 func dialMultiplexed(t testing.TB, credentials *Credentials, address string) pb.QueryClient {
 	pool := NewPool(credentials)
 	t.Cleanup(pool.Close)
-	connection, err := pool.DialMultiplexed(address, InteractiveTraffic)
+	connection, err := pool.DialMultiplexed(Target{Address: address}, InteractiveTraffic)
 	if err != nil {
 		t.Fatal(err)
 	}

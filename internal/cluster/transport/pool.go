@@ -9,7 +9,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	grpccredentials "google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
 
 	"github.com/genswitch/genswitch/internal/base/batching"
@@ -30,13 +30,15 @@ const (
 var errPoolClosed = errors.New("the connection pool is closed")
 
 type connectionKey struct {
-	address string
+	target  Target
 	traffic Traffic
 }
 
-// Pool holds one lazily established connection for each address and kind of traffic.
+// Pool holds one lazily established connection for each target and kind of traffic.
 type Pool struct {
 	credentials      *Credentials
+	binding          *clusterBinding
+	refusals         refusalLog
 	dial             DialFunc
 	options          []grpc.DialOption
 	keepaliveTimeout time.Duration
@@ -62,10 +64,10 @@ func NewPoolWithDialer(credentials *Credentials, dial DialFunc) *Pool {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	return &Pool{
 		credentials: credentials, dial: dial, keepaliveTimeout: keepaliveTimeout, ctx: ctx, cancel: cancel,
-		connections: map[connectionKey]*multiplexedConnection{},
+		binding: newClusterBinding(), connections: map[connectionKey]*multiplexedConnection{},
 		options: []grpc.DialOption{
-			grpc.WithTransportCredentials(grpccredentials.NewTLS(credentials.buildTLSConfig())),
-			grpc.WithContextDialer(dial),
+			// gRPC adds no TLS of its own, since it dials with connectTLS.
+			grpc.WithTransportCredentials(insecure.NewCredentials()),
 			grpc.WithDefaultCallOptions(grpc.ForceCodecV2(codec{}), grpc.MaxCallRecvMsgSize(MaxMessageBytes)),
 			grpc.WithInitialWindowSize(streamWindowBytes),
 			grpc.WithInitialConnWindowSize(connectionWindowBytes),
@@ -92,14 +94,14 @@ func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	return wrapSocket(fault.WrapConnection(address, connection)), nil
 }
 
-// Dial returns the interactive connection to address. It does not block.
-func (p *Pool) Dial(address string) (grpc.ClientConnInterface, error) {
-	return p.DialTraffic(address, InteractiveTraffic)
+// Dial returns the interactive connection to target. It does not block.
+func (p *Pool) Dial(target Target) (grpc.ClientConnInterface, error) {
+	return p.DialTraffic(target, InteractiveTraffic)
 }
 
-// DialTraffic returns the connection to address for one kind of traffic. It does not block.
-func (p *Pool) DialTraffic(address string, traffic Traffic) (grpc.ClientConnInterface, error) {
-	connection, err := p.getConnection(address, traffic)
+// DialTraffic returns the connection to target for one kind of traffic. It does not block.
+func (p *Pool) DialTraffic(target Target, traffic Traffic) (grpc.ClientConnInterface, error) {
+	connection, err := p.getConnection(target, traffic)
 	if err != nil {
 		return nil, err
 	}
@@ -107,16 +109,16 @@ func (p *Pool) DialTraffic(address string, traffic Traffic) (grpc.ClientConnInte
 }
 
 // DialMultiplexed is DialTraffic for frequent unary calls, which then share one Link.
-func (p *Pool) DialMultiplexed(address string, traffic Traffic) (grpc.ClientConnInterface, error) {
-	connection, err := p.getConnection(address, traffic)
+func (p *Pool) DialMultiplexed(target Target, traffic Traffic) (grpc.ClientConnInterface, error) {
+	connection, err := p.getConnection(target, traffic)
 	if err != nil {
 		return nil, err
 	}
 	return connection, nil
 }
 
-func (p *Pool) getConnection(address string, traffic Traffic) (*multiplexedConnection, error) {
-	key := connectionKey{address, traffic}
+func (p *Pool) getConnection(target Target, traffic Traffic) (*multiplexedConnection, error) {
+	key := connectionKey{target, traffic}
 	p.mutex.RLock()
 	connection := p.connections[key]
 	p.mutex.RUnlock()
@@ -133,11 +135,12 @@ func (p *Pool) getConnection(address string, traffic Traffic) (*multiplexedConne
 		return connection, nil
 	}
 	// With the passthrough resolver, every reconnection resolves the host name again.
-	client, err := grpc.NewClient("passthrough:///"+address, p.options...)
+	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return p.connectTLS(ctx, target, grpcProtocol) })
+	client, err := grpc.NewClient("passthrough:///"+target.Address, append([]grpc.DialOption{dialer}, p.options...)...)
 	if err != nil {
 		return nil, err
 	}
-	p.connections[key] = &multiplexedConnection{ClientConn: client, pool: p, address: address}
+	p.connections[key] = &multiplexedConnection{ClientConn: client, pool: p, target: target}
 	return p.connections[key], nil
 }
 
@@ -154,11 +157,11 @@ func (p *Pool) Close() {
 	}
 }
 
-// Call runs call with a client of the node at address, within timeout.
-func Call[Client, Reply any](ctx context.Context, pool *Pool, address string, timeout time.Duration,
+// Call runs call with a client of target, within timeout.
+func Call[Client, Reply any](ctx context.Context, pool *Pool, target Target, timeout time.Duration,
 	newClient func(grpc.ClientConnInterface) Client, call func(context.Context, Client) (Reply, error),
 ) (Reply, error) {
-	connection, err := pool.Dial(address)
+	connection, err := pool.Dial(target)
 	if err != nil {
 		var none Reply
 		return none, err

@@ -56,7 +56,12 @@ type Server struct {
 
 // RegisterLinkService makes the server run serve for each link of protocol. The link ends when serve returns.
 func (s *Server) RegisterLinkService(protocol string, serve func(*Link)) {
-	s.links.services[protocol] = newLinkService(serve)
+	s.links.services[getALPNName(protocol)] = newLinkService(serve)
+}
+
+// SetIdentity makes the server answer as one node of the cluster that pool is, or will be, bound to. Call it before Serve.
+func (s *Server) SetIdentity(pool *Pool, identity Identity) {
+	s.links.binding, s.links.identity = pool.binding, identity
 }
 
 // EnableBatching lets callers set the interval of clock, which then batches the replies. Call it before Serve.
@@ -94,9 +99,10 @@ func chainInterceptors(interceptors []grpc.UnaryServerInterceptor) grpc.UnarySer
 func NewServer(credentials *Credentials, interceptors ...grpc.UnaryServerInterceptor) *Server {
 	calls := &multiplexer{methods: map[string]unaryMethod{}, interceptor: chainInterceptors(interceptors)}
 	links := newLinkAcceptor(credentials)
-	links.services[callProtocol] = newLinkService(calls.serveLink)
+	links.services[getALPNName(callProtocol)] = newLinkService(calls.serveLink)
 	server := grpc.NewServer(
 		grpc.Creds(links),
+		grpc.InTapHandle(refuseOtherVersion),
 		grpc.ForceServerCodecV2(codec{}),
 		grpc.MaxRecvMsgSize(MaxMessageBytes),
 		grpc.InitialWindowSize(streamWindowBytes),

@@ -59,7 +59,7 @@ func startEchoServer(t *testing.T, credentials *Credentials) string {
 func callEcho(t *testing.T, credentials *Credentials, address, query string) (string, error) {
 	pool := NewPool(credentials)
 	defer pool.Close()
-	response, err := Call(t.Context(), pool, address, time.Minute, pb.NewQueryClient,
+	response, err := Call(t.Context(), pool, Target{Address: address}, time.Minute, pb.NewQueryClient,
 		func(ctx context.Context, client pb.QueryClient) (*pb.SearchResponse, error) {
 			return client.Search(ctx, &pb.SearchRequest{Query: query})
 		})

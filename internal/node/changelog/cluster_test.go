@@ -124,7 +124,7 @@ func (c *testCluster) tryStartNode(nodeIndex int) (err error) {
 	config := Config{
 		NodeID: node.id, FS: filesystem, Directory: "/log", MarkDirectory: cmp.Or(node.markDirectory, c.markDirectory), Address: node.address,
 		ResolveAddress: c.resolveAddress, Logger: slog.New(slog.DiscardHandler),
-		Dial: func(address string) (grpc.ClientConnInterface, error) {
+		Dial: func(_ NodeID, address string) (grpc.ClientConnInterface, error) {
 			return c.network.dialAddress(link{node.address, address})
 		},
 		DialLink: func(ctx context.Context, address string) Link {

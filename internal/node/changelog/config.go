@@ -52,8 +52,8 @@ type Config struct {
 	Address string
 	// ResolveAddress returns the last known address of a node.
 	ResolveAddress func(NodeID) (string, bool)
-	// Dial returns a shared connection, which the host does not close.
-	Dial func(address string) (grpc.ClientConnInterface, error)
+	// Dial returns a shared connection to a node, or to the successor that has its SalvagedLog. The host does not close it.
+	Dial func(nodeID NodeID, address string) (grpc.ClientConnInterface, error)
 	// DialLink returns a new link of LinkProtocol, which ends with ctx. It must not block.
 	DialLink         func(ctx context.Context, address string) Link
 	OpenStateMachine func(GroupID) (StateMachine, error)

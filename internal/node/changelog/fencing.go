@@ -144,7 +144,7 @@ func (h *Host) CheckForDuplicate(ctx context.Context, address string) error {
 
 // probeNode exchanges incarnations with the copy of a node that runs at address.
 func (h *Host) probeNode(ctx context.Context, nodeID NodeID, address string) (*pb.RaftProbeResponse, error) {
-	connection, err := h.config.Dial(address)
+	connection, err := h.config.Dial(nodeID, address)
 	if err != nil {
 		return nil, err
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // LinkProtocol has a pb.RaftEnvelope and then any number of pb.RaftMessage, in one direction.
-const LinkProtocol = "genswitch-raft/2"
+const LinkProtocol = "raft"
 
 var errAddressChanged = errors.New("the node has another address")
 
@@ -207,7 +207,7 @@ func (m *messenger) connectToNode(nodeID NodeID) (pb.RaftClient, *pb.RaftEnvelop
 	if err != nil {
 		return nil, nil, err
 	}
-	connection, err := m.host.config.Dial(address)
+	connection, err := m.host.config.Dial(nodeID, address)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -77,22 +77,22 @@ func addressRecord(record *pb.AppendRequest, partition *pb.PartitionInfo) *pb.Ap
 func (c *controller) appendRecords(ctx context.Context, partitions []*clustermap.Partition, record *pb.AppendRequest,
 	onResult func(*clustermap.Partition, *pb.AppendResponse, error),
 ) {
-	batches := map[string][]*clustermap.Partition{}
+	batches := map[transport.Target][]*clustermap.Partition{}
 	for _, partition := range partitions {
-		address := c.Dispatcher.FindProbableLeader(partition).Address
-		batches[address] = append(batches[address], partition)
+		target := c.Dispatcher.FindProbableLeader(partition).GetTarget()
+		batches[target] = append(batches[target], partition)
 	}
 	timeout := appendBatchTimeout + appendBatchSlack + appendTimePerPartition*time.Duration(len(partitions))
 	var calls sync.WaitGroup
 	defer calls.Wait()
-	for address, batch := range batches {
+	for target, batch := range batches {
 		calls.Go(func() {
 			request := &pb.AppendBatchRequest{Record: record}
 			for _, partition := range batch {
 				request.Partitions = append(request.Partitions, &pb.PartitionInfo{Id: uint32(partition.ID), Range: partition.Range.Encode()})
 			}
 			// After an error, every partition of the batch is retried.
-			replies, _ := transport.Call(ctx, c.Pool, address, timeout, pb.NewBatchClient,
+			replies, _ := transport.Call(ctx, c.Pool, target, timeout, pb.NewBatchClient,
 				func(ctx context.Context, client pb.BatchClient) (*pb.AppendBatchResponse, error) {
 					return client.AppendBatch(ctx, request)
 				})

@@ -177,7 +177,7 @@ func (g *gate) waitUntilUnreachable(ctx context.Context, node clustermap.Node, m
 		if hasAnswered && failureCount == 0 && !monitor.isVerifying.Load() {
 			continue
 		}
-		if _, err := clustermap.DescribeNode(ctx, g.Pool, node.Address, &pb.DescribeNodeRequest{}); err != nil {
+		if _, err := clustermap.DescribeNode(ctx, g.Pool, node.GetTarget(), &pb.DescribeNodeRequest{}); err != nil {
 			failureCount++
 		} else {
 			failureCount, hasAnswered = 0, true
@@ -226,7 +226,7 @@ func (g *gate) verifyNodes(batches map[clustermap.Node][]*pb.VerifyRequest) map[
 		monitor.isVerifying.Store(true)
 		defer monitor.isVerifying.Store(false)
 		var response *pb.VerifyBatchResponse
-		connection, err := g.Pool.Dial(node.Address)
+		connection, err := g.Pool.Dial(node.GetTarget())
 		if err == nil {
 			response, err = pb.NewBatchClient(connection).VerifyBatch(monitor.context, &pb.VerifyBatchRequest{Requests: batches[node]})
 		}

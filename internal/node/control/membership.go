@@ -9,6 +9,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 // recoveryGap is added to each counter after a forced recovery. It exceeds whatever the lost
@@ -20,7 +21,7 @@ func (s *Service) RegisterNode(ctx context.Context, request *pb.RegisterNodeRequ
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ClusterMap, error) {
 		// A delayed request from a process that has ended must not replace its successor.
 		address := request.Node.GetAddress()
-		described, err := clustermap.DescribeNode(ctx, c.Pool, address, &pb.DescribeNodeRequest{})
+		described, err := clustermap.DescribeNode(ctx, c.Pool, transport.Target{Address: address, NodeID: request.Node.GetId()}, &pb.DescribeNodeRequest{})
 		if err != nil {
 			return nil, apierror.New(apierror.InvalidRequest, "the advertised address %q is unreachable: %v", address, err)
 		}

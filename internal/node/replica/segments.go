@@ -32,7 +32,7 @@ func (r *replica) DialNode(node generation.NodeID) (pb.SegmentsClient, error) {
 }
 
 // SegmentProtocol names the download service that Service.SendSegments answers.
-const SegmentProtocol = "genswitch-segments/1"
+const SegmentProtocol = "segments"
 
 // Download implements generation.Peers.
 func (r *replica) Download(ctx context.Context, node generation.NodeID, request *pb.CopySegmentsRequest, readTimeout time.Duration,
@@ -42,7 +42,7 @@ func (r *replica) Download(ctx context.Context, node generation.NodeID, request 
 	if !found {
 		return fmt.Errorf("node %d is not in the cluster map", node)
 	}
-	return r.registry.config.Pool.Download(ctx, address, SegmentProtocol, request, readTimeout, consume)
+	return r.registry.config.Pool.Download(ctx, transport.Target{Address: address, NodeID: uint64(node)}, SegmentProtocol, request, readTimeout, consume)
 }
 
 // serveGeneration runs handle on a generation of a local replica, without a read barrier.
