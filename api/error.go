@@ -22,6 +22,7 @@ const (
 	CodeNoRollbackTarget   = "no_rollback_target"
 	CodeEpochConflict      = "epoch_conflict"
 	CodeInsufficientDisk   = "insufficient_disk"
+	CodeUnknownDescendants = "unknown_descendants"
 	CodeOverloaded         = "overloaded"
 	CodeUnavailable        = "unavailable"
 )

@@ -2,7 +2,7 @@ package api
 
 import "time"
 
-// The roles of a token. RoleAdmin includes the other two.
+// The roles of a token. RoleAdmin includes the other two, except that only RoleSearch issues user tokens.
 const (
 	RoleAdmin  = "admin"
 	RoleWrite  = "write"

@@ -35,6 +35,7 @@ func (c *Client) RevokeToken(ctx context.Context, id string) (*AccessToken, erro
 }
 
 // RevokeTokenWithDescendants is RevokeToken for the token and all that it created, directly or through others.
+// An error with CodeUnknownDescendants means that it revoked those, and lists tokens of version 0.1.0 that may be further ones.
 func (c *Client) RevokeTokenWithDescendants(ctx context.Context, id string) (*AccessToken, error) {
 	return callJSON[AccessToken](ctx, c, http.MethodDelete, "/v1/tokens/"+escapeSegment(id)+"?descendants=true", nil)
 }

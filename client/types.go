@@ -96,6 +96,7 @@ const (
 	CodeNoRollbackTarget   = api.CodeNoRollbackTarget
 	CodeEpochConflict      = api.CodeEpochConflict
 	CodeInsufficientDisk   = api.CodeInsufficientDisk
+	CodeUnknownDescendants = api.CodeUnknownDescendants
 	CodeOverloaded         = api.CodeOverloaded
 	CodeUnavailable        = api.CodeUnavailable
 

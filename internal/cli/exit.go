@@ -19,7 +19,7 @@ const (
 	exitRefused = 3
 	// exitIncomplete means that the outcome is unknown or pending, and that a retry is safe.
 	exitIncomplete = 4
-	// exitPartial means that an import wrote some records and refused the others.
+	// exitPartial means that an import wrote some records and refused the others, or that a revocation may have missed descendants.
 	exitPartial = 5
 )
 
@@ -46,6 +46,9 @@ func getExitCode(err error) int {
 // classifyClientError attaches the exit code for an error of the HTTP client.
 func classifyClientError(err error) error {
 	if response, ok := errors.AsType[*client.Error](err); ok {
+		if response.Code == client.CodeUnknownDescendants {
+			return &exitError{exitPartial, err}
+		}
 		if response.Status < http.StatusInternalServerError {
 			return &exitError{exitRefused, err}
 		}

@@ -3,7 +3,6 @@ package router
 import (
 	"crypto/sha256"
 	"crypto/subtle"
-	"net/http"
 	"strings"
 	"time"
 
@@ -61,20 +60,28 @@ func (s *server) authenticateRequest(x *exchange) error {
 		return apierror.New(apierror.Unauthenticated, "token %s expired at %s", x.claims.Id,
 			convertUnixTime(x.claims.ExpiryTime).Format(time.RFC3339))
 	case !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout):
-		return errUnconfirmedRegistry
+		return s.addRefusal(errUnconfirmedRegistry)
 	case access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):
-		return apierror.New(apierror.Unauthenticated, "token %s is revoked", x.claims.Id)
+		return apierror.New(apierror.Unauthenticated, "token %s is revoked, or belongs to another cluster", x.claims.Id)
 	}
 	return nil
 }
 
 var errNoPartition = apierror.New(apierror.Unavailable, "the router reaches no partition that has a majority")
 
+// addRefusal extends an error of a router that reaches no node, if the nodes run another version or belong to another cluster.
+func (s *server) addRefusal(err error) error {
+	if refusal := s.pool.GetRecentRefusal(); refusal != nil {
+		return apierror.New(apierror.Unavailable, "%s: %v", apierror.Convert(err).Detail, refusal)
+	}
+	return err
+}
+
 // checkConnectivity makes a cut-off router refuse the root token as quickly as any other. Admin requests pass, since
 // they are needed during an outage.
 func (s *server) checkConnectivity(x *exchange) error {
 	if x.endpoint != nil && x.endpoint.class != classAdmin && s.lease.IsLost() && !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout) {
-		return errNoPartition
+		return s.addRefusal(errNoPartition)
 	}
 	return nil
 }
@@ -153,28 +160,4 @@ func (x *exchange) getChargedOrg() string {
 		return x.org
 	}
 	return x.claims.Orgs[0]
-}
-
-// logAdminLines records the lines of a bulk request that the write role could not have sent.
-func (s *server) logAdminLines(x *exchange, items []bulkItem) {
-	for i := range items {
-		if operation := items[i].operation; operation != nil && isAdministrative(operation) {
-			s.auditLogger.Info("admin line", "token_id", x.claims.Id, "op", operationNames[operation.Kind], "org", operation.Org, "id", operation.Id,
-				"remote_address", x.request.RemoteAddr)
-		}
-	}
-}
-
-// logAdminAction records an authenticated request to an endpoint for admins, refused or not. The
-// reads that consoles poll are left out. It logs no body, since that can hold documents or queries.
-func (s *server) logAdminAction(x *exchange, status int) {
-	if x.claims == nil || x.endpoint == nil || !x.endpoint.isAudited() {
-		return
-	}
-	s.auditLogger.Info("admin action", append([]any{"token_id", x.claims.Id, "method", x.request.Method,
-		"path", x.request.URL.RequestURI(), "status", status, "remote_address", x.request.RemoteAddr}, x.auditFields...)...)
-}
-
-func (e *endpoint) isAudited() bool {
-	return e.access == accessOrgAdmin || e.access == accessFeed || e.access == accessClusterAdmin && (e.method != http.MethodGet || e.returnsQueries)
 }

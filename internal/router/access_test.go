@@ -16,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 )
 
 // The callers of TestEveryEndpointDeclaresAccess. Its requests name the organization "org".
@@ -133,7 +134,7 @@ func TestMapBehindAPartitionConfirmsNothing(t *testing.T) {
 // BenchmarkAuthorization measures what a search pays for its token, with a full registry, and for metrics.
 func BenchmarkAuthorization(b *testing.B) {
 	s := &server{signer: access.NewSigner([]byte("key")), tokenDigest: sha256.Sum256([]byte("ROOT")), metrics: newRouterMetrics(nil),
-		watcher: clustermap.NewWatcher(nil, nil, nil), lease: access.NewLease(func(context.Context) error { return nil })}
+		watcher: clustermap.NewWatcher(transporttest.NewNetwork(b).NewPool(), nil, nil), lease: access.NewLease(func(context.Context) error { return nil })}
 	go s.lease.Run(b.Context())
 	placement := &pb.Placement{NodeIds: []uint64{1}}
 	encoded := &pb.ClusterMap{Version: 1, Nodes: []*pb.NodeInfo{{Id: 1}}, Control: placement}

@@ -29,6 +29,8 @@ type bulkItem struct {
 	// operation is nil if the line is invalid or has been written. kind outlives it.
 	operation *pb.Operation
 	kind      pb.OperationKind
+	// adminLine is nil unless the line is valid and needs the admin role.
+	adminLine *adminLine
 	// partitionID is from the map with which the request began. Only a request of several windows sets it.
 	partitionID keyspace.PartitionID
 	// isMisrouted means that the last attempt met a split, and mayBeApplied that the outcome of one is unknown.
@@ -80,7 +82,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 			return response{}, err
 		}
 		x.body, precedingCount = rest, precedingCount+bytes.Count(window, newline)
-		s.logAdminLines(x, items)
+		s.logAdminLineStarts(x, items)
 		if lineCount > maxWindowLines {
 			failures.failLaterItems(current, items)
 		}
@@ -103,6 +105,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 }
 
 func (s *server) countBulkItem(x *exchange, result *bulkResponseJSON, item *bulkItem) {
+	s.logAdminLine(x, item)
 	result.CountItem(operationNames[item.kind], item.BulkItem)
 	if item.Status != http.StatusOK {
 		s.metrics.recordFailedLine(item.kind, item.Status)
@@ -162,7 +165,7 @@ func parseBlock(x *exchange, block []byte, precedingCount int) []bulkItem {
 func (i *bulkItem) parseText(x *exchange, text []byte) {
 	operation, err := parseLine(text)
 	if err == nil {
-		err = x.authorizeLine(operation)
+		i.adminLine, err = describeAdminLine(operation), x.authorizeLine(operation)
 	}
 	if err != nil {
 		i.setOutcome(api.WriteResult{}, err)

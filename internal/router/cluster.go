@@ -31,13 +31,13 @@ func (s *server) handleHealth(context.Context, *exchange) (response, error) {
 func (s *server) handleReadiness(ctx context.Context, _ *exchange) (response, error) {
 	current := s.watcher.GetMap()
 	if current == nil {
-		return response{}, errNoClusterMap
+		return response{}, s.addRefusal(errNoClusterMap)
 	}
 	if current.Encoded.DeliveredConfiguration == nil {
 		return response{}, apierror.New(apierror.Unavailable, "the partitions are not initialized yet")
 	}
 	if !s.lease.WaitUntilValid(ctx, leaseTimeout) {
-		return response{}, errNoPartition
+		return response{}, s.addRefusal(errNoPartition)
 	}
 	return response{body: map[string]string{"status": "ready", "cluster_id": fmt.Sprintf("%016x", current.Encoded.ClusterId)}}, nil
 }

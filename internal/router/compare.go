@@ -148,7 +148,7 @@ func (s *server) parseComparedQueries(queries []api.ComparedQuery) ([]*pb.Search
 	}
 	requests := make([]*pb.SearchRequest, len(queries))
 	for i, query := range queries {
-		request, err := s.buildSearch(query.Org, &searchRequestJSON{
+		request, err := buildSearch(query.Org, &searchRequestJSON{
 			SearchRequest: api.SearchRequest{User: query.User}, Query: &query.Query,
 			Operator: new(cmp.Or(query.Operator, "and")), Filter: []byte(query.Filter), Limit: new(int64(compare.HitCount)),
 		})

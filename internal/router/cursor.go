@@ -1,12 +1,14 @@
 package router
 
 import (
+	"context"
 	"crypto/aes"
 	"crypto/cipher"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/binary"
+	"errors"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -15,7 +17,7 @@ import (
 
 const (
 	// cursorVersion must rise whenever the bits of a score or the terms of a query change.
-	cursorVersion  = 2
+	cursorVersion  = 3
 	cursorMACBytes = aes.BlockSize
 )
 
@@ -26,16 +28,25 @@ var (
 
 // cursor is where a search continues. It holds no permissions: those are checked on every page.
 type cursor struct {
+	cursorOrigin
 	generationID uint64
 	// statistics are those of the first page, so that every page ranks by the same scores.
 	statistics *pb.Statistics
 	after      *pb.SearchAfter
 }
 
+// cursorOrigin describes the search that returned a cursor.
+type cursorOrigin struct {
+	// ClusterID is the cluster within which the generation ID has a meaning.
+	ClusterID uint64
+	// IsGenerationNamed means that a request named the generation, which the route may never have chosen.
+	IsGenerationNamed bool
+}
+
 // cursorCodec authenticates and encrypts cursors, whose statistics count documents that the user
 // may not read. The construction is SIV, with the MAC as the initialization vector:
 //
-//	base64url(version | MAC | AES-CTR(pb.SearchRequest with the cursor's fields))
+//	base64url(version | MAC | AES-CTR(cursorOrigin | pb.SearchRequest with the cursor's fields))
 //
 // The MAC also covers the organization and the query, because the statistics are theirs. All routers
 // of a cluster derive the same keys.
@@ -62,10 +73,12 @@ func (c cursorCodec) computeMAC(org, query string, fields []byte) []byte {
 }
 
 func (c cursorCodec) encodeCursor(org, query string, next cursor) (string, error) {
-	fields, err := (&pb.SearchRequest{GenerationId: next.generationID, Statistics: next.statistics, After: next.after}).MarshalVT()
-	if err != nil {
+	origin, originErr := binary.Append(nil, binary.LittleEndian, next.cursorOrigin)
+	request, requestErr := (&pb.SearchRequest{GenerationId: next.generationID, Statistics: next.statistics, After: next.after}).MarshalVT()
+	if err := errors.Join(originErr, requestErr); err != nil {
 		return "", err
 	}
+	fields := slices.Concat(origin, request)
 	mac := c.computeMAC(org, query, fields)
 	cipher.NewCTR(c.block, mac).XORKeyStream(fields, fields)
 	return cursorEncoding.EncodeToString(slices.Concat([]byte{cursorVersion}, mac, fields)), nil
@@ -80,9 +93,34 @@ func (c cursorCodec) decodeCursor(org, query, text string) (cursor, error) {
 	}
 	mac, fields := data[1:1+cursorMACBytes], data[1+cursorMACBytes:]
 	cipher.NewCTR(c.block, mac).XORKeyStream(fields, fields)
-	var decoded pb.SearchRequest
-	if !hmac.Equal(mac, c.computeMAC(org, query, fields)) || decoded.UnmarshalVT(fields) != nil {
+	if !hmac.Equal(mac, c.computeMAC(org, query, fields)) {
 		return cursor{}, errInvalidCursor
 	}
-	return cursor{decoded.GenerationId, decoded.Statistics, decoded.After}, nil
+	var origin cursorOrigin
+	var decoded pb.SearchRequest
+	if originBytes, err := binary.Decode(fields, binary.LittleEndian, &origin); err != nil || decoded.UnmarshalVT(fields[originBytes:]) != nil {
+		return cursor{}, errInvalidCursor
+	}
+	return cursor{origin, decoded.GenerationId, decoded.Statistics, decoded.After}, nil
+}
+
+// applyCursor makes query continue at the cursor in text, unless that is empty. It reports whether this request or that of an
+// earlier page named the generation.
+func (s *server) applyCursor(ctx context.Context, query *pb.SearchRequest, text string) (isGenerationNamed bool, _ error) {
+	if isGenerationNamed = query.GenerationName != ""; text == "" {
+		return isGenerationNamed, nil
+	}
+	position, err := s.cursors.decodeCursor(query.Org, formatCursorScope(query), text)
+	if err != nil {
+		return false, err
+	}
+	current, err := s.waitForMap(ctx)
+	if err != nil {
+		return false, err
+	}
+	if position.ClusterID != current.Encoded.ClusterId {
+		return false, apierror.New(apierror.GenerationGone, "cursor is from another cluster, as before a restore: start again at the first page")
+	}
+	query.GenerationId, query.Statistics, query.After = position.generationID, position.statistics, position.after
+	return isGenerationNamed || position.IsGenerationNamed, nil
 }

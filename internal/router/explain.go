@@ -39,7 +39,7 @@ func (s *server) handleExplain(ctx context.Context, x *exchange) (response, erro
 	if err := decodeJSON(x.body, &body); err != nil {
 		return response{}, err
 	}
-	query, err := s.buildSearch(x.org, &searchRequestJSON{
+	query, err := buildSearch(x.org, &searchRequestJSON{
 		SearchRequest: api.SearchRequest{User: body.User}, Query: body.Query, Operator: body.Operator, Generation: body.Generation,
 	})
 	if err != nil {

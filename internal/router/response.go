@@ -54,6 +54,7 @@ var statusByCode = map[apierror.Code]int{
 	apierror.NoRollbackTarget:   http.StatusConflict,
 	apierror.EpochConflict:      http.StatusConflict,
 	apierror.InsufficientDisk:   http.StatusConflict,
+	apierror.UnknownDescendants: http.StatusConflict,
 	apierror.Overloaded:         http.StatusTooManyRequests,
 	apierror.Unavailable:        http.StatusServiceUnavailable,
 }

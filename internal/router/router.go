@@ -26,7 +26,6 @@ import (
 	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/router/compare"
 	"github.com/genswitch/genswitch/internal/router/console"
-	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
 const (
@@ -122,7 +121,6 @@ type server struct {
 	mirror       *mirror
 	limiters     map[requestClass]*admission.Limiter
 	parseLimiter *admission.Limiter
-	positions    coordinator.Positions
 
 	largeRequests chan struct{}
 	stopWatcher   context.CancelFunc
@@ -228,6 +226,7 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 	}
+	s.logAdminActionStart(x)
 	return endpoint.handle(s, ctx, x)
 }
 
@@ -240,7 +239,7 @@ func (s *server) waitForMap(ctx context.Context) (*clustermap.Map, error) {
 	defer cancel()
 	current, err := s.watcher.WaitForMap(ctx, 0)
 	if err != nil {
-		return nil, errNoClusterMap
+		return nil, s.addRefusal(errNoClusterMap)
 	}
 	return current, nil
 }

@@ -47,7 +47,7 @@ type searchResponseJSON struct {
 }
 
 func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error) {
-	query, err := s.parseSearch(x)
+	query, isGenerationNamed, err := s.parseSearch(x)
 	if err != nil {
 		return response{}, err
 	}
@@ -80,34 +80,36 @@ func (s *server) handleSearch(ctx context.Context, x *exchange) (response, error
 	if reply.HasMore && len(reply.Hits) > 0 {
 		last := reply.Hits[len(reply.Hits)-1]
 		after := &pb.SearchAfter{Score: last.Score, Id: last.Id, SortKey: last.SortKey}
-		next := cursor{reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after}
+		origin := cursorOrigin{s.pool.GetClusterID(), isGenerationNamed}
+		next := cursor{origin, reply.GenerationId, cmp.Or(query.Statistics, reply.Statistics), after}
 		result.NextCursor, err = s.cursors.encodeCursor(query.Org, formatCursorScope(query), next)
 	}
 	return response{body: result}, err
 }
 
 // parseSearch returns the request for an organization that has one partition, without its ID.
-func (s *server) parseSearch(x *exchange) (*pb.SearchRequest, error) {
+func (s *server) parseSearch(x *exchange) (query *pb.SearchRequest, isGenerationNamed bool, err error) {
 	var body searchRequestJSON
 	if err := decodeJSON(x.body, &body); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	var err error
 	if body.User, err = x.authorizeUser(body.User); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if body.Generation != nil && x.claims.User != "" {
+	if query, err = buildSearch(x.org, &body); err == nil {
+		isGenerationNamed, err = s.applyCursor(x.request.Context(), query, body.Cursor)
+	}
+	if (body.Generation != nil || isGenerationNamed) && x.claims.User != "" {
 		// Another generation's scheme can expose text, such as HTML comments, that the active one strips.
-		return nil, apierror.New(apierror.Forbidden, "generation is set, but token %s is bound to a user", x.claims.Id)
+		err = apierror.New(apierror.Forbidden, "generation is set, or was set for an earlier page of cursor, but token %s is bound to a user", x.claims.Id)
 	}
-	query, err := s.buildSearch(x.org, &body)
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return query, x.authorizeAttributes(query)
+	return query, isGenerationNamed, x.authorizeAttributes(query)
 }
 
-func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error) {
+func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error) {
 	if body.Query == nil {
 		return nil, newInvalidError("query is required")
 	}
@@ -140,13 +142,6 @@ func (s *server) buildSearch(org string, body *searchRequestJSON) (*pb.SearchReq
 		if err := validateIdentifier("generation", query.GenerationName); err != nil {
 			return nil, err
 		}
-	}
-	if body.Cursor != "" {
-		position, err := s.cursors.decodeCursor(query.Org, formatCursorScope(query), body.Cursor)
-		if err != nil {
-			return nil, err
-		}
-		query.GenerationId, query.Statistics, query.After = position.generationID, position.statistics, position.after
 	}
 	return query, nil
 }

@@ -64,7 +64,7 @@ func (s *server) searchPartitions(ctx context.Context, partitions []*clustermap.
 func (s *server) newDistributedSearch(ctx context.Context, partitions []*clustermap.Partition, query *pb.SearchRequest,
 ) *coordinator.Search {
 	rounds := &searchRounds{ctx: ctx, dispatcher: s.dispatcher, startTime: time.Now(), nodeIDs: map[uint32]clustermap.NodeID{}}
-	return coordinator.NewSearch(rounds, &s.positions, partitions, query)
+	return coordinator.NewSearch(rounds, partitions, query)
 }
 
 // guessGenerationID returns the generation that the home partition will probably name, or 0.

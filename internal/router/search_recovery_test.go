@@ -26,3 +26,22 @@ func TestPositionsFromBeforeAForcedRecoveryAreNotBaselines(t *testing.T) {
 		t.Errorf("page = %+v, %v, expected no hits", page, err)
 	}
 }
+
+func TestPositionsThatAForcedRecoveryReusedAreNotBaselines(t *testing.T) {
+	m := newSearchModel()
+	m.onRead = func(*pb.PartitionRead) uint64 { return 100 }
+	f := startFixture(t, &m.fakeNode)
+	_, err := f.client.Search(t.Context(), splitOrg, splitQuery)
+	require.NoError(t, err)
+	m.runLocked(func() {
+		// The logs resume at position 1. Once resolved, the user leaves the group, the ACLs change, and the logs reach 100 again.
+		m.onStatistics = func(request *fakeSearch) (*pb.PartitionStatistics, error) {
+			answer, err := m.answerStatistics(request)
+			m.isMember, m.membershipTimestamp, m.aclVersion = false, 2, 3
+			return answer, err
+		}
+	})
+	page, err := f.client.Search(t.Context(), splitOrg, splitQuery)
+	require.NoError(t, err)
+	require.Empty(t, page.Hits)
+}

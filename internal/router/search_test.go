@@ -284,7 +284,7 @@ func TestCursorOfAnEarlierVersionIsGone(t *testing.T) {
 
 func FuzzDecodeCursor(f *testing.F) {
 	codec := newCursorCodec([]byte("key"), make([]byte, 32))
-	original := cursor{7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}}
+	original := cursor{cursorOrigin{9, true}, 7, &pb.Statistics{DocumentCount: 3, ChunkFrequencies: []uint64{1, 2}}, &pb.SearchAfter{Score: 0.1, Id: "d"}}
 	valid, err := codec.encodeCursor("org", "query", original)
 	require.NoError(f, err)
 	f.Add("org", "query", valid)
@@ -298,7 +298,7 @@ func FuzzDecodeCursor(f *testing.F) {
 		if isValid != (err == nil) {
 			t.Fatalf("decodeCursor(%q, %q, %q): error = %v", org, query, text, err)
 		}
-		if isValid && (decoded.generationID != 7 || !decoded.statistics.EqualVT(original.statistics) || !decoded.after.EqualVT(original.after)) {
+		if isValid && (decoded.cursorOrigin != original.cursorOrigin || decoded.generationID != 7 || !decoded.statistics.EqualVT(original.statistics) || !decoded.after.EqualVT(original.after)) {
 			t.Fatalf("cursor = %+v, expected %+v", decoded, original)
 		}
 	})

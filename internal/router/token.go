@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -152,7 +153,7 @@ func (s *server) handleCreateUserToken(_ context.Context, x *exchange) (response
 		return response{}, err
 	}
 	claims := &pb.TokenClaims{
-		Id: x.claims.Id, MapVersion: x.claims.MapVersion, ExpiryTime: expiryTime,
+		Id: x.claims.Id, ClusterId: x.claims.ClusterId, MapVersion: x.claims.MapVersion, ExpiryTime: expiryTime,
 		Role: pb.Role_ROLE_SEARCH, Orgs: []string{x.org}, User: body.User, Attributes: body.Attributes,
 	}
 	return s.buildTokenResponse(&pb.TokenRecord{Claims: claims, CreationTime: x.startTime.Unix()})
@@ -188,12 +189,27 @@ func (s *server) handleRevokeToken(ctx context.Context, x *exchange) (response, 
 	}
 	callContext, cancel := context.WithTimeout(ctx, revocationTimeout)
 	defer cancel()
-	record, err := callControl(callContext, s, pb.ControlClient.RevokeToken, &pb.RevokeTokenRequest{Id: x.id, IncludesDescendants: includesDescendants})
+	reply, err := callControl(callContext, s, pb.ControlClient.RevokeToken, &pb.RevokeTokenRequest{Id: x.id, IncludesDescendants: includesDescendants})
 	if err != nil {
 		return response{}, err
 	}
 	if !ctxtime.TrySleep(ctx, access.RevocationDelay) {
 		return response{}, ctx.Err()
 	}
-	return response{body: formatToken(record)}, nil
+	return response{body: formatToken(reply.Record)}, checkPossibleDescendants(x, reply.PossibleDescendants)
+}
+
+// checkPossibleDescendants keeps a revocation from reporting success while a token that may descend from its own is valid.
+func checkPossibleDescendants(x *exchange, records []*pb.TokenRecord) error {
+	var validIDs []string
+	for _, record := range records {
+		if !access.IsExpired(record.Claims, x.startTime) {
+			validIDs = append(validIDs, record.Claims.Id)
+		}
+	}
+	if len(validIDs) == 0 {
+		return nil
+	}
+	return apierror.New(apierror.UnknownDescendants, "token %s and its known descendants are revoked, but version 0.1.0 recorded no creators, "+
+		"so these valid tokens may also descend from it: %s; revoke each that you did not create", x.id, strings.Join(validIDs, ", "))
 }

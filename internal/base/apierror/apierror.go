@@ -12,7 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// Code classifies an Error. With any code except Unavailable, a write was not applied.
+// Code classifies an Error. With any code except Unavailable and UnknownDescendants, a write was not applied.
 type Code string
 
 // Codes that the HTTP API returns.
@@ -32,6 +32,7 @@ const (
 	NoRollbackTarget   Code = "no_rollback_target"
 	EpochConflict      Code = "epoch_conflict"
 	InsufficientDisk   Code = "insufficient_disk"
+	UnknownDescendants Code = "unknown_descendants"
 	Overloaded         Code = "overloaded"
 	Unavailable        Code = "unavailable"
 )

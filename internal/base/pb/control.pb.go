@@ -3351,7 +3351,7 @@ const file_control_proto_rawDesc = "" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\x8d\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\x95\n" +
 	"\n" +
 	"\aControl\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
@@ -3369,8 +3369,8 @@ const file_control_proto_rawDesc = "" +
 	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMap\x12C\n" +
 	"\vCreateToken\x12\x19.genswitch.v1.TokenRecord\x1a\x19.genswitch.v1.TokenRecord\x12O\n" +
 	"\n" +
-	"ListTokens\x12\x1f.genswitch.v1.ListTokensRequest\x1a .genswitch.v1.ListTokensResponse\x12J\n" +
-	"\vRevokeToken\x12 .genswitch.v1.RevokeTokenRequest\x1a\x19.genswitch.v1.TokenRecordB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"ListTokens\x12\x1f.genswitch.v1.ListTokensRequest\x1a .genswitch.v1.ListTokensResponse\x12R\n" +
+	"\vRevokeToken\x12 .genswitch.v1.RevokeTokenRequest\x1a!.genswitch.v1.RevokeTokenResponseB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_control_proto_rawDescOnce sync.Once
@@ -3450,6 +3450,7 @@ var file_control_proto_goTypes = []any{
 	(*ListTokensRequest)(nil),          // 61: genswitch.v1.ListTokensRequest
 	(*RevokeTokenRequest)(nil),         // 62: genswitch.v1.RevokeTokenRequest
 	(*ListTokensResponse)(nil),         // 63: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 64: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -3537,7 +3538,7 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 82: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
 	55, // 83: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
 	63, // 84: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	55, // 85: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.TokenRecord
+	64, // 85: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
 	64, // [64:86] is the sub-list for method output_type
 	42, // [42:64] is the sub-list for method input_type
 	42, // [42:42] is the sub-list for extension type_name

@@ -439,7 +439,7 @@ type ControlClient interface {
 	CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
 	// Returns once every partition has committed the revocation's configuration revision.
-	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*TokenRecord, error)
+	RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error)
 }
 
 type controlClient struct {
@@ -600,9 +600,9 @@ func (c *controlClient) ListTokens(ctx context.Context, in *ListTokensRequest, o
 	return out, nil
 }
 
-func (c *controlClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*TokenRecord, error) {
+func (c *controlClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest, opts ...grpc.CallOption) (*RevokeTokenResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(TokenRecord)
+	out := new(RevokeTokenResponse)
 	err := c.cc.Invoke(ctx, Control_RevokeToken_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
@@ -640,7 +640,7 @@ type ControlServer interface {
 	CreateToken(context.Context, *TokenRecord) (*TokenRecord, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
 	// Returns once every partition has committed the revocation's configuration revision.
-	RevokeToken(context.Context, *RevokeTokenRequest) (*TokenRecord, error)
+	RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error)
 	mustEmbedUnimplementedControlServer()
 }
 
@@ -696,7 +696,7 @@ func (UnimplementedControlServer) CreateToken(context.Context, *TokenRecord) (*T
 func (UnimplementedControlServer) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListTokens not implemented")
 }
-func (UnimplementedControlServer) RevokeToken(context.Context, *RevokeTokenRequest) (*TokenRecord, error) {
+func (UnimplementedControlServer) RevokeToken(context.Context, *RevokeTokenRequest) (*RevokeTokenResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RevokeToken not implemented")
 }
 func (UnimplementedControlServer) mustEmbedUnimplementedControlServer() {}

@@ -88,7 +88,9 @@ type TokenClaims struct {
 	// Seconds since the Unix epoch, or 0 for no expiry.
 	ExpiryTime int64 `protobuf:"varint,6,opt,name=expiry_time,json=expiryTime,proto3" json:"expiry_time,omitempty"`
 	// With user, the only attributes that the token may read, or empty.
-	Attributes    []string `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	Attributes []string `protobuf:"bytes,7,rep,name=attributes,proto3" json:"attributes,omitempty"`
+	// The cluster whose registry holds the record, or 0 in a token of an earlier version.
+	ClusterId     uint64 `protobuf:"fixed64,8,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +174,13 @@ func (x *TokenClaims) GetAttributes() []string {
 	return nil
 }
 
+func (x *TokenClaims) GetClusterId() uint64 {
+	if x != nil {
+		return x.ClusterId
+	}
+	return 0
+}
+
 // A token in the cluster map. It holds no secret.
 type TokenRecord struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -183,7 +192,7 @@ type TokenRecord struct {
 	RevocationRevision uint64 `protobuf:"varint,4,opt,name=revocation_revision,json=revocationRevision,proto3" json:"revocation_revision,omitempty"`
 	// The ID of the token that created this one, "root", or empty in a record of version 0.1.0.
 	CreatorId string `protobuf:"bytes,5,opt,name=creator_id,json=creatorId,proto3" json:"creator_id,omitempty"`
-	// The nearest ancestor that still has a record, once the creator has none.
+	// The nearest ancestor that still has a record, if an earlier version has pruned the creator.
 	AncestorId    string `protobuf:"bytes,6,opt,name=ancestor_id,json=ancestorId,proto3" json:"ancestor_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -394,6 +403,59 @@ func (x *RevokeTokenRequest) GetIncludesDescendants() bool {
 	return false
 }
 
+type RevokeTokenResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Record *TokenRecord           `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// With includes_descendants, the tokens that are not revoked and that may descend from it through a record without creator_id.
+	PossibleDescendants []*TokenRecord `protobuf:"bytes,2,rep,name=possible_descendants,json=possibleDescendants,proto3" json:"possible_descendants,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RevokeTokenResponse) Reset() {
+	*x = RevokeTokenResponse{}
+	mi := &file_token_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RevokeTokenResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RevokeTokenResponse) ProtoMessage() {}
+
+func (x *RevokeTokenResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_token_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RevokeTokenResponse.ProtoReflect.Descriptor instead.
+func (*RevokeTokenResponse) Descriptor() ([]byte, []int) {
+	return file_token_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RevokeTokenResponse) GetRecord() *TokenRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *RevokeTokenResponse) GetPossibleDescendants() []*TokenRecord {
+	if x != nil {
+		return x.PossibleDescendants
+	}
+	return nil
+}
+
 type GetRevisionRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -403,7 +465,7 @@ type GetRevisionRequest struct {
 
 func (x *GetRevisionRequest) Reset() {
 	*x = GetRevisionRequest{}
-	mi := &file_token_proto_msgTypes[5]
+	mi := &file_token_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -415,7 +477,7 @@ func (x *GetRevisionRequest) String() string {
 func (*GetRevisionRequest) ProtoMessage() {}
 
 func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_token_proto_msgTypes[5]
+	mi := &file_token_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -428,7 +490,7 @@ func (x *GetRevisionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionRequest.ProtoReflect.Descriptor instead.
 func (*GetRevisionRequest) Descriptor() ([]byte, []int) {
-	return file_token_proto_rawDescGZIP(), []int{5}
+	return file_token_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetRevisionRequest) GetPartitionId() uint32 {
@@ -447,7 +509,7 @@ type GetRevisionResponse struct {
 
 func (x *GetRevisionResponse) Reset() {
 	*x = GetRevisionResponse{}
-	mi := &file_token_proto_msgTypes[6]
+	mi := &file_token_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +521,7 @@ func (x *GetRevisionResponse) String() string {
 func (*GetRevisionResponse) ProtoMessage() {}
 
 func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_token_proto_msgTypes[6]
+	mi := &file_token_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +534,7 @@ func (x *GetRevisionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRevisionResponse.ProtoReflect.Descriptor instead.
 func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
-	return file_token_proto_rawDescGZIP(), []int{6}
+	return file_token_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetRevisionResponse) GetConfigurationRevision() uint64 {
@@ -486,7 +548,7 @@ var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\fgenswitch.v1\"\xcf\x01\n" +
+	"\vtoken.proto\x12\fgenswitch.v1\"\xee\x01\n" +
 	"\vTokenClaims\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -498,7 +560,9 @@ const file_token_proto_rawDesc = "" +
 	"expiryTime\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\a \x03(\tR\n" +
-	"attributes\"\xea\x01\n" +
+	"attributes\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\b \x01(\x06R\tclusterId\"\xea\x01\n" +
 	"\vTokenRecord\x121\n" +
 	"\x06claims\x18\x01 \x01(\v2\x19.genswitch.v1.TokenClaimsR\x06claims\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12#\n" +
@@ -513,7 +577,10 @@ const file_token_proto_rawDesc = "" +
 	"\x06tokens\x18\x01 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\"W\n" +
 	"\x12RevokeTokenRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x121\n" +
-	"\x14includes_descendants\x18\x02 \x01(\bR\x13includesDescendants\"7\n" +
+	"\x14includes_descendants\x18\x02 \x01(\bR\x13includesDescendants\"\x96\x01\n" +
+	"\x13RevokeTokenResponse\x121\n" +
+	"\x06record\x18\x01 \x01(\v2\x19.genswitch.v1.TokenRecordR\x06record\x12L\n" +
+	"\x14possible_descendants\x18\x02 \x03(\v2\x19.genswitch.v1.TokenRecordR\x13possibleDescendants\"7\n" +
 	"\x12GetRevisionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"L\n" +
 	"\x13GetRevisionResponse\x125\n" +
@@ -539,7 +606,7 @@ func file_token_proto_rawDescGZIP() []byte {
 }
 
 var file_token_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_token_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_token_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_token_proto_goTypes = []any{
 	(Role)(0),                   // 0: genswitch.v1.Role
 	(*TokenClaims)(nil),         // 1: genswitch.v1.TokenClaims
@@ -547,18 +614,21 @@ var file_token_proto_goTypes = []any{
 	(*ListTokensRequest)(nil),   // 3: genswitch.v1.ListTokensRequest
 	(*ListTokensResponse)(nil),  // 4: genswitch.v1.ListTokensResponse
 	(*RevokeTokenRequest)(nil),  // 5: genswitch.v1.RevokeTokenRequest
-	(*GetRevisionRequest)(nil),  // 6: genswitch.v1.GetRevisionRequest
-	(*GetRevisionResponse)(nil), // 7: genswitch.v1.GetRevisionResponse
+	(*RevokeTokenResponse)(nil), // 6: genswitch.v1.RevokeTokenResponse
+	(*GetRevisionRequest)(nil),  // 7: genswitch.v1.GetRevisionRequest
+	(*GetRevisionResponse)(nil), // 8: genswitch.v1.GetRevisionResponse
 }
 var file_token_proto_depIdxs = []int32{
 	0, // 0: genswitch.v1.TokenClaims.role:type_name -> genswitch.v1.Role
 	1, // 1: genswitch.v1.TokenRecord.claims:type_name -> genswitch.v1.TokenClaims
 	2, // 2: genswitch.v1.ListTokensResponse.tokens:type_name -> genswitch.v1.TokenRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	2, // 3: genswitch.v1.RevokeTokenResponse.record:type_name -> genswitch.v1.TokenRecord
+	2, // 4: genswitch.v1.RevokeTokenResponse.possible_descendants:type_name -> genswitch.v1.TokenRecord
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_token_proto_init() }
@@ -572,7 +642,7 @@ func file_token_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_token_proto_rawDesc), len(file_token_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -79,3 +79,33 @@ func TestLeaseCountsFromTheStartOfAConfirmation(t *testing.T) {
 		}
 	})
 }
+
+func TestTokenWithoutRecordMustNameTheCluster(t *testing.T) {
+	clusterMap := &pb.ClusterMap{ClusterId: 7, Version: 10, Tokens: []*pb.TokenRecord{{Claims: &pb.TokenClaims{Id: "a"}}}}
+	for claims, expected := range map[*pb.TokenClaims]bool{
+		{Id: "a", MapVersion: 5}: false, {Id: "b", MapVersion: 11}: true,
+		{Id: "b", MapVersion: 11, ClusterId: 7}: false, {Id: "b", MapVersion: 11, ClusterId: 8}: true,
+	} {
+		if actual := IsRevoked(claims, clusterMap); actual != expected {
+			t.Errorf("IsRevoked(%v) = %v, expected %v", claims, actual, expected)
+		}
+	}
+}
+
+func TestLeaseExpiresByEitherClock(t *testing.T) {
+	for name, c := range map[string]struct{ runningDuration, wallClockStep time.Duration }{
+		"the machine was suspended": {0, LeaseDuration}, "the wall clock was set back": {LeaseDuration, -time.Hour},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			lease := NewLease(func(context.Context) error { return nil })
+			if err := lease.renewLease(t.Context()); err != nil || !lease.checkValidity() {
+				t.Fatalf("a renewed lease is invalid (error %v)", err)
+			}
+			time.Sleep(c.runningDuration)
+			lease.readWallClock = func() time.Time { return time.Now().Round(0).Add(c.wallClockStep) }
+			if lease.checkValidity() {
+				t.Errorf("%s: the lease is still valid", name)
+			}
+		})
+	}
+}

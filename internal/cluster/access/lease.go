@@ -22,10 +22,10 @@ const (
 // while it is used, so an idle router wakes no partition. It is safe for concurrent use.
 type Lease struct {
 	confirm func(context.Context) error
-	// origin makes confirmedTime monotonic.
-	origin time.Time
-	// confirmedTime is the start of the last successful confirmation, as a duration since origin.
-	confirmedTime atomic.Int64
+	// readWallClock returns a time without a monotonic reading.
+	readWallClock func() time.Time
+	// confirmedTime is the start of the last successful confirmation, or nil.
+	confirmedTime atomic.Pointer[clockReading]
 	requested     chan struct{}
 	// hasFailed is the result of the last renewal.
 	hasFailed atomic.Bool
@@ -38,11 +38,22 @@ type Lease struct {
 // NewLease returns an expired lease. confirm returns nil once the registry holds every revocation
 // that all partitions had committed before the call.
 func NewLease(confirm func(context.Context) error) *Lease {
-	return &Lease{confirm: confirm, origin: time.Now().Add(-LeaseDuration), requested: make(chan struct{}, 1), renewed: make(chan struct{})}
+	return &Lease{
+		confirm: confirm, readWallClock: func() time.Time { return time.Now().Round(0) },
+		requested: make(chan struct{}, 1), renewed: make(chan struct{}),
+	}
 }
 
+// clockReading is one instant on two clocks. The monotonic one stops while the machine is suspended, and the wall clock can be set back.
+type clockReading struct{ monotonic, wall time.Time }
+
+// getAge follows the clock that has advanced further.
 func (l *Lease) getAge() time.Duration {
-	return time.Since(l.origin) - time.Duration(l.confirmedTime.Load())
+	confirmed := l.confirmedTime.Load()
+	if confirmed == nil {
+		return LeaseDuration
+	}
+	return max(time.Since(confirmed.monotonic), l.readWallClock().Sub(confirmed.wall))
 }
 
 // checkValidity requests a renewal if one is due.
@@ -99,7 +110,7 @@ func (l *Lease) Run(ctx context.Context) {
 }
 
 func (l *Lease) renewLease(ctx context.Context) error {
-	startTime := time.Since(l.origin)
+	startTime := &clockReading{time.Now(), l.readWallClock()}
 	ctx, cancel := context.WithTimeout(ctx, LeaseDuration)
 	defer cancel()
 	err := l.confirm(ctx)
@@ -107,7 +118,7 @@ func (l *Lease) renewLease(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	l.confirmedTime.Store(int64(startTime))
+	l.confirmedTime.Store(startTime)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	close(l.renewed)

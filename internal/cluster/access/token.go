@@ -91,11 +91,11 @@ func FindRecord(records []*pb.TokenRecord, id string) (index int, isFound bool) 
 	return slices.BinarySearchFunc(records, id, func(record *pb.TokenRecord, id string) int { return strings.Compare(record.Claims.GetId(), id) })
 }
 
-// IsRevoked judges claims by the registry in clusterMap. A token that is newer than the map is not
+// IsRevoked judges claims by the registry in clusterMap. A token of that cluster that is newer than the map is not
 // revoked, so it works on every router at once. Any other needs a record: a lost record denies.
 func IsRevoked(claims *pb.TokenClaims, clusterMap *pb.ClusterMap) bool {
 	if index, isFound := FindRecord(clusterMap.Tokens, claims.Id); isFound {
 		return clusterMap.Tokens[index].RevocationRevision != 0
 	}
-	return claims.MapVersion <= clusterMap.Version
+	return claims.ClusterId != clusterMap.ClusterId || claims.MapVersion <= clusterMap.Version
 }

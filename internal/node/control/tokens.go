@@ -19,7 +19,7 @@ const (
 	revocationDeliveryTimeout = 5 * time.Second
 )
 
-// CreateToken registers a token, and returns its record with the map version in its claims.
+// CreateToken registers a token, and returns its record with the cluster ID and the map version in its claims.
 func (s *Service) CreateToken(ctx context.Context, record *pb.TokenRecord) (*pb.TokenRecord, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (registered *pb.TokenRecord, err error) {
 		_, err = c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
@@ -41,12 +41,10 @@ func registerToken(next *pb.ClusterMap, record *pb.TokenRecord, now time.Time) (
 	if id := record.CreatorId; id != "" && id != access.RootTokenID && access.IsRevoked(&pb.TokenClaims{Id: id}, next) {
 		return nil, apierror.New(apierror.Unauthenticated, "token %s is revoked", id)
 	}
-	record.Claims.MapVersion = next.Version
+	record.Claims.ClusterId, record.Claims.MapVersion = next.ClusterId, next.Version
 	next.Tokens = slices.Insert(next.Tokens, index, record)
-	if isRegistryOverfull(next.Tokens) {
-		pruneTokens(next, now)
-	}
-	if isRegistryOverfull(next.Tokens) {
+	// A token counts as expired only if the router's clock, which set CreationTime, agrees with the controller's.
+	if !pruneTokens(next, min(now.Unix(), record.CreationTime)) {
 		return nil, apierror.New(apierror.InvalidRequest, "the limit is %d valid tokens with %d bytes in all: revoke some, or issue user tokens, which are not stored",
 			maxTokenCount, maxTokenRegistryBytes)
 	}
@@ -55,51 +53,106 @@ func registerToken(next *pb.ClusterMap, record *pb.TokenRecord, now time.Time) (
 
 func getParentID(record *pb.TokenRecord) string { return cmp.Or(record.AncestorId, record.CreatorId) }
 
-// pruneTokens passes the children of each record that it deletes to that record's parent.
-func pruneTokens(next *pb.ClusterMap, now time.Time) {
-	isInvalid := func(record *pb.TokenRecord) bool {
-		isRevokedEverywhere := record.RevocationRevision != 0 && record.RevocationRevision <= next.DeliveredConfiguration.GetRevision()
-		return isRevokedEverywhere || access.IsExpired(record.Claims, now)
+// pruneTokens reports whether it could bring the registry within its limits. It deletes the revoked tokens, and
+// then as few as possible of those that have expired by unixTime, earliest first, since that clock may be ahead.
+func pruneTokens(next *pb.ClusterMap, unixTime int64) bool {
+	isWithinLimits := func(tokenCount int) bool {
+		return tokenCount <= maxTokenCount && (&pb.ClusterMap{Tokens: next.Tokens}).SizeVT() <= maxTokenRegistryBytes
 	}
+	if isWithinLimits(len(next.Tokens)) {
+		return true
+	}
+	expiryTimes := []int64{0}
 	for _, record := range next.Tokens {
-		if isInvalid(record) {
-			for _, child := range appendChildren(nil, next.Tokens, record) {
-				child.AncestorId = getParentID(record)
-			}
+		if record.Claims.ExpiryTime <= unixTime {
+			expiryTimes = append(expiryTimes, record.Claims.ExpiryTime)
 		}
 	}
-	next.Tokens = slices.DeleteFunc(next.Tokens, isInvalid)
+	slices.Sort(expiryTimes)
+	for _, expiryTime := range slices.Compact(expiryTimes) {
+		if isWithinLimits(deleteInvalidTokens(next, time.Unix(expiryTime, 0))) {
+			return true
+		}
+	}
+	return false
 }
 
-func appendChildren(children, records []*pb.TokenRecord, parent *pb.TokenRecord) []*pb.TokenRecord {
+// deleteInvalidTokens keeps the ancestors of each valid token, so that it can still be revoked through them.
+func deleteInvalidTokens(next *pb.ClusterMap, now time.Time) (validCount int) {
+	isKept := map[string]bool{}
+	for index, record := range next.Tokens {
+		isRevokedEverywhere := record.RevocationRevision != 0 && record.RevocationRevision <= next.DeliveredConfiguration.GetRevision()
+		if isRevokedEverywhere || access.IsExpired(record.Claims, now) {
+			continue
+		}
+		validCount++
+		for isFound := true; isFound && !isKept[next.Tokens[index].Claims.Id]; {
+			isKept[next.Tokens[index].Claims.Id] = true
+			index, isFound = access.FindRecord(next.Tokens, getParentID(next.Tokens[index]))
+		}
+	}
+	next.Tokens = slices.DeleteFunc(next.Tokens, func(record *pb.TokenRecord) bool { return !isKept[record.Claims.Id] })
+	return validCount
+}
+
+// selectSubtrees returns the records for which isRoot holds and all their descendants.
+func selectSubtrees(records []*pb.TokenRecord, isRoot func(*pb.TokenRecord) bool) (selected []*pb.TokenRecord) {
+	childrenByParent := map[string][]*pb.TokenRecord{}
 	for _, record := range records {
-		if getParentID(record) == parent.Claims.Id {
-			children = append(children, record)
+		if isRoot(record) {
+			selected = append(selected, record)
+		} else {
+			childrenByParent[getParentID(record)] = append(childrenByParent[getParentID(record)], record)
 		}
 	}
-	return children
+	for i := 0; i < len(selected); i++ {
+		selected = append(selected, childrenByParent[selected[i].Claims.Id]...)
+	}
+	return selected
 }
 
-// markRevoked returns the token's record, and the configuration revision that holds all revocations of request.
-func markRevoked(next *pb.ClusterMap, request *pb.RevokeTokenRequest) (_ *pb.TokenRecord, revision uint64, _ error) {
+// markRevoked also returns the configuration revision that holds all revocations of request.
+func markRevoked(next *pb.ClusterMap, request *pb.RevokeTokenRequest) (_ *pb.RevokeTokenResponse, revision uint64, _ error) {
+	var revoked []*pb.TokenRecord
+	// Earlier versions pruned a revoked creator, which was an admin, although it had valid descendants.
+	response := &pb.RevokeTokenResponse{Record: &pb.TokenRecord{
+		Claims: &pb.TokenClaims{Id: request.Id, Role: pb.Role_ROLE_ADMIN}, RevocationRevision: next.Configuration.Revision,
+	}}
 	index, isFound := access.FindRecord(next.Tokens, request.Id)
-	if !isFound {
+	if isFound {
+		response.Record, revoked = next.Tokens[index], next.Tokens[index:index+1]
+	}
+	if request.IncludesDescendants {
+		revoked = selectSubtrees(next.Tokens, func(record *pb.TokenRecord) bool {
+			return record.Claims.Id == request.Id || record.CreatorId == request.Id
+		})
+	}
+	if len(revoked) == 0 {
 		return nil, 0, apierror.New(apierror.NotFound, "no token has the ID %q", request.Id)
 	}
-	for queue := []*pb.TokenRecord{next.Tokens[index]}; len(queue) > 0; queue = queue[1:] {
-		record := queue[0]
+	for _, record := range revoked {
 		record.RevocationRevision = cmp.Or(record.RevocationRevision, next.Configuration.Revision+1)
 		revision = max(revision, record.RevocationRevision)
-		if request.IncludesDescendants {
-			queue = appendChildren(queue, next.Tokens, record)
-		}
 	}
 	next.Configuration.Revision = max(next.Configuration.Revision, revision)
-	return next.Tokens[index], revision, nil
+	if request.IncludesDescendants && isFound {
+		response.PossibleDescendants = findPossibleDescendants(next.Tokens, response.Record)
+	}
+	return response, revision, nil
 }
 
-func isRegistryOverfull(records []*pb.TokenRecord) bool {
-	return len(records) > maxTokenCount || (&pb.ClusterMap{Tokens: records}).SizeVT() > maxTokenRegistryBytes
+// findPossibleDescendants returns the tokens that are not revoked and that may descend from ancestor through a token of
+// version 0.1.0, which recorded no creator. Only an admin of all creates tokens, and they do not outlive its expiry.
+func findPossibleDescendants(records []*pb.TokenRecord, ancestor *pb.TokenRecord) []*pb.TokenRecord {
+	claims := ancestor.Claims
+	if ancestor.CreatorId != "" || claims.Role != pb.Role_ROLE_ADMIN || len(claims.Orgs) > 0 {
+		return nil
+	}
+	possible := selectSubtrees(records, func(record *pb.TokenRecord) bool {
+		return record.CreatorId == "" && record.Claims.MapVersion > claims.MapVersion &&
+			(claims.ExpiryTime == 0 || access.IsExpired(record.Claims, time.Unix(claims.ExpiryTime, 0)))
+	})
+	return slices.DeleteFunc(possible, func(record *pb.TokenRecord) bool { return record.RevocationRevision != 0 })
 }
 
 // ListTokens returns the registry.
@@ -112,17 +165,17 @@ func (s *Service) ListTokens(ctx context.Context, _ *pb.ListTokensRequest) (*pb.
 
 // RevokeToken marks a token and advances the configuration revision. It returns once every partition
 // has that revision, after which no router renews its lease with an earlier map.
-func (s *Service) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.TokenRecord, error) {
-	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (record *pb.TokenRecord, err error) {
+func (s *Service) RevokeToken(ctx context.Context, request *pb.RevokeTokenRequest) (*pb.RevokeTokenResponse, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (response *pb.RevokeTokenResponse, err error) {
 		var revision uint64
 		_, err = c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
-			record, revision, err = markRevoked(next, request)
+			response, revision, err = markRevoked(next, request)
 			return err
 		})
 		if err != nil {
 			return nil, err
 		}
 		_, err = c.waitForDelivery(ctx, revision, revocationDeliveryTimeout)
-		return record, err
+		return response, err
 	})
 }

@@ -13,7 +13,7 @@ import (
 func TestFullRegistryForgetsOnlyInvalidTokens(t *testing.T) {
 	now, clusterMap := time.Unix(100, 0), &pb.ClusterMap{Version: 2, DeliveredConfiguration: &pb.Configuration{Revision: 5}}
 	register := func(id string) error {
-		_, err := registerToken(clusterMap, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id}}, now)
+		_, err := registerToken(clusterMap, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id}, CreationTime: now.Unix()}, now)
 		return err
 	}
 	for i := range maxTokenCount + 1 {
@@ -61,7 +61,7 @@ func TestRevocationReachesDescendantsOfPrunedTokens(t *testing.T) {
 	}
 	requireValidAfter(&pb.RevokeTokenRequest{Id: "e"}, "a", "b", "c", "d", "other")
 	requireValidAfter(&pb.RevokeTokenRequest{Id: "a"}, "b", "c", "d", "other")
-	pruneTokens(clusterMap, time.Now())
+	deleteInvalidTokens(clusterMap, time.Now())
 	requireValidAfter(&pb.RevokeTokenRequest{Id: "c"}, "b", "d", "other")
 	requireValidAfter(&pb.RevokeTokenRequest{Id: "c", IncludesDescendants: true}, "other")
 	for _, creatorID := range []string{"b", "a"} {

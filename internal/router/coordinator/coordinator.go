@@ -33,9 +33,8 @@ type Search struct {
 	// HasMissedThreshold means that partitions had to score again, because they had skipped too much.
 	HasMissedThreshold bool
 
-	cluster   Cluster
-	positions *Positions
-	query     *pb.SearchRequest
+	cluster Cluster
+	query   *pb.SearchRequest
 	// parts is in key order, so the home partition is the first.
 	parts []*part
 }
@@ -43,7 +42,8 @@ type Search struct {
 // part is one partition's share of a Search.
 type part struct {
 	*clustermap.Partition
-	// baseline is a position that was committed before the read barrier of the current principals began.
+	// baseline is a position that was committed before the read barrier of the current principals began. It starts
+	// at 0, since a forced recovery can reuse the positions that an earlier search saw.
 	baseline keyspace.Timestamp
 	// token, if not 0, is from a read whose barrier began when the current principals were already committed.
 	// Without that condition, new memberships could be applied to an ACL that had been replaced before them.
@@ -54,10 +54,10 @@ type part struct {
 }
 
 // NewSearch returns the search of partitions, which are all those of the query's organization in key order.
-func NewSearch(cluster Cluster, positions *Positions, partitions []*clustermap.Partition, query *pb.SearchRequest) *Search {
-	s := &Search{cluster: cluster, positions: positions, query: query, parts: make([]*part, len(partitions))}
+func NewSearch(cluster Cluster, partitions []*clustermap.Partition, query *pb.SearchRequest) *Search {
+	s := &Search{cluster: cluster, query: query, parts: make([]*part, len(partitions))}
 	for i, partition := range partitions {
-		s.parts[i] = &part{Partition: partition, baseline: positions.getPosition(partition.ID)}
+		s.parts[i] = &part{Partition: partition}
 	}
 	return s
 }
@@ -145,11 +145,9 @@ func listReads(parts []*part) []*pb.PartitionRead {
 
 // acceptAnswer takes the range and the read token of an answer.
 func (s *Search) acceptAnswer(p *part, covered *pb.KeyRange, token uint64) error {
-	if p.token = keyspace.Timestamp(token); token != 0 {
-		if s.positions.RecordPosition(p.ID, p.token); p.token < p.baseline {
-			// A forced recovery has discarded the record at baseline, so new writes can get earlier positions.
-			p.baseline = 0
-		}
+	if p.token = keyspace.Timestamp(token); token != 0 && p.token < p.baseline {
+		// A forced recovery has discarded the record at baseline, so new writes can get earlier positions.
+		p.baseline = 0
 	}
 	return CheckRange(p.Partition, covered)
 }

@@ -59,10 +59,6 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 	first.userGroups = decisions.choose(2)
 	c := &modelCluster{replicaDefects: defects, choices: decisions, history: []instant{first}, remainingWriteCount: maxWriteCount}
 	c.startRound([...]string{"The document is not readable", "The document is readable"}[first.userGroups])
-	var positions coordinator.Positions
-	for _, id := range []uint32{homeID, c.getNewest().getDocumentPartition()} {
-		positions.RecordPosition(keyspace.PartitionID(id), keyspace.Timestamp(c.chooseState(id, 0, 0).positions[id]))
-	}
 	start := len(c.history) - 1
 	// The router's map is the first one, until a partition answers for another range.
 	for known := first; ; known = *c.getNewest() {
@@ -70,7 +66,7 @@ func runCoordinator(t *testing.T, defects replicaDefects, query *pb.SearchReques
 		for id := uint32(homeID); id <= known.getDocumentPartition(); id++ {
 			partitions = append(partitions, &clustermap.Partition{ID: keyspace.PartitionID(id), Range: known.getRange(id)})
 		}
-		page, err := coordinator.NewSearch(c, &positions, partitions, query).FindPage(known.generationID)
+		page, err := coordinator.NewSearch(c, partitions, query).FindPage(known.generationID)
 		if err == nil {
 			return c.checkPage(page, query, c.history[start:])
 		} else if defects != (replicaDefects{}) && known.isSplit {
