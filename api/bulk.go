@@ -97,8 +97,11 @@ type ChangesResponse struct {
 	Next    string      `json:"next"`
 	// CaughtUp means that no write acknowledged before the request is after Next.
 	CaughtUp bool `json:"caught_up"`
-	// Latest is the end of the feed during the request.
+	// Latest is the end of the feed during the request. Every later write is after it.
 	Latest string `json:"latest"`
+	// HistoryID differs between clusters, and changes with each recovery. A position that is followed
+	// by "." and another history's ID is refused.
+	HistoryID string `json:"history_id"`
 }
 
 // RepairRequest applies Write, whose version must be lower, if its register has StuckVersion.

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"math"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,10 +31,11 @@ const (
 )
 
 type changesResponseJSON struct {
-	Changes  []lineJSON `json:"changes"`
-	Next     string     `json:"next"`
-	CaughtUp bool       `json:"caught_up"`
-	Latest   string     `json:"latest"`
+	Changes   []lineJSON `json:"changes"`
+	Next      string     `json:"next"`
+	CaughtUp  bool       `json:"caught_up"`
+	Latest    string     `json:"latest"`
+	HistoryID string     `json:"history_id"`
 }
 
 func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, err error) {
@@ -43,7 +46,8 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 	if request.limit, err = x.getQueryLimit(); err != nil {
 		return response{}, err
 	}
-	if after := x.query.Get("after"); after != "" {
+	after, afterHistoryID, hasHistoryID := strings.Cut(x.query.Get("after"), ".")
+	if after != "" {
 		if request.next, err = keyspace.ParsePosition(after); err != nil {
 			return response{}, newInvalidError("after: %v", err)
 		}
@@ -59,10 +63,17 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 		request.keys = keyspace.GetOrgRange(request.org)
 	}
 	return followSplits(ctx, s, request.keys, func(current *clustermap.Map) (response, error) {
-		page := request
-		caughtUp, err := page.fill(ctx, current.FindPartitions(request.keys))
-		latest := keyspace.Position{Timestamp: keyspace.Timestamp(page.horizon), Partition: math.MaxUint32}
-		return response{body: &changesResponseJSON{page.changes, page.next.String(), caughtUp, latest.String()}, isStreamed: true}, err
+		page, historyID := request, formatHistoryID(current)
+		if hasHistoryID && afterHistoryID != historyID {
+			return response{}, newInvalidError("after has the history_id %.40q, expected %s: it is from another cluster or from before a recovery; read from the beginning, as with a full export",
+				afterHistoryID, historyID)
+		}
+		caughtUp, err := page.fill(ctx, current)
+		body := &changesResponseJSON{Changes: page.changes, Next: formatResumePosition(page.next, historyID), CaughtUp: caughtUp, HistoryID: historyID}
+		if body.Latest = body.Next; !caughtUp {
+			body.Latest = max(body.Next, formatResumePosition(keyspace.Position{Timestamp: keyspace.Timestamp(page.horizon), Partition: math.MaxUint32}, historyID))
+		}
+		return response{body: body, isStreamed: true}, err
 	})
 }
 
@@ -87,6 +98,8 @@ type feedSource struct {
 	// isComplete means that a read reached the partition's clock. The changes up to there are its
 	// whole state at one instant: none is missing for having been superseded later.
 	isComplete bool
+	// membershipBaseline is the clock of a split organization's home partition before the page read an instant.
+	membershipBaseline uint64
 	// limit and maxBytes size the next read. They double with each one.
 	limit, maxBytes int
 }
@@ -116,17 +129,24 @@ type feedPage struct {
 	keys keyspace.Range
 
 	sources []*feedSource
-	// horizon is the latest clock that a read of an incomplete source returned. Complete sources
-	// are read only up to it, so the page ends although writes continue.
+	// horizon is the latest clock that a read of an incomplete source returned. No source is read
+	// for the sake of a later change, so the page ends although writes continue.
 	horizon   uint64
 	changes   []lineJSON
 	byteCount int
 	// next is the position up to which this page and the earlier ones are complete.
 	next keyspace.Position
+	// hasPassedChange means that next has moved past a change, whether or not keys selects it.
+	hasPassedChange bool
 }
 
-// fill reports whether the page reaches every write that was acknowledged before the call.
-func (p *feedPage) fill(ctx context.Context, partitions []*clustermap.Partition) (caughtUp bool, err error) {
+// fill reports whether the page ends with each organization's state at an instant during the call.
+// No later change has a position up to next or, if the page is not caught up, up to horizon.
+func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp bool, err error) {
+	partitions, after := current.FindPartitions(p.keys), p.next
+	if err := p.server.checkFeedPosition(ctx, current, partitions, after); err != nil {
+		return false, err
+	}
 	for _, partition := range partitions {
 		source := &feedSource{partition: partition, scanned: uint64(p.next.Timestamp),
 			limit: max(p.limit/len(partitions), minReadLimit), maxBytes: max(maxPageBytes/2/len(partitions), minReadBytes)}
@@ -136,26 +156,58 @@ func (p *feedPage) fill(ctx context.Context, partitions []*clustermap.Partition)
 		}
 		p.sources = append(p.sources, source)
 	}
-	deadline := time.Now().Add(pageTimeout)
-	for !p.isFull() {
-		first := p.findFirstChange()
-		blockers := p.findBlockers(first)
-		if len(blockers) > 0 {
-			if time.Now().After(deadline) {
-				break
-			}
-			err = p.readSources(ctx, blockers)
-		} else if first != nil {
-			err = p.moveChange(first)
-		} else {
-			break
+	if caughtUp, err = p.mergeSources(ctx); caughtUp {
+		caughtUp, err = p.endAtInstant(ctx)
+	}
+	if err != nil {
+		return false, err
+	}
+	closedTimestamp := uint64(p.next.Timestamp)
+	if !caughtUp {
+		closedTimestamp = max(closedTimestamp, p.horizon)
+	}
+	return caughtUp, forEachSource(ctx, p.sources, func(ctx context.Context, source *feedSource) error {
+		if source.clock >= closedTimestamp {
+			return nil
 		}
-		if err != nil {
+		return p.server.closePartition(ctx, source.partition.ID, closedTimestamp)
+	})
+}
+
+// mergeSources reports whether the page reaches every write that was acknowledged before the call.
+// Changes beyond the horizon may remain in the buffers.
+func (p *feedPage) mergeSources(ctx context.Context) (hasReachedEnd bool, err error) {
+	defer p.advanceNext()
+	for after, deadline := p.next, time.Now().Add(pageTimeout); err == nil; {
+		if err := p.moveChanges(); err != nil {
 			return false, err
 		}
+		first := p.findFirstChange()
+		if first != nil && first.buffer[0].Timestamp > p.horizon {
+			first = nil
+		}
+		blockers := p.findBlockers(first)
+		if first == nil && len(blockers) == 0 {
+			return true, nil
+		}
+		// A page that holds a change waits until it can deliver one, or the next page would be the same.
+		p.advanceNext()
+		if hasAdvanced := p.hasPassedChange || first == nil && p.next != after; p.isFull() || hasAdvanced && time.Now().After(deadline) {
+			return false, nil
+		}
+		err = p.readSources(ctx, blockers)
 	}
-	p.advanceNext()
-	return p.findFirstChange() == nil && len(p.findBlockers(nil)) == 0, nil
+	return false, err
+}
+
+// moveChanges fills the page with the buffered changes that no source can precede.
+func (p *feedPage) moveChanges() error {
+	for first := p.findFirstChange(); first != nil && !p.isFull() && len(p.findBlockers(first)) == 0; first = p.findFirstChange() {
+		if err := p.moveChange(first); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *feedPage) isFull() bool { return len(p.changes) >= p.limit || p.byteCount >= maxPageBytes }
@@ -183,7 +235,7 @@ func (p *feedPage) findBlockers(first *feedSource) (blockers []*feedSource) {
 
 func (p *feedPage) moveChange(source *feedSource) error {
 	operation := source.buffer[0].Operation
-	p.next, source.buffer = source.getFrontier(), source.buffer[1:]
+	p.next, p.hasPassedChange, source.buffer = source.getFrontier(), true, source.buffer[1:]
 	if !p.keys.Contains(keyspace.GetHomeKey(operation.Org)) {
 		return nil
 	}
@@ -208,62 +260,71 @@ func (p *feedPage) advanceNext() {
 	}
 }
 
-func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error {
-	horizons := make([]uint64, len(sources))
-	reads, ctx := errgroup.WithContext(ctx)
-	for i, source := range sources {
-		reads.Go(func() error {
-			wasComplete := source.isComplete
-			err := p.readSource(ctx, source)
-			if !wasComplete {
-				horizons[i] = source.clock
-			}
-			return err
-		})
+func forEachSource(ctx context.Context, sources []*feedSource, call func(context.Context, *feedSource) error) error {
+	calls, ctx := errgroup.WithContext(ctx)
+	for _, source := range sources {
+		calls.Go(func() error { return call(ctx, source) })
 	}
-	err := reads.Wait()
-	for _, horizon := range horizons {
-		p.horizon = max(p.horizon, horizon)
+	return calls.Wait()
+}
+
+// readSources refills the empty buffers of sources.
+func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error {
+	incomplete := slices.DeleteFunc(slices.Clone(sources), func(source *feedSource) bool { return source.isComplete })
+	err := forEachSource(ctx, sources, func(ctx context.Context, source *feedSource) error {
+		if source.isComplete && source.clock < p.horizon {
+			if err := p.server.closePartition(ctx, source.partition.ID, p.horizon); err != nil {
+				return err
+			}
+		}
+		return p.readSource(ctx, source, math.MaxUint64)
+	})
+	for _, source := range incomplete {
+		p.horizon = max(p.horizon, source.clock)
 	}
 	return err
 }
 
-// readSource refills the empty buffer of source.
-func (p *feedPage) readSource(ctx context.Context, source *feedSource) error {
-	id := source.partition.ID
-	request := &pb.ReadChangesRequest{PartitionId: uint32(id), Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes),
-		FirstTimestamp: uint64(source.getFrontier().Timestamp), LastTimestamp: math.MaxUint64}
-	if source.isComplete {
-		request.LastTimestamp = p.horizon
-		if source.clock < p.horizon {
-			if err := p.server.closePartition(ctx, id, p.horizon); err != nil {
-				return err
-			}
-		}
-	}
-	reply, err := dispatch.CallAnyReplica(ctx, p.server.dispatcher, id, func(ctx context.Context, client pb.DataClient) (*pb.ReadChangesResponse, error) {
-		return client.ReadChanges(ctx, request)
-	})
+// readSource extends the buffer of source from its state at the timestamp instant, or from its
+// present state if instant is math.MaxUint64.
+func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant uint64) error {
+	reply, err := p.server.readChanges(ctx, source.partition, &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes),
+		FirstTimestamp: source.scanned + 1, LastTimestamp: instant, WaitsForLastTimestamp: instant != math.MaxUint64})
 	if err != nil {
 		return err
 	}
-	if reply.ScannedTimestamp <= source.scanned && source.scanned < min(reply.Clock, request.LastTimestamp) {
-		return apierror.New(apierror.Unavailable, "partition %d scanned no changes after timestamp %d", id, source.scanned)
+	if reply.ScannedTimestamp <= source.scanned && source.scanned < min(reply.Clock, instant) {
+		return apierror.New(apierror.Unavailable, "partition %d scanned no changes after timestamp %d", source.partition.ID, source.scanned)
 	}
-	source.buffer, source.clock, source.scanned = reply.Changes, reply.Clock, max(source.scanned, reply.ScannedTimestamp)
+	source.buffer, source.clock, source.scanned = append(source.buffer, reply.Changes...), reply.Clock, max(source.scanned, reply.ScannedTimestamp)
 	if len(source.buffer) > 0 && source.getFrontier().Compare(p.next) <= 0 {
 		source.buffer = source.buffer[1:]
 	}
 	source.isComplete = source.isComplete || source.scanned >= source.clock
 	source.limit, source.maxBytes = min(2*source.limit, maxPageLimit), min(2*source.maxBytes, maxPageBytes/2)
-	return coordinator.CheckRange(source.partition, reply.Range)
+	return nil
+}
+
+func (s *server) readChanges(ctx context.Context, partition *clustermap.Partition, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+	request.PartitionId = uint32(partition.ID)
+	reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.ReadChangesResponse, error) {
+		return client.ReadChanges(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, coordinator.CheckRange(partition, reply.Range)
 }
 
 // closePartition makes every later change of the partition have a greater timestamp.
 func (s *server) closePartition(ctx context.Context, id keyspace.PartitionID, timestamp uint64) error {
-	request := &pb.AppendRequest{PartitionId: uint32(id), CloseTimestamp: timestamp}
-	_, err := dispatch.CallLeader(ctx, s.dispatcher, id, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
+	_, err := s.appendRecord(ctx, id, &pb.AppendRequest{CloseTimestamp: timestamp})
+	return err
+}
+
+func (s *server) appendRecord(ctx context.Context, id keyspace.PartitionID, request *pb.AppendRequest) (*pb.AppendResponse, error) {
+	request.PartitionId = uint32(id)
+	return dispatch.CallLeader(ctx, s.dispatcher, id, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
 		return client.Append(ctx, request)
 	})
-	return err
 }

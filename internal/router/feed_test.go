@@ -24,17 +24,28 @@ type feedModel struct {
 	versions         map[string]int64
 	maxWritesPerCall int
 	appendCount      int
+	// org has the documents. splitOrg also has the memberships, whose IDs are those of partition 1.
+	org string
+	// writes lists the ID of each write, and membershipTimestamp is that of the last one in partition 1.
+	writes              []string
+	membershipTimestamp uint64
+	holdsMemberships    bool
+	idsPerPartition     int
 }
 
 func newFeedModel(seed uint64) *feedModel {
-	m := &feedModel{random: rand.New(rand.NewPCG(seed, 0)), versions: map[string]int64{}}
+	m := &feedModel{random: rand.New(rand.NewPCG(seed, 0)), versions: map[string]int64{}, org: "o", idsPerPartition: 40}
 	m.onReadChanges = m.answerRead
 	m.onAppend = func(request *pb.AppendRequest) (*pb.AppendResponse, error) {
 		m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
 		m.appendCount++
 		// The leader's wall clock is usually past the timestamp to close.
 		m.clocks[request.PartitionId] = max(m.clocks[request.PartitionId], request.CloseTimestamp) + m.random.Uint64N(3)
-		return &pb.AppendResponse{}, nil
+		if request.MembershipHoldNanoseconds != nil {
+			// A hold is lost with its leader.
+			m.holdsMemberships = *request.MembershipHoldNanoseconds > 0 && m.random.IntN(4) > 0
+		}
+		return &pb.AppendResponse{Timestamp: m.clocks[request.PartitionId]}, nil
 	}
 	return m
 }
@@ -42,18 +53,30 @@ func newFeedModel(seed uint64) *feedModel {
 func (m *feedModel) writeDocuments(count int) {
 	for range count {
 		partition := 1 + min(m.random.IntN(partitionCount), m.random.IntN(partitionCount))
-		id := fmt.Sprint(partition, "-", m.random.IntN(40))
+		if partition == 1 && m.holdsMemberships && m.org == splitOrg {
+			continue
+		}
+		id := fmt.Sprint(partition, "-", m.random.IntN(m.idsPerPartition))
+		m.writes = append(m.writes, id)
 		m.versions[id]++
 		m.clocks[partition] += 1 + m.random.Uint64N(2)
 		log := slices.DeleteFunc(m.logs[partition], func(change *pb.Change) bool { return change.Operation.Id == id })
-		m.logs[partition] = append(log, &pb.Change{Timestamp: m.clocks[partition], Operation: &pb.Operation{Kind: kindDelete, Org: "o", Id: id, Version: m.versions[id]}})
+		m.logs[partition] = append(log, &pb.Change{Timestamp: m.clocks[partition], Operation: &pb.Operation{Kind: kindDelete, Org: m.org, Id: id, Version: m.versions[id]}})
+		if partition == 1 && m.org == splitOrg {
+			m.membershipTimestamp = m.clocks[partition]
+		}
 	}
 }
 
 func (m *feedModel) answerRead(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 	m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
+	if request.WaitsForLastTimestamp {
+		// Some requests arrive after the clock has passed.
+		m.clocks[request.PartitionId] = max(m.clocks[request.PartitionId], request.LastTimestamp+m.random.Uint64N(20)/19)
+	}
 	clock := m.clocks[request.PartitionId]
-	reply := &pb.ReadChangesResponse{Range: getPartitionRange(request.PartitionId), Clock: clock, ScannedTimestamp: min(clock, request.LastTimestamp)}
+	reply := &pb.ReadChangesResponse{Range: getPartitionRange(request.PartitionId), Clock: clock, ScannedTimestamp: min(clock, request.LastTimestamp),
+		MembershipTimestamp: m.membershipTimestamp}
 	for _, change := range m.logs[request.PartitionId] {
 		if change.Timestamp < request.FirstTimestamp || change.Timestamp > request.LastTimestamp {
 			continue

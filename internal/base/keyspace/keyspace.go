@@ -135,3 +135,9 @@ func (r Range) GetDocumentHashes(orgHash uint64) (first, last uint64) {
 	}
 	return first, last
 }
+
+// FindSplitHome returns the home key of the organization that starts in r and continues beyond it, if there is one.
+func (r Range) FindSplitHome() (home Key, found bool) {
+	home = Key{OrgHash: r.Last.OrgHash}
+	return home, r.Last.DocumentHash != math.MaxUint64 && r.Contains(home)
+}

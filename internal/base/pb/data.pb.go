@@ -373,9 +373,12 @@ type AppendRequest struct {
 	Configuration  *Configuration `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	VerificationId uint64         `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// Initializes the partition if it has no range yet. Must come with a configuration.
-	InitialRange  *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
+	// The leader delays membership writes of the organization that continues in the next partition by
+	// at most this long. 0 ends the delay.
+	MembershipHoldNanoseconds *int64 `protobuf:"varint,20,opt,name=membership_hold_nanoseconds,json=membershipHoldNanoseconds,proto3,oneof" json:"membership_hold_nanoseconds,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -441,6 +444,13 @@ func (x *AppendRequest) GetInitialRange() *KeyRange {
 		return x.InitialRange
 	}
 	return nil
+}
+
+func (x *AppendRequest) GetMembershipHoldNanoseconds() int64 {
+	if x != nil && x.MembershipHoldNanoseconds != nil {
+		return *x.MembershipHoldNanoseconds
+	}
+	return 0
 }
 
 type AppendResponse struct {
@@ -807,9 +817,12 @@ type ReadChangesRequest struct {
 	// With 0, only range and clock are returned.
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The reply ends after the change that brings it past this size.
-	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// Wait until the clock reaches last_timestamp, and read the state of that instant. If the clock
+	// has passed it already, the reply's clock is greater.
+	WaitsForLastTimestamp bool `protobuf:"varint,7,opt,name=waits_for_last_timestamp,json=waitsForLastTimestamp,proto3" json:"waits_for_last_timestamp,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -884,6 +897,13 @@ func (x *ReadChangesRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
+func (x *ReadChangesRequest) GetWaitsForLastTimestamp() bool {
+	if x != nil {
+		return x.WaitsForLastTimestamp
+	}
+	return false
+}
+
 type Change struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -953,8 +973,10 @@ type ReadChangesResponse struct {
 	Changes []*Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	// changes is complete up to this timestamp, which is at most clock and last_timestamp.
 	ScannedTimestamp uint64 `protobuf:"fixed64,4,opt,name=scanned_timestamp,json=scannedTimestamp,proto3" json:"scanned_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// No membership of the organization that continues in the next partition has changed after this.
+	MembershipTimestamp uint64 `protobuf:"fixed64,5,opt,name=membership_timestamp,json=membershipTimestamp,proto3" json:"membership_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
@@ -1011,6 +1033,13 @@ func (x *ReadChangesResponse) GetChanges() []*Change {
 func (x *ReadChangesResponse) GetScannedTimestamp() uint64 {
 	if x != nil {
 		return x.ScannedTimestamp
+	}
+	return 0
+}
+
+func (x *ReadChangesResponse) GetMembershipTimestamp() uint64 {
+	if x != nil {
+		return x.MembershipTimestamp
 	}
 	return 0
 }
@@ -1804,13 +1833,15 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"ancestorId\"D\n" +
 	"\rWriteResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\x84\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xe9\x02\n" +
 	"\rAppendRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fclose_timestamp\x18\x02 \x01(\x06R\x0ecloseTimestamp\x12A\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
-	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\"\x93\x01\n" +
+	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12C\n" +
+	"\x1bmembership_hold_nanoseconds\x18\x14 \x01(\x03H\x00R\x19membershipHoldNanoseconds\x88\x01\x01B\x1e\n" +
+	"\x1c_membership_hold_nanoseconds\"\x93\x01\n" +
 	"\x0eAppendResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x125\n" +
@@ -1837,24 +1868,26 @@ const file_data_proto_rawDesc = "" +
 	"\x13ResolveUserResponse\x128\n" +
 	"\n" +
 	"principals\x18\x01 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\xcc\x01\n" +
+	"principals\"\x85\x02\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
 	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\x12\x10\n" +
 	"\x03org\x18\x04 \x01(\tR\x03org\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"~\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x127\n" +
+	"\x18waits_for_last_timestamp\x18\a \x01(\bR\x15waitsForLastTimestamp\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
 	"\vancestor_id\x18\x03 \x01(\rR\n" +
-	"ancestorId\"\xb6\x01\n" +
+	"ancestorId\"\xe9\x01\n" +
 	"\x13ReadChangesResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
 	"\achanges\x18\x03 \x03(\v2\x14.genswitch.v1.ChangeR\achanges\x12+\n" +
-	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\"\xdd\x01\n" +
+	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\x121\n" +
+	"\x14membership_timestamp\x18\x05 \x01(\x06R\x13membershipTimestamp\"\xdd\x01\n" +
 	"\x15SplitPartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12=\n" +
 	"\x0eexpected_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\rexpectedRange\x12\x19\n" +
@@ -2065,6 +2098,7 @@ func file_data_proto_init() {
 	file_permission_proto_init()
 	file_record_proto_init()
 	file_token_proto_init()
+	file_data_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -108,6 +108,10 @@ func (m *AppendRequest) CloneVT() *AppendRequest {
 	r.Configuration = m.Configuration.CloneVT()
 	r.VerificationId = m.VerificationId
 	r.InitialRange = m.InitialRange.CloneVT()
+	if rhs := m.MembershipHoldNanoseconds; rhs != nil {
+		tmpVal := *rhs
+		r.MembershipHoldNanoseconds = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -246,6 +250,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.Org = m.Org
 	r.Limit = m.Limit
 	r.MaxBytes = m.MaxBytes
+	r.WaitsForLastTimestamp = m.WaitsForLastTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -284,6 +289,7 @@ func (m *ReadChangesResponse) CloneVT() *ReadChangesResponse {
 	r.Range = m.Range.CloneVT()
 	r.Clock = m.Clock
 	r.ScannedTimestamp = m.ScannedTimestamp
+	r.MembershipTimestamp = m.MembershipTimestamp
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -682,6 +688,9 @@ func (this *AppendRequest) EqualVT(that *AppendRequest) bool {
 	if !this.InitialRange.EqualVT(that.InitialRange) {
 		return false
 	}
+	if p, q := this.MembershipHoldNanoseconds, that.MembershipHoldNanoseconds; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -866,6 +875,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 	if this.MaxBytes != that.MaxBytes {
 		return false
 	}
+	if this.WaitsForLastTimestamp != that.WaitsForLastTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -931,6 +943,9 @@ func (this *ReadChangesResponse) EqualVT(that *ReadChangesResponse) bool {
 		}
 	}
 	if this.ScannedTimestamp != that.ScannedTimestamp {
+		return false
+	}
+	if this.MembershipTimestamp != that.MembershipTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1519,6 +1534,13 @@ func (m *AppendRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MembershipHoldNanoseconds != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MembershipHoldNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.InitialRange != nil {
 		size, err := m.InitialRange.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1904,6 +1926,16 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WaitsForLastTimestamp {
+		i--
+		if m.WaitsForLastTimestamp {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.MaxBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxBytes))
 		i--
@@ -2024,6 +2056,12 @@ func (m *ReadChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MembershipTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MembershipTimestamp))
+		i--
+		dAtA[i] = 0x29
 	}
 	if m.ScannedTimestamp != 0 {
 		i -= 8
@@ -2834,6 +2872,9 @@ func (m *AppendRequest) SizeVT() (n int) {
 		l = m.InitialRange.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MembershipHoldNanoseconds != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.MembershipHoldNanoseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2983,6 +3024,9 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	if m.MaxBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxBytes))
 	}
+	if m.WaitsForLastTimestamp {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3027,6 +3071,9 @@ func (m *ReadChangesResponse) SizeVT() (n int) {
 		}
 	}
 	if m.ScannedTimestamp != 0 {
+		n += 9
+	}
+	if m.MembershipTimestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3902,6 +3949,26 @@ func (m *AppendRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipHoldNanoseconds", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MembershipHoldNanoseconds = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4791,6 +4858,26 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WaitsForLastTimestamp", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.WaitsForLastTimestamp = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5047,6 +5134,16 @@ func (m *ReadChangesResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.ScannedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MembershipTimestamp", wireType)
+			}
+			m.MembershipTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MembershipTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex

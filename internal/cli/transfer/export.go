@@ -54,7 +54,7 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 	if err != nil {
 		return summary, err
 	}
-	compressor, err := options.Compression.newWriter(output)
+	compressor, err := options.Compression.newWriter(interruptibleWriter{ctx, output})
 	if err != nil {
 		return summary, err
 	}
@@ -97,11 +97,61 @@ func Export(ctx context.Context, api *client.Client, output io.Writer, options E
 	return summary, writeJSONLine(compressor, backupTrailer{digest.lineCount, digest.formatChecksum(), summary.Position})
 }
 
-// ExportFile replaces path with a complete, durable backup that only its owner can read. After an
+// interruptibleWriter abandons a blocked write when ctx ends.
+type interruptibleWriter struct {
+	ctx    context.Context
+	output io.Writer
+}
+
+func (w interruptibleWriter) Write(data []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	var count int
+	done, data := make(chan error, 1), bytes.Clone(data)
+	go func() {
+		var err error
+		count, err = w.output.Write(data)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		return count, err
+	case <-w.ctx.Done():
+		return 0, w.ctx.Err()
+	}
+}
+
+// resolveLinks returns the file that a write to path would reach, which need not exist.
+func resolveLinks(path string) (string, error) {
+	resolved, err := filepath.EvalSymlinks(path)
+	if !errors.Is(err, os.ErrNotExist) {
+		return resolved, err
+	}
+	directory, name := filepath.Split(path)
+	if directory, err = filepath.EvalSymlinks(cmp.Or(directory, ".")); err != nil {
+		return "", err
+	}
+	target, err := os.Readlink(path)
+	if err != nil {
+		return filepath.Join(directory, name), nil
+	}
+	if !filepath.IsAbs(target) {
+		// filepath.Join would cancel a ".." in target against a link.
+		target = directory + string(filepath.Separator) + target
+	}
+	return resolveLinks(target)
+}
+
+// ExportFile replaces path, or the target of that symbolic link, with a complete, durable backup that only its owner can read. After an
 // error, path is unchanged.
 func ExportFile(ctx context.Context, api *client.Client, path string, options ExportOptions) (ExportSummary, error) {
 	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		return ExportSummary{}, fmt.Errorf("%s is not a regular file; use - to write to standard output", path)
+	}
+	path, err := resolveLinks(path)
+	if err != nil {
+		return ExportSummary{}, err
 	}
 	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -20,10 +21,17 @@ const catchUpFactor = 4
 
 // feedPage keeps changes as the router wrote them, so a backup has every operation and field of the feed.
 type feedPage struct {
-	Changes  []jsontext.Value `json:"changes"`
-	Next     string           `json:"next"`
-	CaughtUp bool             `json:"caught_up"`
-	Latest   string           `json:"latest"`
+	Changes   []jsontext.Value `json:"changes"`
+	Next      string           `json:"next"`
+	CaughtUp  bool             `json:"caught_up"`
+	Latest    string           `json:"latest"`
+	HistoryID string           `json:"history_id"`
+}
+
+// formatNext returns a position that only the page's cluster accepts, and only until a recovery.
+func (p *feedPage) formatNext() string {
+	suffix := "." + p.HistoryID
+	return strings.TrimSuffix(strings.TrimSuffix(p.Next, suffix)+suffix, ".")
 }
 
 // planCursors returns the first request of each shard. A partition is read once for each shard
@@ -52,6 +60,13 @@ func planCursors(ctx context.Context, api *client.Client, options ExportOptions)
 // while they get shorter, so that a small shard is not left as it was at the start.
 func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesRequest, minCatchUpTimeout time.Duration, output chan<- *feedPage) (string, error) {
 	for previousCount := int64(math.MaxInt64); ; {
+		if len(cursors) > 1 {
+			// A page of the whole feed closes every partition up to the last change, so that the
+			// position of an idle shard advances too.
+			if _, err := readPage(ctx, api, client.ChangesRequest{After: getLeastPosition(cursors), Limit: 1}); err != nil {
+				return "", err
+			}
+		}
 		var pageCount atomic.Int64
 		readers, ctx := errgroup.WithContext(ctx)
 		for index := range cursors {
@@ -68,11 +83,15 @@ func readFeed(ctx context.Context, api *client.Client, cursors []client.ChangesR
 		}
 		previousCount = count
 	}
+	return getLeastPosition(cursors), nil
+}
+
+func getLeastPosition(cursors []client.ChangesRequest) string {
 	position := cursors[0].After
 	for _, cursor := range cursors {
 		position = min(position, cursor.After)
 	}
-	return position, nil
+	return position
 }
 
 // readUntilCaughtUp ends in bounded time. Its first pass reads up to the end that the feed had at the
@@ -91,10 +110,10 @@ func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.C
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		if firstPassEnd = cmp.Or(firstPassEnd, page.Latest); cursor.After < firstPassEnd {
+		if firstPassEnd = cmp.Or(firstPassEnd, page.Latest); cursor.After < min(firstPassEnd, page.formatNext()) {
 			firstPassDuration = time.Since(start)
 		}
-		if cursor.After = page.Next; page.CaughtUp {
+		if cursor.After = page.formatNext(); page.CaughtUp {
 			return nil
 		}
 		if timeout := max(catchUpFactor*firstPassDuration, minCatchUpTimeout); time.Since(start)-firstPassDuration > timeout {

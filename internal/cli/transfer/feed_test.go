@@ -20,6 +20,8 @@ func TestExportRereadsShardsThatCaughtUpEarly(t *testing.T) {
 		switch shard := request.URL.Query().Get("shard"); {
 		case request.URL.Path == "/v1/cluster":
 			_, _ = fmt.Fprint(writer, `{"partitions":[{},{}]}`)
+		case shard == "":
+			_, _ = fmt.Fprint(writer, `{}`)
 		case shard == "0/2":
 			largeShardPosition.Add(1)
 			_, _ = fmt.Fprintf(writer, `{"changes":[{"large":%d}],"next":"%[1]d","caught_up":%t}`, after+1, after+1 >= largeShardPageCount)

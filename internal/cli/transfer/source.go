@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	// maxRecordBytes fits a document of 8 MiB with every byte escaped, and a batch of one such
+	// maxRecordBytes fits the largest text, ACL and attributes with every byte escaped, and a batch of one such
 	// record fits a bulk request.
-	maxRecordBytes  = 60 << 20
+	maxRecordBytes  = 64<<20 - 4<<10
 	readBufferBytes = 256 << 10
 )
 

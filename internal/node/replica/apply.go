@@ -80,8 +80,12 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 
 	next := *previous
 	result = &applyResult{state: &next}
+	r.serveFeedWaiters(max(previous.clock, keyspace.Timestamp(record.Timestamp)))
 	if err := r.writeRecord(batch, record, result); err != nil {
 		return nil, err
+	}
+	if next.hasSplitOrgMembership(record.Operations) {
+		next.membershipTimestamp = next.clock
 	}
 	result.changedTexts = updateCatalog(next.catalog, batch.Updates)
 	for _, g := range next.generations {

@@ -2,9 +2,7 @@ package replica
 
 import (
 	"context"
-	"errors"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
@@ -81,17 +79,5 @@ func (s *Service) GetErasure(ctx context.Context, request *pb.GetErasureRequest)
 	return serveRead(ctx, s, request.PartitionId, func(_ *replica, current *state) (*pb.GetErasureResponse, error) {
 		org := current.catalog.GetOrg(request.Org)
 		return &pb.GetErasureResponse{IsErased: org != nil && org.IsErased()}, current.checkKey(keyspace.GetHomeKey(request.Org))
-	})
-}
-
-// ReadChanges implements pb.DataServer.
-func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
-	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadChangesResponse, error) {
-		snapshot := s.store.NewSnapshot(r.id)
-		response, err := snapshot.ReadChanges(request)
-		if err = errors.Join(err, snapshot.Close()); err == nil && response.Clock < uint64(current.clock) {
-			err = apierror.New(apierror.ReplicaNotReady, "partition %d is being replaced on this node", r.id)
-		}
-		return response, err
 	})
 }

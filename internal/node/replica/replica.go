@@ -32,6 +32,7 @@ type replica struct {
 	// drops counts the dropped generations that are still being closed and deleted.
 	drops sync.WaitGroup
 	splitState
+	feedState
 	digests digestLog
 	// isDiverged mirrors stored.IsDiverged.
 	isDiverged atomic.Bool
@@ -43,6 +44,8 @@ type state struct {
 	clock         keyspace.Timestamp
 	configuration *pb.Configuration
 	catalog       *catalog.Catalog
+	// membershipTimestamp is at least that of the last record for which hasSplitOrgMembership held.
+	membershipTimestamp keyspace.Timestamp
 	// catalogNumber is unique to catalog within the process.
 	catalogNumber uint64
 	// splits lists the partition's splits. splitTime is when this process applied the last split from or of it.
@@ -90,6 +93,7 @@ func (r *replica) loadState() error {
 		return nil
 	}
 	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
+	loaded.membershipTimestamp = loaded.clock
 	if loaded.catalog, err = catalog.Load(r.registry.store.Reader, stored); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}

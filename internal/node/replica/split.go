@@ -123,7 +123,7 @@ func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error
 	forked := &state{
 		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
 		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
-		generations: map[generation.ID]*generation.Generation{},
+		generations: map[generation.ID]*generation.Generation{}, membershipTimestamp: parent.membershipTimestamp,
 	}
 	for id, g := range parent.generations {
 		child, attach, err := g.Fork(r.id, r, forked.catalog, forked.clock)

@@ -52,6 +52,7 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 				return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for a record of %d bytes", cost)
 			}
 		}
+		r.waitForMembershipHold(ctx, request.Operations)
 		if cost <= largeRecordBytes {
 			defer s.config.Pressure.StartWait().End()
 		}
@@ -82,7 +83,10 @@ func (s *Service) waitForIndexingCapacity(ctx context.Context, current *state, c
 
 // Append implements pb.DataServer.
 func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.AppendResponse, error) {
-	return serveRequest(s, request.PartitionId, func(_ *replica, group *changelog.Group) (*pb.AppendResponse, error) {
+	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.AppendResponse, error) {
+		if duration := request.MembershipHoldNanoseconds; duration != nil {
+			r.holdMemberships(time.Duration(*duration))
+		}
 		result, err := proposeRecord(ctx, group, &pb.Record{
 			Timestamp: request.CloseTimestamp, Configuration: request.Configuration,
 			VerificationId: request.VerificationId, InitialRange: request.InitialRange,

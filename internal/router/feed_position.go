@@ -1,0 +1,49 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// maxClockSkew is less than a recovery or a restore takes, and more than maxInstantMargin.
+const maxClockSkew = 2 * time.Second
+
+// formatHistoryID names the sequence of positions that the cluster continues. Another cluster can
+// use the same positions for other changes, and so can this one once a recovery has discarded entries.
+func formatHistoryID(current *clustermap.Map) string {
+	return fmt.Sprintf("%016x", current.Encoded.ClusterId)
+}
+
+func isInFuture(position keyspace.Position) bool {
+	return uint64(position.Timestamp) > uint64(fault.GetWallTime().Add(maxClockSkew).UnixNano())
+}
+
+// formatResumePosition binds a position from a clock that was ahead to its history, because the
+// changes of a later history could precede it.
+func formatResumePosition(position keyspace.Position, historyID string) string {
+	if isInFuture(position) {
+		return position.String() + "." + historyID
+	}
+	return position.String()
+}
+
+// checkFeedPosition refuses a position that neither the time nor any partition has reached: its reader would miss new changes.
+func (s *server) checkFeedPosition(ctx context.Context, current *clustermap.Map, selected []*clustermap.Partition, after keyspace.Position) error {
+	if !isInFuture(after) {
+		return nil
+	}
+	for _, partitions := range [][]*clustermap.Partition{selected[:1], current.FindPartitions(keyspace.FullRange)} {
+		for _, partition := range partitions {
+			if reply, err := s.readChanges(ctx, partition, &pb.ReadChangesRequest{}); err != nil || reply.Clock >= uint64(after.Timestamp) {
+				return err
+			}
+		}
+	}
+	return newInvalidError("after is %s, which is beyond the end of the feed: it is mistyped, from another cluster or from before a recovery", after)
+}
