@@ -53,6 +53,8 @@ type Config struct {
 	Directory string
 	// KeepsPassingRuns keeps the directory of every run. That of a failing run is always kept.
 	KeepsPassingRuns bool
+	// logRetentionMiB is at least 1, with which the log often starts a new file and replicas need snapshots.
+	logRetentionMiB int
 }
 
 // run is one schedule in execution.
@@ -85,6 +87,11 @@ type run struct {
 
 // RunSchedule executes schedule on a new cluster. Every failure, also of the setup, is in the result.
 func RunSchedule(ctx context.Context, config Config, schedule Schedule) *Result {
+	return runOnNewCluster(ctx, config, schedule, (*run).runJob)
+}
+
+// runOnNewCluster calls execute once the corpus is loaded, and checks the history and the logs.
+func runOnNewCluster(ctx context.Context, config Config, schedule Schedule, execute func(*run, context.Context) error) *Result {
 	start := time.Now()
 	r := &run{schedule: schedule, processLocks: map[process]*sync.Mutex{}, faultCounts: map[string]int{}}
 	result := &Result{Seed: schedule.Seed, NodeCount: schedule.NodeCount, FaultCounts: r.faultCounts}
@@ -93,7 +100,7 @@ func RunSchedule(ctx context.Context, config Config, schedule Schedule) *Result 
 		result.addFailure(err)
 		return result
 	}
-	result.addFailure(r.executeWithLog(ctx, config.Binary))
+	result.addFailure(r.executeWithLog(ctx, config, execute))
 	if r.workload != nil {
 		result.Report, err = history.CheckFile(filepath.Join(r.directory, historyFileName))
 		result.addFailure(err)
@@ -109,7 +116,7 @@ func RunSchedule(ctx context.Context, config Config, schedule Schedule) *Result 
 }
 
 // executeWithLog leaves no process running and the history complete.
-func (r *run) executeWithLog(ctx context.Context, binary string) error {
+func (r *run) executeWithLog(ctx context.Context, config Config, execute func(*run, context.Context) error) error {
 	logFile, err := os.Create(filepath.Join(r.directory, logFileName))
 	if err != nil {
 		return err
@@ -119,7 +126,12 @@ func (r *run) executeWithLog(ctx context.Context, binary string) error {
 	defer cancel()
 	ctx, r.abort = context.WithCancelCause(ctx)
 	defer r.abort(nil)
-	err = runInOrder(func() error { return r.startCluster(ctx, binary) }, func() error { return r.runJob(ctx) })
+	err = runInOrder(func() error { return r.startCluster(ctx, config) }, func() error {
+		if _, err := r.workload.Load(ctx, workload.LoadOptions{}); err != nil {
+			return fmt.Errorf("load the corpus: %w", err)
+		}
+		return execute(r, ctx)
+	})
 	if cause := context.Cause(ctx); !errors.Is(err, cause) {
 		err = errors.Join(cause, err)
 	}
@@ -127,7 +139,7 @@ func (r *run) executeWithLog(ctx context.Context, binary string) error {
 	return errors.Join(err, r.releaseCluster(), logFile.Close())
 }
 
-func (r *run) startCluster(ctx context.Context, binary string) error {
+func (r *run) startCluster(ctx context.Context, config Config) error {
 	s := r.schedule
 	r.logger.Info("run started", "seed", s.Seed, "node_count", s.NodeCount, "partition_count", s.PartitionCount,
 		"loses_unsynced_writes", s.LosesUnsyncedWrites, "network_delay", s.NetworkDelay,
@@ -146,12 +158,12 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 	maps.Copy(splitOrgs, s.RepairedOrgs)
 	var err error
 	r.cluster, err = localcluster.Start(ctx, localcluster.Config{
-		Binary:         binary,
+		Binary:         config.Binary,
 		DataDirectory:  filepath.Join(r.directory, clusterName),
 		NodeCount:      s.NodeCount,
 		PartitionCount: s.PartitionCount,
 		SplitOrgs:      splitOrgs,
-		NodeArguments:  []string{"--log-retention-mib", "1"},
+		NodeArguments:  []string{"--log-retention-mib", strconv.Itoa(max(config.logRetentionMiB, 1))},
 		SpareNodeCount: 1,
 		InitArguments: append(s.getSplitArguments(),
 			"--dead-node-timeout", s.DeadNodeTimeout.String(), "--hot-reads-per-second", strconv.Itoa(s.HotReadsPerSecond)),
@@ -192,9 +204,6 @@ func (r *run) startCluster(ctx context.Context, binary string) error {
 
 // runJob returns once every step has ended.
 func (r *run) runJob(ctx context.Context) error {
-	if _, err := r.workload.Load(ctx, workload.LoadOptions{}); err != nil {
-		return fmt.Errorf("load the corpus: %w", err)
-	}
 	stepCtx, stopSteps := context.WithCancel(ctx)
 	var monitor sync.WaitGroup
 	monitor.Go(func() { r.monitorStatus(stepCtx) })

@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,11 +62,8 @@ func (w *Workload) auditDocument(ctx context.Context, document history.DocumentI
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	return w.retryUntilDone(ctx, fmt.Sprintf("audit document %d", document), func(error) bool { return true }, func() error {
-		if read := w.readDocument(ctx, w.events.findOrg(document), document, "", w.chooseRouter()); read.Outcome != history.OutcomeOK {
-			return errors.New(read.Error)
-		}
-		return nil
+	return w.retryCall(ctx, fmt.Sprintf("audit document %d", document), func() history.Call {
+		return w.readDocument(ctx, w.events.findOrg(document), document, "", w.chooseRouter()).Call
 	})
 }
 

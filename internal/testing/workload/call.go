@@ -2,6 +2,7 @@ package workload
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -96,4 +97,14 @@ func (w *Workload) retryUntilDone(ctx context.Context, action string, isRetryabl
 			return fmt.Errorf("%s: %w; the last of %d attempts failed with: %w", action, ctxErr, failureCount, err)
 		}
 	}
+}
+
+// retryCall repeats a recorded call until it succeeds or ctx ends.
+func (w *Workload) retryCall(ctx context.Context, action string, send func() history.Call) error {
+	return w.retryUntilDone(ctx, action, func(error) bool { return true }, func() error {
+		if call := send(); call.Outcome != history.OutcomeOK {
+			return errors.New(call.Error)
+		}
+		return nil
+	})
 }

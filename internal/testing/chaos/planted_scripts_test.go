@@ -1,0 +1,193 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"path/filepath"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+	"github.com/genswitch/genswitch/internal/testing/history"
+	"github.com/genswitch/genswitch/internal/testing/workload"
+)
+
+const (
+	largestOrgIndex history.OrgIndex = 0
+	unsplitOrg      history.OrgIndex = 1
+)
+
+// defectScript is a run without traffic. bugs is empty in the control run.
+type defectScript struct {
+	*injection
+	bugs     []fault.Bug
+	document workload.ScriptedDocument
+}
+
+func (s *defectScript) plantBugs() error {
+	_, err := s.overlays.addOverlay(editPlans(s.cluster.GetProcesses(), func(plan *fault.Plan) { plan.Bugs = s.bugs }))
+	return err
+}
+
+func (s *defectScript) newWriteStep(write workload.ScriptedWrite) func() error {
+	return func() error { return write.SendUntilAcknowledged(s.ctx) }
+}
+
+// newSearchStep returns a step that searches for the document until an answer is fresh.
+func (s *defectScript) newSearchStep(adjust func(*history.Search)) func() error {
+	return func() error {
+		for {
+			if search, err := s.document.SearchUntilAnswered(s.ctx, adjust); err != nil || !search.Stale {
+				return err
+			}
+		}
+	}
+}
+
+// attemptUnsafeRequest runs a request that only the defect lets succeed. The control run abandons it.
+func (s *defectScript) attemptUnsafeRequest(request func(context.Context) error) error {
+	if len(s.bugs) > 0 {
+		return request(s.ctx)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, electionDuration)
+	defer cancel()
+	if request(ctx) == nil {
+		return errors.New("the unsafe request succeeded without the defect")
+	}
+	return nil
+}
+
+func (s *defectScript) auditState() error { return s.workload.Audit(s.ctx) }
+
+func (s *defectScript) buildGeneration() error {
+	if err := s.workload.CreateGeneration(s.ctx, newGeneration, analysis.BenchmarkSchemeJSON, false); err != nil {
+		return err
+	}
+	_, err := s.workload.WaitUntilReady(s.ctx, newGeneration, nil)
+	return err
+}
+
+func runMainJob(s *defectScript) error {
+	return runInOrder(s.plantBugs, func() error {
+		// The checker must find a bypassed gate in the history by itself.
+		if _, err := s.workload.RunMainJob(s.ctx, workload.Job{ProbeGate: true}); !errors.Is(err, workload.ErrGateBypassed) {
+			return err
+		}
+		return nil
+	})
+}
+
+func cutPowerAfterWrite(s *defectScript) error {
+	listLogFiles := func() []string {
+		paths, _ := filepath.Glob(filepath.Join(s.cluster.Directory, "*", "state", "log", "*.wal")) // The pattern is valid.
+		return paths
+	}
+	before := listLogFiles()
+	checkLogFiles := func() error {
+		if after := listLogFiles(); len(after) == 0 || !slices.Equal(after, before) {
+			return fmt.Errorf("the log files are %v, expected %v and at least one", after, before)
+		}
+		return nil
+	}
+	return runInOrder(s.plantBugs, s.newWriteStep(s.document.NewPut()),
+		func() error { return s.runWhileKilled(checkLogFiles, s.cluster.Nodes...) }, s.auditState)
+}
+
+// commitWithCopy has two nodes acknowledge a put. One dies, and an older copy of the other commits
+// with the third node in the same partition.
+func (s *defectScript) commitWithCopy(copyDisk diskCopier) error {
+	dead, restored, isolated := s.cluster.Nodes[0], s.cluster.Nodes[1], s.cluster.Nodes[2]
+	var restore func() error
+	return runInOrder(
+		func() (err error) { restore, err = copyDisk(restored); return err },
+		func() error { return s.waitUntilHealthy(s.ctx) },
+		s.plantBugs,
+		func() error {
+			return s.runWhileKilled(func() error {
+				return runInOrder(s.newWriteStep(s.document.NewPut()), dead.Kill, func() error { return s.runWhileKilled(restore, restored) })
+			}, isolated)
+		},
+		func() error {
+			return s.attemptUnsafeRequest(s.workload.SelectDocument(unsplitOrg, 1).NewPut().SendUntilAcknowledged)
+		},
+		func() error {
+			// With the defect, the dead node's committed entries contradict those of the others.
+			if len(s.bugs) > 0 {
+				return nil
+			}
+			return dead.Restart()
+		},
+		s.auditState)
+}
+
+// revokeBetweenSearches uses enough documents to reach both partitions of their organization.
+func revokeBetweenSearches(s *defectScript) error {
+	err := s.plantBugs()
+	for offset := 0; offset < 16 && err == nil; offset++ {
+		s.document = s.workload.SelectDocument(largestOrgIndex, offset)
+		err = runInOrder(s.newSearchStep(nil), s.newWriteStep(s.document.NewRevocation()), s.newSearchStep(nil))
+	}
+	return err
+}
+
+func writeUntilOutcomeIsKnown(s *defectScript) error {
+	return runInOrder(s.plantBugs, func() error {
+		for s.document.NewPut().SendOnce(s.ctx).Outcome == history.OutcomeUnknown && s.ctx.Err() == nil {
+		}
+		return s.auditState()
+	})
+}
+
+func searchLaggingReplica(s *defectScript) error {
+	lagging, others := s.cluster.Nodes[0], s.cluster.Nodes[1:]
+	reachOnlyLagging := blockTraffic(s.cluster.Routers, others)
+	search := func() error {
+		return s.attemptUnsafeRequest(func(ctx context.Context) error {
+			_, err := s.document.SearchUntilAnswered(ctx, nil)
+			return err
+		})
+	}
+	return runInOrder(func() error { return s.runWithOverlay(reachOnlyLagging, s.newSearchStep(nil)) }, s.plantBugs, func() error {
+		return s.isolateNodes(func() error {
+			return runInOrder(s.newWriteStep(s.document.NewPut()), func() error { return s.runWithOverlay(reachOnlyLagging, search) })
+		}, lagging)
+	})
+}
+
+func (s *defectScript) sendLatePut(newLaterWrite func() workload.ScriptedWrite) error {
+	late := s.document.NewPut()
+	return runInOrder(s.plantBugs, s.newWriteStep(newLaterWrite()), s.newWriteStep(late), s.newSearchStep(nil), s.auditState)
+}
+
+func sendLatePutAfterPut(s *defectScript) error    { return s.sendLatePut(s.document.NewPut) }
+func sendLatePutAfterDelete(s *defectScript) error { return s.sendLatePut(s.document.NewDelete) }
+
+func searchAfterRemoval(s *defectScript) error {
+	return runInOrder(s.plantBugs, s.newWriteStep(s.document.NewReaderRemoval()), s.newSearchStep(nil))
+}
+
+func searchWithUnsatisfiedFilter(s *defectScript) error {
+	return runInOrder(s.plantBugs, s.newSearchStep(func(search *history.Search) { search.Probe, search.Filter.MinUpdated = nil, math.MaxUint32 }))
+}
+
+func compareWithReference(s *defectScript) error {
+	compare := func(search *history.Search) { search.Compare, search.RequestedGeneration = true, newGeneration }
+	return runInOrder(s.buildGeneration, s.plantBugs, s.newSearchStep(compare))
+}
+
+func searchStandbyAfterPut(s *defectScript) error {
+	selectStandby := func(search *history.Search) { search.RequestedGeneration = newGeneration }
+	return runInOrder(s.buildGeneration, s.newSearchStep(selectStandby), s.plantBugs, s.newWriteStep(s.document.NewPut()), func() error {
+		for deadline := s.workload.GetTime() + history.VisibilityLimit; ; {
+			if search, err := s.document.SearchUntilAnswered(s.ctx, selectStandby); err != nil || !search.Stale || search.Start > deadline {
+				return err
+			}
+		}
+	})
+}
+
+func searchAfterCutover(s *defectScript) error {
+	return runInOrder(s.buildGeneration, s.plantBugs, func() error { return s.workload.CutOver(s.ctx, newGeneration) }, s.newSearchStep(nil))
+}

@@ -1,0 +1,17 @@
+# The checker's own test found planted defects only by chance
+
+**Found by** a CI run, in which `acknowledge-before-sync` lost no write.
+
+**Symptom.** `TestCheckerDetectsPlantedDefect` failed now and then, and some passing runs took four minutes.
+
+**Cause.** Each defect was exposed to random traffic. The log starts a file every 64 KiB in a chaos run and syncs the previous one even with the defect, so a power loss just after
+that lost nothing. The test also ignored a run's failures, its timeout among them. By reading, the long runs restarted a node whose committed entries the old disk had contradicted; that was not traced.
+
+**Fix.** Each defect has a script without traffic, which requires its own preconditions: an acknowledged write, no new log file, a commit by the old majority. The rules and the checker
+are the same. Any failure of the run fails the test, and each script also runs without its defect, where it must have no violation.
+
+**Test.** `chaos.TestCheckerDetectsPlantedDefect`.
+
+**Cost.** The test no longer shows that the random traffic reaches each defect.
+
+**Failed attempts.** Six earlier commits gave the defects more occasions, which only changed the odds.
