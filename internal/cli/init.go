@@ -50,7 +50,7 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 				SplitLimits:    partitioning.getSplitLimits(),
 			})
 			if err != nil {
-				return err
+				return classifyMemberError(err)
 			}
 			if !result.Created {
 				return &exitError{exitRefused, errors.New("the cluster is already initialized; its partitions are unchanged")}
@@ -62,8 +62,19 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 	flags.registerFlags(command)
 	partitioning.registerFlags(command)
 	placement.registerFlags(command)
-	command.Flags().IntVar(&replicaCount, "replicas", 0, "replicas of each partition (default 3)")
+	command.Flags().IntVar(&replicaCount, "replicas", 0, "replicas of each partition, at most the number of nodes in --join (default 3)")
 	command.Flags().DurationVar(&timeout, "timeout", defaultInitTimeout, "how long to wait for the nodes")
 	output = registerJSONFlag(command)
 	return command
+}
+
+// classifyMemberError attaches the exit code for an error of a command that calls the nodes directly.
+func classifyMemberError(err error) error {
+	if _, ok := errors.AsType[*node.RefusalError](err); ok {
+		return &exitError{exitRefused, err}
+	}
+	if errors.Is(err, node.ErrNoAnswer) {
+		return &exitError{exitIncomplete, err}
+	}
+	return classifyClientError(err)
 }

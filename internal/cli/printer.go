@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -14,6 +15,17 @@ import (
 type printer struct {
 	command  *cobra.Command
 	usesJSON bool
+}
+
+// jsonOutput is the standard output of a command with --json. Run prints the error to it if nothing else was written.
+type jsonOutput struct {
+	io.Writer
+	hasValue bool
+}
+
+func (o *jsonOutput) Write(data []byte) (int, error) {
+	o.hasValue = true
+	return o.Writer.Write(data)
 }
 
 func registerJSONFlag(command *cobra.Command) *printer {

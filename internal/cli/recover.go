@@ -58,7 +58,7 @@ func newRecoverCommand() *cobra.Command {
 				err = errors.Join(err, output.printResult(result, table{{report.String()}}))
 			}
 			if confirmed {
-				return err
+				return classifyMemberError(err)
 			}
 			if err != nil {
 				command.PrintErrf("Cannot list what is at risk: %v\n", err)

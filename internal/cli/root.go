@@ -28,6 +28,10 @@ func Run(ctx context.Context, arguments []string, input io.Reader, output, error
 	}
 	root.PrintErrln("Error:", err)
 	code := getExitCode(err)
+	if output, ok := command.OutOrStdout().(*jsonOutput); ok && !output.hasValue {
+		// The error is on standard error already, so a failure to repeat it changes nothing.
+		_ = (&printer{command: command, usesJSON: true}).printResult(map[string]any{"exit_code": code, "detail": err.Error()}, nil)
+	}
 	if code == exitUsage {
 		root.PrintErrf("Run '%s --help' for usage.\n", command.CommandPath())
 	}
@@ -75,6 +79,9 @@ func recordParsing(command *cobra.Command, parsed *bool) {
 	if run := command.RunE; run != nil {
 		command.RunE = func(command *cobra.Command, arguments []string) error {
 			*parsed = true
+			if usesJSON, err := command.Flags().GetBool("json"); err == nil && usesJSON {
+				command.SetOut(&jsonOutput{Writer: command.OutOrStdout()})
+			}
 			return run(command, arguments)
 		}
 	}

@@ -130,7 +130,7 @@ func (c *testCluster) newContext() context.Context {
 
 func (c *testCluster) initializeCluster() *InitializeResult {
 	c.t.Helper()
-	result, err := InitializeCluster(c.newContext(), InitializeConfig{Join: c.addresses, Credentials: c.credentials, PartitionCount: 2})
+	result, err := InitializeCluster(c.newContext(), InitializeConfig{Join: c.addresses, Credentials: c.credentials, PartitionCount: 2, ReplicaCount: min(len(c.addresses), 3)})
 	require.NoError(c.t, err)
 	return result
 }

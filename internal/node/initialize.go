@@ -22,6 +22,16 @@ const (
 	bootstrapTimeout  = 5 * time.Second
 )
 
+// ErrNoAnswer means that a command could not reach the nodes that it needs.
+var ErrNoAnswer = errors.New("no answer")
+
+// RefusalError means that a command changed nothing, because the state of the nodes does not permit it.
+type RefusalError struct{ error }
+
+func newRefusalError(format string, arguments ...any) error {
+	return &RefusalError{fmt.Errorf(format, arguments...)}
+}
+
 // InitializeConfig describes a new cluster. control.Layout documents the counts and SplitOrgs.
 type InitializeConfig struct {
 	// Join lists all nodes of the new cluster.
@@ -58,6 +68,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 
 	// created is the map that this call offered last.
 	var created, current *pb.ClusterMap
+	var refusal error
 	err := ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() (err error) {
 		if current, err = fetchNewestMap(ctx, pool, config.Join); current != nil {
 			if current.DeliveredConfiguration == nil {
@@ -72,12 +83,17 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		if err != nil {
 			return err
 		}
+		if replicaCount := layout.GetReplicaCount(); len(nodes) < replicaCount {
+			refusal = newRefusalError("%d replicas need %[1]d nodes, but the join list has %d: list all nodes, or ask for fewer replicas, which cannot be changed later",
+				replicaCount, len(nodes))
+			return nil
+		}
 		if created, err = control.BuildFirstMap(nodes, layout); err != nil {
 			return err
 		}
 		return cmp.Or(distributeFirstMap(ctx, pool, created), errors.New("the nodes are starting their groups"))
 	})
-	if err != nil {
+	if err := cmp.Or(err, refusal); err != nil {
 		return nil, fmt.Errorf("initialize the cluster: %w", err)
 	}
 	return &InitializeResult{

@@ -167,7 +167,7 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 func fetchClusterMap(ctx context.Context, pool *transport.Pool, seeds []string) (*clustermap.Map, error) {
 	newest, err := fetchNewestMap(ctx, pool, seeds)
 	if newest == nil && err != nil {
-		return nil, fmt.Errorf("fetch the cluster map: %w", err)
+		return nil, fmt.Errorf("fetch the cluster map: %w: %w", ErrNoAnswer, err)
 	}
 	if newest == nil {
 		return nil, fmt.Errorf("none of the nodes %v knows a cluster", seeds)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/bits"
@@ -31,7 +32,7 @@ type Layout struct {
 	// PartitionCount includes the partitions that SplitOrgs adds, and is raised if they need more.
 	// With 0, there are four for each node besides those.
 	PartitionCount int
-	// ReplicaCount is 3 if zero, and is lowered to the number of nodes.
+	// ReplicaCount is 3 if zero.
 	ReplicaCount int
 	// SplitOrgs maps an organization to the exact number of partitions that it spans.
 	SplitOrgs map[string]int
@@ -57,7 +58,10 @@ func (l Layout) Validate() error {
 	return nil
 }
 
-// BuildFirstMap returns the map of a new cluster of at least one node.
+// GetReplicaCount returns ReplicaCount or its default.
+func (l Layout) GetReplicaCount() int { return cmp.Or(l.ReplicaCount, defaultReplicaCount) }
+
+// BuildFirstMap returns the map of a new cluster of at least one node, with at most one replica for each node.
 func BuildFirstMap(nodes []*pb.NodeInfo, layout Layout) (*pb.ClusterMap, error) {
 	if err := layout.Validate(); err != nil {
 		return nil, err
@@ -66,10 +70,7 @@ func BuildFirstMap(nodes []*pb.NodeInfo, layout Layout) (*pb.ClusterMap, error) 
 	if err != nil {
 		return nil, err
 	}
-	if layout.ReplicaCount == 0 {
-		layout.ReplicaCount = defaultReplicaCount
-	}
-	replicaCount := min(layout.ReplicaCount, len(nodes))
+	replicaCount := min(layout.GetReplicaCount(), len(nodes))
 	first := &pb.ClusterMap{
 		ClusterId: rand.Uint64(), Version: FirstMapVersion, Nodes: nodes, ReplicaCount: uint32(replicaCount),
 		Control:     buildPlacement(nodes, 0, getControlSize(len(nodes))),
