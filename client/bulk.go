@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -10,29 +9,37 @@ import (
 )
 
 // WriteBulk sends operations, at most 64 MiB of JSON, and returns one item for each. Unless retries
-// are off, it sends again the operations whose items have the status 429 or 503.
+// are off, it sends again the operations whose items have the status 429 or 503. Any other status concerns
+// the operation itself, such as 400 for one that has invalid UTF-8.
 func (c *Client) WriteBulk(ctx context.Context, operations []Operation) (*BulkResponse, error) {
 	result := &BulkResponse{Items: make([]BulkItem, len(operations))}
-	pending := make([]int, len(operations))
-	for i := range pending {
-		pending[i] = i
+	lines := make([][]byte, len(operations))
+	var pending []int
+	for i := range operations {
+		var err error
+		if lines[i], err = encodeLine(&operations[i]); err != nil {
+			result.Items[i] = convertToItem(err)
+		} else {
+			pending = append(pending, i)
+		}
 	}
 	for attempt := 0; len(pending) > 0; attempt++ {
-		items, err := c.writeSubset(ctx, operations, pending)
+		items, err := c.writeSubset(ctx, lines, pending)
 		if err != nil && attempt == 0 {
 			return nil, err
 		} else if err != nil {
-			items = make([]BulkItem, len(pending))
-			for i := range items {
-				items[i] = convertToItem(err)
+			for _, index := range pending {
+				result.Items[index] = mergeRequestError(result.Items[index], err)
 			}
+			break
 		}
 		pending = mergeItems(result.Items, items, pending)
-		if err != nil || len(pending) == 0 || attempt+1 >= c.maxAttempts || !waitBeforeRetry(ctx, attempt+2, 0) {
+		if len(pending) == 0 || attempt+1 >= c.maxAttempts || !waitBeforeRetry(ctx, attempt+2, 0) {
 			break
 		}
 	}
 	for i, item := range result.Items {
+		result.Items[i].Line = i + 1
 		result.CountItem(operations[i].Op, item)
 	}
 	return result, nil
@@ -46,31 +53,56 @@ func convertToItem(err error) BulkItem {
 	return BulkItem{Status: typed.Status, Code: typed.Code, Detail: typed.Detail}
 }
 
-// mergeItems stores items[i] in merged[indexes[i]] and returns the indexes to retry. A 429 does not
-// replace a 503, whose outcome is unknown.
+// mergeRequestError returns the outcome of a line whose retry failed as a whole. The refusal of a request says
+// nothing about its lines, so the line keeps its status.
+func mergeRequestError(previous BulkItem, err error) BulkItem {
+	if IsOutcomeUnknown(err) {
+		return convertToItem(err)
+	}
+	previous.Detail += "; the retry was refused: " + err.Error()
+	return previous
+}
+
+// mergeItem returns the outcome of a line after a further attempt. An unknown outcome remains unless the line
+// succeeds, or is refused for a reason that held in the previous attempt too.
+func mergeItem(previous, next BulkItem) BulkItem {
+	if previous.Status == http.StatusServiceUnavailable {
+		switch next.Status {
+		case http.StatusTooManyRequests:
+			return previous
+		case http.StatusConflict, http.StatusGone:
+			return mergeRequestError(previous, next.GetError())
+		}
+	}
+	return next
+}
+
+// markRefusalsUnknown updates the items of a request of which an earlier attempt failed with unknownOutcome.
+func markRefusalsUnknown(items []BulkItem, unknownOutcome error) {
+	previous := convertToItem(unknownOutcome)
+	for i, item := range items {
+		previous.Line = item.Line
+		items[i] = mergeItem(previous, item)
+	}
+}
+
+// mergeItems merges items[i] into merged[indexes[i]] and returns the indexes to retry.
 func mergeItems(merged, items []BulkItem, indexes []int) (retryIndexes []int) {
 	for i, index := range indexes {
-		item := items[i]
-		item.Line = index + 1
-		if item.Status != http.StatusTooManyRequests || merged[index].Status != http.StatusServiceUnavailable {
-			merged[index] = item
-		}
-		if item.Status == http.StatusTooManyRequests || item.Status == http.StatusServiceUnavailable {
+		merged[index] = mergeItem(merged[index], items[i])
+		if IsTransient(items[i].GetError()) {
 			retryIndexes = append(retryIndexes, index)
 		}
 	}
 	return retryIndexes
 }
 
-func (c *Client) writeSubset(ctx context.Context, operations []Operation, indexes []int) ([]BulkItem, error) {
-	var body bytes.Buffer
-	encoder := newEncoder(&body)
+func (c *Client) writeSubset(ctx context.Context, lines [][]byte, indexes []int) ([]BulkItem, error) {
+	var body []byte
 	for _, index := range indexes {
-		if err := encoder.Encode(&operations[index]); err != nil {
-			return nil, fmt.Errorf("encode operation %d: %w", index, err)
-		}
+		body = append(body, lines[index]...)
 	}
-	response, err := c.WriteBulkLines(ctx, body.Bytes())
+	response, err := c.WriteBulkLines(ctx, body)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +112,8 @@ func (c *Client) writeSubset(ctx context.Context, operations []Operation, indexe
 	return response.Items, nil
 }
 
-// WriteBulkLines sends NDJSON verbatim. It retries a failed request, but not failed items.
+// WriteBulkLines sends NDJSON verbatim. It retries a failed request, but not failed items. A line that an
+// earlier attempt may have applied has the status 503 instead of 409, 410 or 429.
 func (c *Client) WriteBulkLines(ctx context.Context, lines []byte) (*BulkResponse, error) {
 	response := &BulkResponse{}
 	outgoing := request{method: http.MethodPost, path: "/v1/bulk", contentType: "application/x-ndjson", body: lines}

@@ -11,11 +11,12 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
+	"path"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -64,7 +65,7 @@ func WithAttemptTimeout(timeout time.Duration) Option {
 func New(urls []string, token string, options ...Option) *Client {
 	c := &Client{authorization: "Bearer " + token, maxAttempts: defaultMaxAttempts, attemptTimeout: defaultAttemptTimeout}
 	for _, routerURL := range urls {
-		c.routers = append(c.routers, &router{url: strings.TrimRight(routerURL, "/")})
+		c.routers = append(c.routers, &router{url: strings.TrimRight(routerURL, "/"), probeSemaphore: make(chan struct{}, 1)})
 	}
 	for _, option := range options {
 		option(c)
@@ -79,6 +80,7 @@ func New(urls []string, token string, options ...Option) *Client {
 			ExpectContinueTimeout: 10 * time.Second,
 		}}
 	}
+	c.httpClient = restrictRedirects(c.httpClient)
 	return c
 }
 
@@ -93,6 +95,12 @@ type request struct {
 	body        []byte
 }
 
+// isReadOnly reports whether the request changes nothing, so that the outcome of an earlier attempt is irrelevant.
+func (r request) isReadOnly() bool {
+	return r.method == http.MethodGet ||
+		r.method == http.MethodPost && slices.Contains([]string{"search", "explain", "analyze", "compare", "verify", "user-tokens"}, path.Base(r.path))
+}
+
 // changesGenerations reports whether a late copy of the request could undo a later one. Writes have versions, which prevent that.
 func (r request) changesGenerations() bool {
 	return r.method == http.MethodPost && (r.path == "/v1/rollback" || strings.HasPrefix(r.path, "/v1/generations"))
@@ -105,11 +113,11 @@ type rawBody []byte
 func callJSON[Output any](ctx context.Context, c *Client, method, path string, input any) (*Output, error) {
 	outgoing := request{method: method, path: path}
 	if input != nil {
-		var body bytes.Buffer
-		if err := newEncoder(&body).Encode(input); err != nil {
-			return nil, fmt.Errorf("encode request: %w", err)
+		body, err := encodeLine(input)
+		if err != nil {
+			return nil, err
 		}
-		outgoing.contentType, outgoing.body = "application/json", body.Bytes()
+		outgoing.contentType, outgoing.body = "application/json", body
 	}
 	output := new(Output)
 	if err := c.sendWithRetries(ctx, outgoing, output); err != nil {
@@ -118,13 +126,7 @@ func callJSON[Output any](ctx context.Context, c *Client, method, path string, i
 	return output, nil
 }
 
-func newEncoder(w io.Writer) *json.Encoder {
-	encoder := json.NewEncoder(w)
-	encoder.SetEscapeHTML(false)
-	return encoder
-}
-
-// sendWithRetries never returns a 429 after an attempt whose outcome is unknown.
+// sendWithRetries never returns a refusal of a request that an earlier attempt may have applied.
 func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output any) error {
 	if len(c.routers) == 0 {
 		return errors.New("client has no router URL")
@@ -132,26 +134,23 @@ func (c *Client) sendWithRetries(ctx context.Context, outgoing request, output a
 	index := int(c.requestCount.Add(1) % uint64(len(c.routers)))
 	var unknownOutcome error
 	for attempt := 0; ; attempt++ {
-		send := c.sendWhileReady
-		if len(c.routers) == 1 || attempt+1 == c.maxAttempts {
-			send = c.sendRequest
-		}
-		index = c.selectRouter(index)
-		err := send(ctx, c.routers[index], outgoing, output)
-		index++
-		var retryAfter time.Duration
-		if IsOutcomeUnknown(err) {
-			unknownOutcome = err
-		} else if HasCode(err, CodeOverloaded) {
-			retryAfter = getError(err).RetryAfter
-		} else {
-			return err
-		}
-		if attempt+1 >= c.maxAttempts || !waitBeforeRetry(ctx, attempt, retryAfter) {
-			if unknownOutcome != nil {
-				return unknownOutcome
+		isLast := attempt+1 >= c.maxAttempts
+		var err error
+		if index, err = c.sendAttempt(ctx, index, isLast, outgoing, output); err == nil {
+			if response, isBulk := output.(*BulkResponse); isBulk && unknownOutcome != nil {
+				markRefusalsUnknown(response.Items, unknownOutcome)
 			}
-			return err
+			return nil
+		}
+		if IsOutcomeUnknown(err) && !outgoing.isReadOnly() && !isDialError(err) {
+			unknownOutcome = err
+		}
+		var retryAfter time.Duration
+		if response := getError(err); response != nil && isRetryableRefusal(response.Status) {
+			retryAfter = response.RetryAfter
+		}
+		if !IsTransient(err) || isLast || !waitBeforeRetry(ctx, attempt, retryAfter) {
+			return combineAttemptErrors(unknownOutcome, err)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"strconv"
 	"time"
@@ -22,7 +23,40 @@ func IsOutcomeUnknown(err error) bool {
 }
 
 // IsTransient reports whether repeating the call that returned err may succeed.
-func IsTransient(err error) bool { return IsOutcomeUnknown(err) || HasCode(err, CodeOverloaded) }
+func IsTransient(err error) bool {
+	return IsOutcomeUnknown(err) || err != nil && isRetryableRefusal(getError(err).Status)
+}
+
+// isRetryableRefusal takes the status, since the response of a proxy has no code.
+func isRetryableRefusal(status int) bool {
+	return status == http.StatusTooManyRequests || status == http.StatusRequestTimeout
+}
+
+// isDialError reports whether an attempt failed before it had a connection, and so sent nothing.
+func isDialError(err error) bool {
+	cause, isNetworkError := errors.AsType[*net.OpError](err)
+	return isNetworkError && cause.Op == "dial"
+}
+
+// refusedRetryError is the refusal of a request that an earlier attempt may have applied. It wraps only that attempt's error.
+type refusedRetryError struct {
+	unknownOutcome, refusal error
+}
+
+func (e *refusedRetryError) Error() string {
+	return fmt.Sprintf("%v; that attempt may have been applied, and its retry was refused: %v", e.unknownOutcome, e.refusal)
+}
+
+func (e *refusedRetryError) Unwrap() error { return e.unknownOutcome }
+
+// combineAttemptErrors returns the error of a call whose last attempt returned err. unknownOutcome is nil, or the error
+// of an earlier attempt that may have been applied.
+func combineAttemptErrors(unknownOutcome, err error) error {
+	if unknownOutcome == nil || err == nil || IsOutcomeUnknown(err) {
+		return err
+	}
+	return &refusedRetryError{unknownOutcome, err}
+}
 
 func getError(err error) *Error {
 	typed, _ := errors.AsType[*Error](err)
@@ -34,6 +68,9 @@ func decodeError(response *http.Response, body []byte) *Error {
 	if err := json.Unmarshal(body, decoded); err != nil || decoded.Code == "" {
 		// The response of a proxy.
 		decoded = &Error{Detail: fmt.Sprintf("%.200s", body)}
+	}
+	if location, err := response.Location(); err == nil && response.StatusCode < http.StatusBadRequest {
+		decoded.Detail = fmt.Sprintf("the request is redirected to %.200q; configure the URL that serves the API", location.Redacted())
 	}
 	decoded.Status = response.StatusCode
 	if seconds, err := strconv.Atoi(response.Header.Get("Retry-After")); err == nil {

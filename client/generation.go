@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -57,13 +58,17 @@ func (c *Client) CutOver(ctx context.Context, name string, options CutoverReques
 // RollBack switches to the generation that was active before rollback.From. See also
 // Route.PendingPartitions.
 func (c *Client) RollBack(ctx context.Context, rollback RollbackRequest) (_ *Route, err error) {
+	var unknownOutcome error
 	for ifEpoch := rollback.IfEpoch; ; {
 		if rollback.IfEpoch, err = c.resolveEpoch(ctx, ifEpoch); err != nil {
-			return nil, err
+			return nil, combineAttemptErrors(unknownOutcome, err)
 		}
 		route, err := callJSON[Route](ctx, c, http.MethodPost, "/v1/rollback", rollback)
+		if retry, isRetry := errors.AsType[*refusedRetryError](err); isRetry {
+			unknownOutcome, err = retry.unknownOutcome, retry.refusal
+		}
 		if ifEpoch != nil || !HasCode(err, CodeEpochConflict) {
-			return route, err
+			return route, combineAttemptErrors(unknownOutcome, err)
 		}
 	}
 }
@@ -86,8 +91,8 @@ func (c *Client) GetRoute(ctx context.Context) (*Route, error) {
 	return callJSON[Route](ctx, c, http.MethodGet, "/v1/route", nil)
 }
 
-// DropGeneration cancels a build or retires a generation. The rollback target needs force. A retry
-// after a lost response fails with CodeNotFound.
+// DropGeneration cancels a build or retires a generation. The rollback target needs force. After a lost
+// response the outcome is unknown, and a further call fails with CodeNotFound.
 func (c *Client) DropGeneration(ctx context.Context, name string, force bool) error {
 	path := formatGenerationPath(name)
 	if force {

@@ -2,10 +2,9 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -19,11 +18,11 @@ const (
 // router is one URL of a Client.
 type router struct {
 	url string
-	// isUnready is the result of the last probe.
+	// isUnready is the result of the last probe, or true after a failed connection.
 	isUnready atomic.Bool
-	// probeMutex is held during a probe, and protects probeTime.
-	probeMutex sync.Mutex
-	probeTime  time.Time
+	// probeSemaphore has the capacity 1. It is held during a probe, and protects probeTime.
+	probeSemaphore chan struct{}
+	probeTime      time.Time
 }
 
 // selectRouter returns the first index from start on whose router has not failed its last probe, or else start.
@@ -35,17 +34,19 @@ func (c *Client) selectRouter(start int) int {
 		if !candidate.isUnready.Load() {
 			return index
 		}
-		if candidate.probeMutex.TryLock() {
+		select {
+		case candidate.probeSemaphore <- struct{}{}:
 			go func() {
-				defer candidate.probeMutex.Unlock()
+				defer func() { <-candidate.probeSemaphore }()
 				c.probeIfDue(candidate)
 			}()
+		default:
 		}
 	}
 	return start % len(c.routers)
 }
 
-// probeIfDue requires target.probeMutex.
+// probeIfDue requires target.probeSemaphore.
 func (c *Client) probeIfDue(target *router) {
 	if time.Since(target.probeTime) < probeInterval {
 		return
@@ -57,10 +58,40 @@ func (c *Client) probeIfDue(target *router) {
 }
 
 func (c *Client) checkReadiness(target *router) bool {
-	target.probeMutex.Lock()
-	defer target.probeMutex.Unlock()
+	target.probeSemaphore <- struct{}{}
+	defer func() { <-target.probeSemaphore }()
 	c.probeIfDue(target)
 	return !target.isUnready.Load()
+}
+
+// findReadyRouter probes all routers concurrently, and returns the index of the first that passes.
+func (c *Client) findReadyRouter() (index int, isFound bool) {
+	results := make(chan int, len(c.routers))
+	for index, candidate := range c.routers {
+		go func() {
+			if !c.checkReadiness(candidate) {
+				index = -1
+			}
+			results <- index
+		}()
+	}
+	for range c.routers {
+		if index := <-results; index >= 0 {
+			return index, true
+		}
+	}
+	return 0, false
+}
+
+// unreadyError is the cause of an abandoned request.
+type unreadyError struct {
+	url string
+	// readyIndex is that of a router that passed its probe.
+	readyIndex int
+}
+
+func (e *unreadyError) Error() string {
+	return fmt.Sprintf("router %s has not responded, and fails /readyz", e.url)
 }
 
 // sendWhileReady is sendRequest, but abandons the request once target fails a probe that another router passes.
@@ -69,15 +100,40 @@ func (c *Client) sendWhileReady(ctx context.Context, target *router, outgoing re
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	timer := time.AfterFunc(probeInterval, func() {
-		for c.checkReadiness(target) || !slices.ContainsFunc(c.routers, c.checkReadiness) {
+		for {
+			if !c.checkReadiness(target) {
+				if readyIndex, isFound := c.findReadyRouter(); isFound {
+					cancel(&unreadyError{target.url, readyIndex})
+				}
+			}
 			select {
 			case <-ctx.Done():
 				return
 			case <-time.After(probeInterval):
 			}
 		}
-		cancel(fmt.Errorf("router %s has not responded, and fails /readyz", target.url))
 	})
 	defer timer.Stop()
 	return c.sendRequest(ctx, target, outgoing, output)
+}
+
+// sendAttempt sends outgoing to the first router from index on that is ready and accepts a connection, and returns
+// the index for the next attempt. The last attempt stays with one router.
+func (c *Client) sendAttempt(ctx context.Context, index int, isLast bool, outgoing request, output any) (nextIndex int, err error) {
+	if isLast || len(c.routers) == 1 {
+		return index, c.sendRequest(ctx, c.routers[c.selectRouter(index)], outgoing, output)
+	}
+	for range c.routers {
+		index = c.selectRouter(index)
+		target := c.routers[index]
+		err = c.sendWhileReady(ctx, target, outgoing, output)
+		if unready, isAbandoned := errors.AsType[*unreadyError](err); isAbandoned {
+			return unready.readyIndex, err
+		}
+		// selectRouter returns an unready router only if all are.
+		if index++; !isDialError(err) || ctx.Err() != nil || target.isUnready.Swap(true) {
+			break
+		}
+	}
+	return index, err
 }

@@ -1,0 +1,29 @@
+package client
+
+import (
+	"encoding/json"
+	"net/http"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+)
+
+// encodeOptions give the output of encoding/json, except that invalid UTF-8 is an error. Replacing it with U+FFFD
+// would make different identifiers equal.
+var encodeOptions = jsonv2.JoinOptions(
+	jsonv1.DefaultOptionsV1(),
+	jsonv1.ReportErrorsWithLegacySemantics(false),
+	jsontext.AllowInvalidUTF8(false),
+	jsontext.EscapeForHTML(false),
+	jsonv2.WithMarshalers(jsonv2.MarshalFunc(func(number json.Number) ([]byte, error) { return json.Marshal(number) })),
+)
+
+// encodeLine returns value as one line of JSON. Its error has CodeInvalidRequest, as a router's would.
+func encodeLine(value any) ([]byte, error) {
+	line, err := jsonv2.Marshal(value, encodeOptions)
+	if err != nil {
+		return nil, &Error{Status: http.StatusBadRequest, Code: CodeInvalidRequest, Detail: "encode request: " + err.Error()}
+	}
+	return append(line, '\n'), nil
+}
