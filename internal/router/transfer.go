@@ -7,6 +7,8 @@ import (
 	"os"
 	"slices"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
 const (
@@ -70,7 +72,8 @@ func (x *exchange) readBody(maxBytes int64) error {
 			_ = x.controller.SetReadDeadline(time.Time{})
 			return x.checkBodyLength(maxBytes)
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return newInvalidError("request body: timeout after %d bytes", len(x.body))
+			// The request may be valid, so its client must retry it.
+			return apierror.New(apierror.Overloaded, "request body: timeout after %d bytes", len(x.body))
 		case err != nil:
 			return newInvalidError("request body: %v", err)
 		}
