@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{19, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{20, 0}
 }
 
 type RaftEmpty struct {
@@ -976,11 +976,13 @@ func (x *RaftEntry) GetData() []byte {
 
 // Sent by a replica that is unproven or has no leader.
 type RaftStateQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Token         *RaftShutdownToken     `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Token *RaftShutdownToken     `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The sender's RaftReplicaState.token_holder_member_id.
+	TokenHolderMemberId uint64 `protobuf:"fixed64,3,opt,name=token_holder_member_id,json=tokenHolderMemberId,proto3" json:"token_holder_member_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RaftStateQuery) Reset() {
@@ -1025,6 +1027,13 @@ func (x *RaftStateQuery) GetToken() *RaftShutdownToken {
 		return x.Token
 	}
 	return nil
+}
+
+func (x *RaftStateQuery) GetTokenHolderMemberId() uint64 {
+	if x != nil {
+		return x.TokenHolderMemberId
+	}
+	return 0
 }
 
 type RaftStateReply struct {
@@ -1133,16 +1142,23 @@ func (x *RaftStateReply) GetIsTokenRedeemed() bool {
 type RaftMembership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which this membership took effect.
-	Index            uint64   `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	PlacementVersion uint64   `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
-	Voters           []uint64 `protobuf:"fixed64,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
-	Learners         []uint64 `protobuf:"fixed64,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
+	Index            uint64 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	PlacementVersion uint64 `protobuf:"varint,2,opt,name=placement_version,json=placementVersion,proto3" json:"placement_version,omitempty"`
+	// In a joint membership, the union of both halves.
+	Voters   []uint64 `protobuf:"fixed64,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	Learners []uint64 `protobuf:"fixed64,4,rep,packed,name=learners,proto3" json:"learners,omitempty"`
 	// Members that a forced recovery removed. No later membership may contain them.
 	Excluded []uint64 `protobuf:"fixed64,5,rep,packed,name=excluded,proto3" json:"excluded,omitempty"`
 	// The groups that this one is a fork of, nearest first.
 	Ancestors []uint32 `protobuf:"varint,20,rep,packed,name=ancestors,proto3" json:"ancestors,omitempty"`
 	// The latest known incarnations of the members' nodes. A RaftReplicaState omits them.
-	Incarnations  []*RaftIncarnation `protobuf:"bytes,21,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []*RaftIncarnation `protobuf:"bytes,21,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// Committed forks of this group, among them all before index.
+	Forks []*RaftFork `protobuf:"bytes,22,rep,name=forks,proto3" json:"forks,omitempty"`
+	// The membership is joint if either is set. Its incoming half is voters without outgoing_voter, and its
+	// outgoing half is voters without incoming_voter. A quorum is a majority of each.
+	IncomingVoter uint64 `protobuf:"fixed64,23,opt,name=incoming_voter,json=incomingVoter,proto3" json:"incoming_voter,omitempty"`
+	OutgoingVoter uint64 `protobuf:"fixed64,24,opt,name=outgoing_voter,json=outgoingVoter,proto3" json:"outgoing_voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1226,6 +1242,98 @@ func (x *RaftMembership) GetIncarnations() []*RaftIncarnation {
 	return nil
 }
 
+func (x *RaftMembership) GetForks() []*RaftFork {
+	if x != nil {
+		return x.Forks
+	}
+	return nil
+}
+
+func (x *RaftMembership) GetIncomingVoter() uint64 {
+	if x != nil {
+		return x.IncomingVoter
+	}
+	return 0
+}
+
+func (x *RaftMembership) GetOutgoingVoter() uint64 {
+	if x != nil {
+		return x.OutgoingVoter
+	}
+	return 0
+}
+
+// A group that an entry of another group creates.
+type RaftFork struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	GroupId uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	// The entry in the parent's log. The term is 0 if the entry does not carry it.
+	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	Term  uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The members of the parent that found the group.
+	Voters        []uint64 `protobuf:"fixed64,4,rep,packed,name=voters,proto3" json:"voters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftFork) Reset() {
+	*x = RaftFork{}
+	mi := &file_changelog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftFork) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftFork) ProtoMessage() {}
+
+func (x *RaftFork) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftFork.ProtoReflect.Descriptor instead.
+func (*RaftFork) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RaftFork) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RaftFork) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RaftFork) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftFork) GetVoters() []uint64 {
+	if x != nil {
+		return x.Voters
+	}
+	return nil
+}
+
 type RaftSnapshotChunk struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Set in the first chunk only.
@@ -1237,7 +1345,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1357,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1370,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15}
+	return file_changelog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1295,7 +1403,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1415,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1428,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{16}
+	return file_changelog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -1390,7 +1498,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1510,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1523,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{17}
+	return file_changelog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -1448,7 +1556,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1460,7 +1568,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1473,7 +1581,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{18}
+	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -1509,15 +1617,17 @@ type RaftReplicaState struct {
 	Stale bool `protobuf:"varint,22,opt,name=stale,proto3" json:"stale,omitempty"`
 	// The proven_index of the last proof that ended with stale set.
 	StaleIndex uint64 `protobuf:"varint,23,opt,name=stale_index,json=staleIndex,proto3" json:"stale_index,omitempty"`
-	// While this is set, the replica takes no part in Raft.
+	// While this is set, the replica takes no part in Raft, and applies no entry.
 	ShutdownToken *RaftShutdownToken `protobuf:"bytes,24,opt,name=shutdown_token,json=shutdownToken,proto3" json:"shutdown_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The holder's member, if every quorum included it or this member when the token was written, or else 0.
+	TokenHolderMemberId uint64 `protobuf:"fixed64,25,opt,name=token_holder_member_id,json=tokenHolderMemberId,proto3" json:"token_holder_member_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1639,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1652,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{19}
+	return file_changelog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -1657,6 +1767,13 @@ func (x *RaftReplicaState) GetShutdownToken() *RaftShutdownToken {
 	return nil
 }
 
+func (x *RaftReplicaState) GetTokenHolderMemberId() uint64 {
+	if x != nil {
+		return x.TokenHolderMemberId
+	}
+	return 0
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -1730,10 +1847,11 @@ const file_changelog_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"]\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x92\x01\n" +
 	"\x0eRaftStateQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
-	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\xa4\x02\n" +
+	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\x123\n" +
+	"\x16token_holder_member_id\x18\x03 \x01(\x06R\x13tokenHolderMemberId\"\xa4\x02\n" +
 	"\x0eRaftStateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1745,7 +1863,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_stale\x18\x06 \x01(\bR\aisStale\x12'\n" +
 	"\x0fproposed_voters\x18\a \x03(\x06R\x0eproposedVoters\x12*\n" +
-	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\x84\x02\n" +
+	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\x80\x03\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
@@ -1753,7 +1871,15 @@ const file_changelog_proto_rawDesc = "" +
 	"\blearners\x18\x04 \x03(\x06R\blearners\x12\x1a\n" +
 	"\bexcluded\x18\x05 \x03(\x06R\bexcluded\x12\x1c\n" +
 	"\tancestors\x18\x14 \x03(\rR\tancestors\x12A\n" +
-	"\fincarnations\x18\x15 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\fincarnations\"a\n" +
+	"\fincarnations\x18\x15 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\fincarnations\x12,\n" +
+	"\x05forks\x18\x16 \x03(\v2\x16.genswitch.v1.RaftForkR\x05forks\x12%\n" +
+	"\x0eincoming_voter\x18\x17 \x01(\x06R\rincomingVoter\x12%\n" +
+	"\x0eoutgoing_voter\x18\x18 \x01(\x06R\routgoingVoter\"g\n" +
+	"\bRaftFork\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06voters\x18\x04 \x03(\x06R\x06voters\"a\n" +
 	"\x11RaftSnapshotChunk\x128\n" +
 	"\x06header\x18\x01 \x01(\v2 .genswitch.v1.RaftSnapshotHeaderR\x06header\x12\x12\n" +
 	"\x04data\x18\x02 \x01(\fR\x04data\"\xca\x02\n" +
@@ -1778,7 +1904,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xf0\x05\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xa5\x06\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -1801,7 +1927,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05stale\x18\x16 \x01(\bR\x05stale\x12\x1f\n" +
 	"\vstale_index\x18\x17 \x01(\x04R\n" +
 	"staleIndex\x12F\n" +
-	"\x0eshutdown_token\x18\x18 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\rshutdownToken\"Q\n" +
+	"\x0eshutdown_token\x18\x18 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\rshutdownToken\x123\n" +
+	"\x16token_holder_member_id\x18\x19 \x01(\x06R\x13tokenHolderMemberId\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
@@ -1825,7 +1952,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
@@ -1843,11 +1970,12 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftStateQuery)(nil),            // 13: genswitch.v1.RaftStateQuery
 	(*RaftStateReply)(nil),            // 14: genswitch.v1.RaftStateReply
 	(*RaftMembership)(nil),            // 15: genswitch.v1.RaftMembership
-	(*RaftSnapshotChunk)(nil),         // 16: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 17: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 18: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 19: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 20: genswitch.v1.RaftReplicaState
+	(*RaftFork)(nil),                  // 16: genswitch.v1.RaftFork
+	(*RaftSnapshotChunk)(nil),         // 17: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 18: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 19: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 20: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 21: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
 	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
@@ -1868,28 +1996,29 @@ var file_changelog_proto_depIdxs = []int32{
 	8,  // 15: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
 	15, // 16: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
 	3,  // 17: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	17, // 18: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 19: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	15, // 20: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 21: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	15, // 22: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 23: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	15, // 24: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	15, // 25: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 26: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
-	16, // 27: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	18, // 28: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 29: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	9,  // 30: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
-	1,  // 31: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	19, // 32: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 33: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	1,  // 34: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
-	31, // [31:35] is the sub-list for method output_type
-	27, // [27:31] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 18: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
+	18, // 19: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 20: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	15, // 21: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 22: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	15, // 23: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 24: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	15, // 25: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	15, // 26: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 27: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	17, // 28: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	19, // 29: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 30: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 31: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 32: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	20, // 33: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 34: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 35: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	32, // [32:36] is the sub-list for method output_type
+	28, // [28:32] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -1910,7 +2039,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1055,8 +1055,10 @@ type Split struct {
 	// The Raft members of the parent that found the child's group.
 	Voters []uint64 `protobuf:"fixed64,3,rep,packed,name=voters,proto3" json:"voters,omitempty"`
 	// Set by apply: the index of the record, and the clock of both partitions after it.
-	Index         uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
-	Clock         uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	Index uint64 `protobuf:"varint,4,opt,name=index,proto3" json:"index,omitempty"`
+	Clock uint64 `protobuf:"fixed64,5,opt,name=clock,proto3" json:"clock,omitempty"`
+	// The Raft term of the record's entry. It is 0 in records before version 2.
+	Term          uint64 `protobuf:"varint,6,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1122,6 +1124,13 @@ func (x *Split) GetIndex() uint64 {
 func (x *Split) GetClock() uint64 {
 	if x != nil {
 		return x.Clock
+	}
+	return 0
+}
+
+func (x *Split) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1326,14 +1335,15 @@ const file_record_proto_rawDesc = "" +
 	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12%\n" +
 	"\x0eformat_version\x18\x06 \x01(\rR\rformatVersion\x12'\n" +
 	"\x0ffence_timestamp\x18\x0f \x01(\x06R\x0efenceTimestamp\x12)\n" +
-	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\"\x9f\x01\n" +
+	"\x05split\x18\x14 \x01(\v2\x13.genswitch.v1.SplitR\x05split\"\xb3\x01\n" +
 	"\x05Split\x12\x19\n" +
 	"\bchild_id\x18\x01 \x01(\rR\achildId\x127\n" +
 	"\vchild_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\n" +
 	"childRange\x12\x16\n" +
 	"\x06voters\x18\x03 \x03(\x06R\x06voters\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05clock\x18\x05 \x01(\x06R\x05clock\"C\n" +
+	"\x05clock\x18\x05 \x01(\x06R\x05clock\x12\x12\n" +
+	"\x04term\x18\x06 \x01(\x04R\x04term\"C\n" +
 	"\bAncestor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\"\x83\x01\n" +

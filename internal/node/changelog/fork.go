@@ -1,7 +1,7 @@
 package changelog
 
 import (
-	"errors"
+	"context"
 	"fmt"
 	"io"
 	"math"
@@ -16,7 +16,8 @@ type Fork struct {
 	ID GroupID
 	// Index is the index of the entry in the parent's log.
 	Index uint64
-	// Voters is the result of GetForkVoters that the entry carries.
+	// Term and Voters are the ForkFounders that the entry carries.
+	Term   uint64
 	Voters []uint64
 	// HasState means that OpenStateMachine has not been called for ID, and would return the fork's
 	// initial state, which is durable. It is false if a snapshot took the place of the entry.
@@ -35,11 +36,22 @@ type ForkingStateMachine interface {
 	ReserveSnapshot(r io.Reader) error
 }
 
-// GetForkVoters returns the members that would found a fork. The first is this one, which then
-// campaigns at once. Any list is safe, since all replicas read the same one from the entry.
-func (g *Group) GetForkVoters() []uint64 {
+// ForkFounders is what an entry that creates a fork must carry.
+type ForkFounders struct {
+	// Term is the term of the entry.
+	Term uint64
+	// Voters are the parent's voters. The first is its leader, which campaigns at once in the fork.
+	Voters []uint64
+}
+
+// GetForkFounders returns the founders of a fork that this replica would propose now.
+func (g *Group) GetForkFounders() ForkFounders {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
+	return ForkFounders{Term: g.state.Term, Voters: g.listForkVoters()}
+}
+
+func (g *Group) listForkVoters() []uint64 {
 	voters := slices.Clone(g.state.Membership.GetVoters())
 	if i := slices.Index(voters, uint64(g.memberID)); i > 0 {
 		voters[0], voters[i] = voters[i], voters[0]
@@ -47,17 +59,28 @@ func (g *Group) GetForkVoters() []uint64 {
 	return voters
 }
 
-// CheckForkVoters returns ReplicaNotReady unless voters are exactly the placement. A founder that the
-// parent is about to remove may never apply the entry, and the fork would count its vote for ever.
-func (g *Group) CheckForkVoters(voters []uint64) error {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	p := &g.placement
-	if p.version < g.state.Membership.GetPlacementVersion() || len(voters) != len(p.nodes) ||
-		slices.ContainsFunc(voters, func(voter uint64) bool { return !g.isMemberPlaced(voter) }) {
-		return g.newNotReadyError("is changing its voters")
-	}
-	return nil
+// ProposeFork is Propose for an entry that creates a fork. It returns ReplicaNotReady, and appends nothing,
+// if founders is outdated or the voters are changing.
+//
+// Forks and membership changes exclude each other, so the majority that commits the entry consists of founders.
+func (g *Group) ProposeFork(ctx context.Context, data []byte, founders ForkFounders) (any, error) {
+	return g.runProposal(ctx, ClassUrgent, func() (*proposal, error) {
+		if founders.Term != g.state.Term || !slices.Equal(founders.Voters, g.listForkVoters()) || !g.hasSettledVoters() {
+			return nil, g.newNotReadyError("is changing its voters")
+		}
+		appended, err := g.appendProposal(data, ClassUrgent)
+		if err == nil {
+			g.proposals.lastForkIndex = appended.id.index
+		}
+		return appended, err
+	})
+}
+
+// hasSettledVoters reports whether a leader's voters are exactly the placement, with no change in progress.
+func (g *Group) hasSettledVoters() bool {
+	voters := g.state.Membership.Voters
+	return g.hasAppliedMemberships() && g.isPlacementCurrent() && len(voters) == len(g.placement.nodes) &&
+		!slices.ContainsFunc(voters, func(voter uint64) bool { return !g.isMemberPlaced(voter) })
 }
 
 // isEmpty is true until the first snapshot of a replica that started without the group's state.
@@ -96,32 +119,60 @@ func newForkParent(id GroupID, state *pb.RaftReplicaState, provenIndex uint64) f
 	return parent
 }
 
-// createForks must be called without mutex, and serialized with Apply.
-func (g *Group) createForks() error {
-	return g.host.createForks(g.stateMachine, func() forkParent {
-		g.mutex.Lock()
-		defer g.mutex.Unlock()
-		if g.state.Unproven {
-			return newForkParent(g.id, g.state, math.MaxUint64)
-		}
-		return newForkParent(g.id, g.state, g.state.ProvenIndex)
-	})
+func (g *Group) describeForkParent() forkParent {
+	if g.proof != nil {
+		return newForkParent(g.id, g.state, math.MaxUint64)
+	}
+	return newForkParent(g.id, g.state, g.state.ProvenIndex)
 }
 
-// createForks durably creates this node's replicas of the state machine's forks. It is idempotent,
-// and Open repeats it, so the state machine and the write-ahead log need no common transaction.
-func (h *Host) createForks(stateMachine StateMachine, getParent func() forkParent) error {
-	forking, canFork := stateMachine.(ForkingStateMachine)
-	if !canFork {
-		return nil
+func takeForks(stateMachine StateMachine) ([]Fork, error) {
+	if forking, canFork := stateMachine.(ForkingStateMachine); canFork {
+		return forking.TakeForks()
 	}
-	forks, err := forking.TakeForks()
+	return nil, nil
+}
+
+// createForks creates the state machine's new forks, and lists them in the membership. It must be called
+// without mutex, and serialized with Apply.
+func (g *Group) createForks() error {
+	forks, err := takeForks(g.stateMachine)
 	if err != nil || len(forks) == 0 {
 		return err
 	}
-	parent := getParent()
+	applied := make([]*pb.RaftFork, len(forks))
+	for i, fork := range forks {
+		applied[i] = &pb.RaftFork{GroupId: uint32(fork.ID), Index: fork.Index, Term: fork.Term, Voters: fork.Voters}
+	}
+	g.mutex.Lock()
+	membership := g.state.Membership.CloneVT()
+	if membership != nil {
+		membership.Forks = mergeForks(membership.Forks, applied)
+		g.state.Membership = membership
+	}
+	parent := g.describeForkParent()
+	g.mutex.Unlock()
+	return g.host.createForks(forks, parent)
+}
+
+// mergeForks returns the union of two lists.
+func mergeForks(forks, others []*pb.RaftFork) []*pb.RaftFork {
+	for _, other := range others {
+		if !slices.ContainsFunc(forks, func(fork *pb.RaftFork) bool { return fork.GroupId == other.GroupId }) {
+			forks = append(slices.Clip(forks), other)
+		}
+	}
+	return forks
+}
+
+// createForks durably creates this node's replicas of forks. It is idempotent, and Open repeats it, so the
+// state machine and the write-ahead log need no common transaction.
+func (h *Host) createForks(forks []Fork, parent forkParent) error {
+	if len(forks) == 0 {
+		return nil
+	}
 	for _, fork := range forks {
-		if err := h.createFork(fork, parent); err != nil && !errors.Is(err, errHostStopped) {
+		if err := h.createFork(fork, parent); err != nil {
 			return fmt.Errorf("create group %d: %w", fork.ID, err)
 		}
 	}
@@ -132,8 +183,11 @@ func (h *Host) createForks(stateMachine StateMachine, getParent func() forkParen
 func (h *Host) createFork(fork Fork, parent forkParent) error {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
+	if h.context.Err() != nil {
+		return errHostStopped
+	}
 	group, tombstone := h.findReplica(fork.ID)
-	if group != nil || h.context.Err() != nil {
+	if group != nil {
 		return nil
 	}
 	founders := &pb.RaftMembership{Index: bootstrapIndex, Voters: fork.Voters, Ancestors: parent.lineage}

@@ -13,15 +13,16 @@ import (
 	"testing"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
-// A test machine forks at most once. The entry is forkMarker and three voters, and the list gets
+// A test machine forks at most once. The entry is forkMarker, its term and three voters, and the list gets
 // those and the entry's index.
 const (
 	forkMarker            = math.MaxUint64
 	parentID, forkID      = GroupID(1), GroupID(2)
-	forkEntryValueCount   = 4
+	forkEntryValueCount   = 5
 	truncatingValueCount  = 100
 	truncatingValueLength = 4 << 10
 )
@@ -59,21 +60,24 @@ func (m *testMachine) TakeForks() ([]Fork, error) {
 		return nil, err
 	}
 	end := start + forkEntryValueCount
-	return []Fork{{ID: forkID, Voters: values[start+1 : end], Index: values[end], HasState: fork.appliedIndex == bootstrapIndex}}, nil
+	return []Fork{{ID: forkID, Term: values[start+1], Voters: values[start+2 : end], Index: values[end], HasState: fork.appliedIndex == bootstrapIndex}}, nil
 }
 
 func (m *testMachine) ReserveSnapshot(io.Reader) error { return nil }
 
-// proposeFork makes one attempt on each node.
-func (c *testCluster) proposeFork() (isAcknowledged bool) {
+func proposeForkEntry(group *Group, founders ForkFounders) error {
 	ctx, cancel := context.WithTimeout(context.Background(), observationPeriod)
 	defer cancel()
+	data, _ := binary.Append(nil, binary.LittleEndian, append([]uint64{forkMarker, founders.Term}, founders.Voters...))
+	_, err := group.ProposeFork(ctx, data, founders)
+	return err
+}
+
+// proposeFork makes one attempt on each node.
+func (c *testCluster) proposeFork() (isAcknowledged bool) {
 	for nodeIndex := range c.nodes {
-		if group, _ := c.findReplica(nodeIndex, parentID); group != nil {
-			data, _ := binary.Append(nil, binary.LittleEndian, append([]uint64{forkMarker}, group.GetForkVoters()...))
-			if _, err := group.Propose(ctx, data, ClassUrgent); err == nil {
-				return true
-			}
+		if group, _ := c.findReplica(nodeIndex, parentID); group != nil && proposeForkEntry(group, group.GetForkFounders()) == nil {
+			return true
 		}
 	}
 	return false
@@ -83,6 +87,7 @@ func startParent(t *testing.T, seed uint64, nodeCount int) (c *testCluster, inhe
 	t.Parallel()
 	c = startCluster(t, seed, nodeCount, 3, 1, nil)
 	c.groupIDs = append(c.groupIDs, forkID)
+	c.setPlacement(nodeA, nodeB, nodeC)
 	inherited = c.appendValues(parentID, 3, 0)
 	c.requireValues(parentID, inherited, nodeA, nodeB, nodeC)
 	return c, inherited
@@ -154,7 +159,7 @@ func TestRestartDoesNotRecreateRemovedFork(t *testing.T) {
 	c.waitUntil("the fork has left C", func() bool {
 		for nodeIndex := range c.nodes {
 			if fork, _ := c.findReplica(nodeIndex, forkID); fork != nil {
-				fork.SetPlacement(1, c.collectNodeIDs(nodeA, nodeB, 3))
+				fork.SetPlacement(c.placementVersion+1, c.collectNodeIDs(nodeA, nodeB, 3))
 			}
 		}
 		_, tombstone := c.getHost(nodeC).findReplica(forkID)
@@ -173,7 +178,6 @@ func TestRestartDoesNotRecreateRemovedFork(t *testing.T) {
 
 func TestLeaderDoesNotReplaceVoterWhoseParentLags(t *testing.T) {
 	c, acknowledged := startParent(t, 1, 3)
-	c.setPlacement(nodeA, nodeB, nodeC)
 	c.waitUntil("A leads", func() bool { return c.getStatus(nodeA, parentID).IsLeader })
 	parent, machine := c.findReplica(nodeC, parentID)
 	machine.applyGate.Lock()
@@ -191,7 +195,6 @@ func TestLeaderDoesNotReplaceVoterWhoseParentLags(t *testing.T) {
 // The fork cannot commit its first entry until its empty member has a snapshot of the initial state.
 func TestForkSendsItsInitialStateToEmptyMember(t *testing.T) {
 	c, acknowledged := startParent(t, 1, 3)
-	c.setPlacement(nodeA, nodeB, nodeC)
 	c.waitUntil("A leads", func() bool { return c.getStatus(nodeA, parentID).IsLeader })
 	c.stopNode(nodeC)
 	stalled, machine := c.findReplica(nodeB, parentID)
@@ -229,22 +232,27 @@ func (c *testCluster) truncateParentLog(nodeIndexes ...int) {
 }
 
 func TestVoterThatIsBeingReplacedFoundsNoFork(t *testing.T) {
-	const spareNode = 3
-	c, _ := startParent(t, 1, 4)
+	c, inherited := startParent(t, 1, 4)
 	group, _ := c.findReplica(nodeA, parentID)
-	isAllowed := func() bool { return group.CheckForkVoters(group.GetForkVoters()) == nil }
-	c.setPlacement(nodeA, nodeB, nodeC)
-	c.waitUntil("a fork is allowed", isAllowed)
-	earlierVoters := group.GetForkVoters()
-
-	c.stopNode(spareNode)
-	c.setPlacement(nodeA, nodeB, spareNode)
-	c.waitUntil("a fork is refused", func() bool { return !isAllowed() })
-	c.startNode(spareNode)
-	c.waitUntil("a fork is allowed again", isAllowed)
-	if group.CheckForkVoters(earlierVoters) == nil {
-		t.Errorf("the voters %x are accepted after C was removed", earlierVoters)
+	earlierVoters := group.GetForkFounders().Voters
+	isRefused := func() bool {
+		leader, _ := c.findReplica(c.waitForLeader(parentID), parentID)
+		founders := leader.GetForkFounders()
+		founders.Voters = append(founders.Voters[:1], subtractMembers(earlierVoters, founders.Voters[0])...)
+		err := proposeForkEntry(leader, founders)
+		if err == nil {
+			t.Fatalf("the voters %x are accepted although C is replaced", founders.Voters)
+		}
+		return apierror.HasCode(err, apierror.ReplicaNotReady)
 	}
+	c.stopNode(nodeD)
+	c.setPlacement(nodeA, nodeB, nodeD)
+	c.waitUntil("a fork is refused before the replacement", isRefused)
+	c.startNode(nodeD)
+	c.waitUntil("C is removed", func() bool { return c.getHost(nodeC).GetGroup(parentID) == nil })
+	c.waitUntil("a fork is refused after the replacement", isRefused)
+	c.waitUntil("a fork of the new voters is acknowledged", c.proposeFork)
+	c.requireValues(forkID, inherited, nodeA, nodeB, nodeD)
 }
 
 // The fork's log starts from the inherited state, so replaying it on an empty one would lose that.
@@ -266,7 +274,7 @@ func TestGroupIsNotCreatedOnLaterState(t *testing.T) {
 	c.requireNoError(err)
 	c.requireNoError(machine.replaceState(bootstrapIndex+1, inherited))
 	parent, _ := c.findReplica(nodeA, parentID)
-	fork := Fork{ID: forkID, Index: 2, Voters: parent.GetForkVoters(), HasState: true}
+	fork := Fork{ID: forkID, Index: 2, Voters: parent.GetForkFounders().Voters, HasState: true}
 	if err := c.getHost(nodeA).createFork(fork, forkParent{memberID: fork.Voters[0]}); !errors.Is(err, ErrCorrupt) {
 		t.Fatalf("createFork returned %v, expected ErrCorrupt", err)
 	}

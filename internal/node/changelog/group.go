@@ -37,6 +37,8 @@ type Group struct {
 
 	mutex     sync.Mutex
 	isStopped bool
+	// isRemoved means that the replica is no member, and stops once it has settled its forks.
+	isRemoved bool
 	node      *raft.RawNode
 	// state is durable once pendingWrites is empty, except for its commit index. Its membership is
 	// replaced, never modified, and equals the configuration of node.

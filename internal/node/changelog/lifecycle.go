@@ -49,14 +49,19 @@ func (h *Host) Bootstrap(groups map[GroupID][]NodeID) error {
 func (h *Host) createReplica(groupID GroupID, membership *pb.RaftMembership) (memberID, error) {
 	h.lifecycleMutex.Lock()
 	defer h.lifecycleMutex.Unlock()
+	isReusable := false
 	if group := h.GetGroup(groupID); group != nil {
-		group.update(func() { group.learnMembership(membership) })
+		group.update(func() {
+			group.learnMembership(membership)
+			// A member that was removed must not be added again.
+			isReusable = !group.isInitialized() || containsMember(membership, group.memberID)
+		})
 	}
 	group, tombstone := h.findReplica(groupID)
-	if group != nil {
+	if group != nil && isReusable {
 		return group.memberID, h.waitUntilDurable(h.appendRecords())
 	}
-	if tombstone.GetLifecycle() == pb.RaftReplicaState_LIFECYCLE_REMOVED {
+	if group != nil || tombstone.GetLifecycle() == pb.RaftReplicaState_LIFECYCLE_REMOVED {
 		return 0, apierror.New(apierror.ReplicaNotReady, "the previous replica of group %d is being destroyed", groupID)
 	}
 	if tombstone == nil && h.isForkPending(membership) {
@@ -130,8 +135,12 @@ func (h *Host) reopenReplica(groupID GroupID, replica *replayedReplica) (*Group,
 		return nil, err
 	}
 	if state.Lifecycle == pb.RaftReplicaState_LIFECYCLE_REMOVED {
-		// A tombstone does not say whether its disk was current.
-		if err := h.createForks(stateMachine, func() forkParent { return newForkParent(groupID, state, math.MaxUint64) }); err != nil {
+		forks, err := takeForks(stateMachine)
+		if err == nil {
+			// A tombstone does not say whether its disk was current.
+			err = h.createForks(forks, newForkParent(groupID, state, math.MaxUint64))
+		}
+		if err != nil {
 			return nil, err
 		}
 		return nil, h.destroyStateMachine(groupID, state, stateMachine)

@@ -63,6 +63,7 @@ func mergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
 	merged := current.CloneVT()
 	if other.GetIndex() > current.Index {
 		merged = other.CloneVT()
+		merged.Forks = mergeForks(current.Forks, merged.Forks)
 	}
 	merged.Incarnations = nil
 	merged.Excluded = append(slices.Clone(current.Excluded), subtractMembers(other.GetExcluded(), current.Excluded...)...)
@@ -134,7 +135,7 @@ func (g *Group) learnMembership(membership *pb.RaftMembership) {
 // majority that committed it, so this replica cannot win an election until it has that entry.
 func (g *Group) adoptMembership(membership *pb.RaftMembership) {
 	g.host.learnIncarnations(membership.GetIncarnations()...)
-	if !g.isInitialized() || g.isStopped {
+	if !g.isInitialized() || g.isStopped || g.isRemoved {
 		return
 	}
 	merged := mergeMemberships(g.state.Membership, membership)
@@ -144,8 +145,7 @@ func (g *Group) adoptMembership(membership *pb.RaftMembership) {
 		g.configureRaft(merged)
 		g.writeState(nil)
 	default:
-		g.state.Membership = merged
-		g.removeReplica()
+		g.removeAfterSettlingForks(merged)
 	}
 }
 

@@ -44,6 +44,8 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	case recipient == g.memberID:
 		g.stepRaft(message)
 		return
+	case recipient == 0:
+		return // See commitThrough.
 	case messageType == raftpb.MsgSnap:
 		g.startSnapshotTransfer(recipient)
 		return

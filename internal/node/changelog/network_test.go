@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -36,7 +37,11 @@ type testNetwork struct {
 	cutLinks    map[link]bool
 	// faultPercent is the probability of each kind of fault, for each message.
 	faultPercent int
+	// filterMessage, if set, sees a copy of each Raft message. It may change it, and returns false to drop it.
+	filterMessage atomic.Pointer[messageFilter]
 }
+
+type messageFilter func(link, *pb.RaftMessage) (isDelivered bool)
 
 func newTestNetwork(seed uint64) *testNetwork {
 	return &testNetwork{
@@ -197,6 +202,14 @@ func (l *faultyLink) deliverFrames(network *testNetwork, path link, recipient *H
 		var disturbed [][]byte
 		isCut := network.isLinkCut(path)
 		for _, message := range l.takeFrame() {
+			if raftMessage, isRaft := message.(*pb.RaftMessage); isRaft {
+				if filter := network.filterMessage.Load(); filter != nil {
+					if raftMessage = raftMessage.CloneVT(); !(*filter)(path, raftMessage) {
+						continue
+					}
+					message = raftMessage
+				}
+			}
 			encoded, err := message.MarshalVT()
 			if err != nil {
 				return err

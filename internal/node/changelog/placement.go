@@ -50,19 +50,24 @@ func (p *placementTarget) mayContainNode(nodeID NodeID) bool {
 	return len(p.nodes) == 0 || slices.Contains(p.nodes, nodeID) || slices.Contains(p.learners, nodeID)
 }
 
-// isPlacementReached reports whether a leader has nothing left to do for the placement that it knows.
-func (g *Group) isPlacementReached() bool {
-	p, current := &g.placement, g.state.Membership
-	if len(p.nodes) == 0 || p.version < current.PlacementVersion {
-		return true
-	}
-	return p.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached
+func (g *Group) isPlacementCurrent() bool {
+	return len(g.placement.nodes) > 0 && g.placement.version >= g.state.Membership.PlacementVersion
 }
 
-// canChangeMembership requires that the leader has applied every membership change in its log.
+// isPlacementReached reports whether a leader has nothing left to do for the placement that it knows.
+func (g *Group) isPlacementReached() bool {
+	return !g.isPlacementCurrent() || g.placement.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached
+}
+
+// hasAppliedMemberships reports whether a leader has applied every membership change in its log, and all
+// entries of earlier terms.
+func (g *Group) hasAppliedMemberships() bool {
+	return g.log.getTerm(g.appliedIndex) == g.state.Term && len(g.log.readMemberships(g.appliedIndex, g.state.LastIndex)) == 0
+}
+
+// canChangeMembership is false while a fork is unapplied, so every membership lists the forks before it.
 func (g *Group) canChangeMembership() bool {
-	return g.isLeader() && len(g.placement.nodes) > 0 && g.placement.version >= g.state.Membership.PlacementVersion &&
-		g.log.getTerm(g.appliedIndex) == g.state.Term && len(g.log.readMemberships(g.appliedIndex, g.state.LastIndex)) == 0
+	return g.isLeader() && g.isPlacementCurrent() && g.hasAppliedMemberships() && g.appliedIndex >= g.proposals.lastForkIndex
 }
 
 // isMemberPlaced reports whether member exists and is on a node that is to vote.

@@ -24,13 +24,20 @@ type proposalQueue struct {
 	urgentBytes int64
 	// roleChangeTick is when this replica last became, or ceased to be, the leader.
 	roleChangeTick int64
+	// lastForkIndex is the index of the last entry that ProposeFork has appended since then, or 0.
+	lastForkIndex uint64
 }
 
 // Propose appends data to the log and returns the result of applying it on this replica. After
 // apierror.NotLeader or apierror.Overloaded, data is certainly never applied. After
 // apierror.Unavailable, it may be.
 func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, error) {
-	appended, err := g.admitProposal(ctx, data, class)
+	return g.runProposal(ctx, class, func() (*proposal, error) { return g.appendProposal(data, class) })
+}
+
+// runProposal calls appendEntry on a leader, with mutex held, and waits for the entry's result.
+func (g *Group) runProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (any, error) {
+	appended, err := g.admitProposal(ctx, class, appendEntry)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +51,7 @@ func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, err
 
 // admitProposal waits at most admissionTicks for the backlog to leave room for class. Proposals
 // that have to wait are admitted in order: only the holder of the class's lock looks for room.
-func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*proposal, error) {
+func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (*proposal, error) {
 	var timeout <-chan time.Time
 	lock, hasLock := g.admissionLocks[class], false
 	defer func() {
@@ -65,7 +72,7 @@ func (g *Group) admitProposal(ctx context.Context, data []byte, class Class) (*p
 			} else if !hasLock && len(lock) > 0 {
 				return
 			} else if backlogReduced = g.backlog.CheckCapacity(class); backlogReduced == nil {
-				appended, err = g.appendProposal(data, class)
+				appended, err = appendEntry()
 			}
 		})
 		switch {

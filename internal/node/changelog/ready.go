@@ -57,7 +57,7 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 		g.logger.Debug("leader changed", "leader", leader.getNodeID())
 	}
 	if g.isLeader() != (role == raft.StateLeader) {
-		g.proposals.roleChangeTick = g.tick
+		g.proposals.roleChangeTick, g.proposals.lastForkIndex = g.tick, 0
 		for _, peer := range g.peers {
 			peer.resetHealth(g.tick)
 		}

@@ -156,6 +156,9 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 		return g.newNotReadyError("accepts no snapshot now")
 	}
 	err := g.host.writeSnapshotFile(snapshot.id, func() ([]byte, error) { return receiveUnlessCanceled(ctx, readChunk) }, g.reserveSnapshot)
+	if err == nil {
+		err = g.settleForks(ctx, header.Membership.GetForks())
+	}
 	g.update(func() {
 		if err == nil && g.acceptsMessagesFrom(sender) && !g.host.incarnations.isFenced(header.Envelope.GetSender()) {
 			g.host.learnIncarnations(header.Membership.GetIncarnations()...)

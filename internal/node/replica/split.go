@@ -172,7 +172,7 @@ func (r *replica) TakeForks() (forks []changelog.Fork, err error) {
 		if err != nil {
 			return nil, err
 		}
-		forks = append(forks, changelog.Fork{ID: changelog.GroupID(split.ChildId), Index: split.Index, Voters: split.Voters, HasState: hasState})
+		forks = append(forks, changelog.Fork{ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, HasState: hasState})
 	}
 	r.reportedSplitCount = len(r.stored.Splits)
 	return forks, nil

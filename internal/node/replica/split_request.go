@@ -35,11 +35,9 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 		if _, isSuffix := current.keys.CutSuffix(childRange); !isFound || !isSuffix {
 			return nil, apierror.New(apierror.InvalidRequest, "no key divides partition %d", r.id)
 		}
-		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Voters: group.GetForkVoters()}
-		if err := group.CheckForkVoters(split.Voters); err != nil {
-			return nil, err
-		}
-		result, err := proposeRecord(ctx, group, &pb.Record{Split: split}, changelog.ClassUrgent)
+		founders := group.GetForkFounders()
+		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: founders.Term, Voters: founders.Voters}
+		result, err := submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) { return group.ProposeFork(ctx, data, founders) })
 		if err != nil {
 			return nil, err
 		}

@@ -101,13 +101,18 @@ func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.Ap
 }
 
 func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Record, class changelog.Class) (*applyResult, error) {
+	return submitRecord(record, func(data []byte) (any, error) { return group.Propose(ctx, data, class) })
+}
+
+// submitRecord completes and encodes record, and returns the result of applying it through propose.
+func submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*applyResult, error) {
 	record.Timestamp = max(record.Timestamp, uint64(max(fault.GetWallTime().UnixNano(), 1)))
 	record.FormatVersion = recordFormatVersion
 	data, err := record.MarshalVT()
 	if err != nil {
 		return nil, fmt.Errorf("encode log record: %w", err)
 	}
-	applied, err := group.Propose(ctx, data, class)
+	applied, err := propose(data)
 	if err != nil {
 		return nil, err
 	}

@@ -12,8 +12,8 @@ import (
 // The byte layout is specified in docs/development/formats/log.md.
 const (
 	segmentMagic  = "GSWL"
-	formatVersion = 2
-	// Version 1 has the same layout, but its payloads never hold incarnations.
+	formatVersion = 3
+	// Earlier versions have the same layout. Version 2 has no joint memberships, and version 1 no incarnations either.
 	oldestFormatVersion = 1
 	segmentHeaderBytes  = 44
 	recordHeaderBytes   = 21
