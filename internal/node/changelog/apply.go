@@ -15,7 +15,7 @@ type applyTask struct {
 	snapshot  *incomingSnapshot
 }
 
-// queueApplyTask starts the group's apply goroutine if it is not running. Raft bounds the queue at
+// queueApplyTask adds to the work of the apply goroutine. Raft bounds the queue at
 // maxApplyingBytes; further committed entries stay in the log.
 func (g *Group) queueApplyTask(task applyTask) {
 	if count := len(g.applyQueue); count > 0 && task.snapshot == nil && g.applyQueue[count-1].snapshot == nil {
@@ -24,10 +24,19 @@ func (g *Group) queueApplyTask(task applyTask) {
 		return
 	}
 	g.applyQueue = append(g.applyQueue, task)
-	if !g.isApplying {
+}
+
+// startApplying starts the group's apply goroutine if it has work and is not running.
+func (g *Group) startApplying() {
+	if !g.isApplying && g.canApply() {
 		g.isApplying = true
 		g.host.startGoroutine(g.runApplyTasks)
 	}
+}
+
+// canApply is false while a shutdown token is unsettled, since that decides whether a new fork is proven.
+func (g *Group) canApply() bool {
+	return len(g.applyQueue) > 0 && !g.isApplyPaused && (g.state.ShutdownToken == nil || g.isRemoved)
 }
 
 func (g *Group) runApplyTasks() {
@@ -54,7 +63,7 @@ func (g *Group) runApplyTasks() {
 func (g *Group) takeApplyTask() (task applyTask, isPresent bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.isApplying = len(g.applyQueue) > 0; g.isApplying {
+	if g.isApplying = g.canApply(); g.isApplying {
 		task, g.applyQueue[0], g.applyQueue = g.applyQueue[0], applyTask{}, g.applyQueue[1:]
 	}
 	return task, g.isApplying

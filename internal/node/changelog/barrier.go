@@ -146,9 +146,8 @@ func (g *Group) requestReadIndex() {
 
 // formsMajorityWith reports whether this replica leads, and needs only follower for a majority.
 func (g *Group) formsMajorityWith(follower memberID) bool {
-	voters := g.state.Membership.GetVoters()
-	return g.isLeader() && follower != g.memberID && len(voters)/2+1 <= 2 &&
-		slices.Contains(voters, uint64(follower)) && slices.Contains(voters, uint64(g.memberID))
+	return g.isLeader() && follower != g.memberID && slices.Contains(g.state.Membership.Voters, uint64(follower)) &&
+		hasMajority(g.state.Membership, func(voter uint64) bool { return memberID(voter) == g.memberID || memberID(voter) == follower })
 }
 
 // answerReadIndex answers a follower's request at once if the two of them are a majority, and

@@ -52,6 +52,8 @@ type Config struct {
 	Address string
 	// ResolveAddress returns the last known address of a node.
 	ResolveAddress func(NodeID) (string, bool)
+	// IsNodeReplaced, if set, reports whether another identity has taken over a node's address.
+	IsNodeReplaced func(NodeID) bool
 	// Dial returns a shared connection to a node, or to the successor that has its SalvagedLog. The host does not close it.
 	Dial func(nodeID NodeID, address string) (grpc.ClientConnInterface, error)
 	// DialLink returns a new link of LinkProtocol, which ends with ctx. It must not block.

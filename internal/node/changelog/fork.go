@@ -79,7 +79,7 @@ func (g *Group) ProposeFork(ctx context.Context, data []byte, founders ForkFound
 // hasSettledVoters reports whether a leader's voters are exactly the placement, with no change in progress.
 func (g *Group) hasSettledVoters() bool {
 	voters := g.state.Membership.Voters
-	return g.hasAppliedMemberships() && g.isPlacementCurrent() && len(voters) == len(g.placement.nodes) &&
+	return g.isMembershipStable() && len(voters) == len(g.placement.nodes) &&
 		!slices.ContainsFunc(voters, func(voter uint64) bool { return !g.isMemberPlaced(voter) })
 }
 

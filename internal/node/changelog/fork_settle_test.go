@@ -9,22 +9,24 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-const nodeD = 3
+const nodeD, nodeE = 3, 4
 
-// withholdCommitIndex lets a node acknowledge the entries of a group, but neither learn of their commit nor
-// be elected. It lasts until the filter is replaced.
-func (c *testCluster) withholdCommitIndex(nodeIndex int, groupID GroupID) {
+func (n *testNetwork) setFilter(filter messageFilter) { n.filterMessage.Store(&filter) }
+
+// withholdCommitIndex lets a node acknowledge the entries of the parent, but neither learn of their commit nor
+// be elected. The fork's messages are dropped. It lasts until the filter is replaced.
+func (c *testCluster) withholdCommitIndex(nodeIndex int) {
 	address := c.nodes[nodeIndex].address
-	c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool {
+	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
 		body := message.GetProtocol()
-		if GroupID(message.GroupId) != groupID || path.to != address {
-			return true
+		if isParent := GroupID(message.GroupId) == parentID; !isParent || path.to != address {
+			return isParent
 		} else if body == nil {
 			return false
 		}
 		body.Commit = 0
 		return raftpb.MessageType(body.Type) != raftpb.MsgPreVoteResp && raftpb.MessageType(body.Type) != raftpb.MsgTimeoutNow
-	})))
+	})
 	// The restart ends any leadership of the node.
 	c.stopNode(nodeIndex)
 	c.startNode(nodeIndex)
@@ -35,7 +37,7 @@ func (c *testCluster) withholdCommitIndex(nodeIndex int, groupID GroupID) {
 func startWithUnappliedFork(t *testing.T, nodeCount int) (c *testCluster, inherited []uint64) {
 	c, inherited = startParent(t, 1, nodeCount)
 	c.stopNode(nodeC)
-	c.withholdCommitIndex(nodeB, parentID)
+	c.withholdCommitIndex(nodeB)
 	c.waitUntil("the fork is acknowledged", c.proposeFork)
 	c.stopNode(nodeB)
 	c.network.filterMessage.Store(nil)
@@ -49,8 +51,7 @@ func (c *testCluster) stopReplica(nodeIndex int, groupID GroupID) {
 }
 
 // truncateAppliedEntries discards all entries that a replica has applied, so that a follower needs a snapshot.
-func (c *testCluster) truncateAppliedEntries(nodeIndex int, groupID GroupID) {
-	group, _ := c.findReplica(nodeIndex, groupID)
+func (c *testCluster) truncateAppliedEntries(group *Group) {
 	index := group.GetStatus().AppliedIndex
 	c.requireNoError(group.syncStateMachine(index))
 	group.update(func() { group.vacateSegments(0, index) })
@@ -73,11 +74,11 @@ func (c *testCluster) moveParent(version uint64, nodeIndexes ...int) {
 
 func TestFounderAppliesForkEntryBeforeItAcceptsSnapshot(t *testing.T) {
 	c, inherited := startWithUnappliedFork(t, 3)
-	c.truncateAppliedEntries(nodeA, parentID)
+	c.truncateAppliedEntries(c.getHost(nodeA).GetGroup(parentID))
 	c.startNode(nodeC)
 	c.appendValues(parentID, 1, 0)
 	c.stopNode(nodeC)
-	c.truncateAppliedEntries(nodeA, parentID)
+	c.truncateAppliedEntries(c.getHost(nodeA).GetGroup(parentID))
 	c.startNode(nodeB)
 	c.requireValues(parentID, nil, nodeB)
 	c.stopNode(nodeA)
@@ -87,7 +88,7 @@ func TestFounderAppliesForkEntryBeforeItAcceptsSnapshot(t *testing.T) {
 
 func TestFounderAppliesForkEntryBeforeItsRemoval(t *testing.T) {
 	c, inherited := startWithUnappliedFork(t, 4)
-	c.truncateAppliedEntries(nodeA, parentID)
+	c.truncateAppliedEntries(c.getHost(nodeA).GetGroup(parentID))
 	c.startNode(nodeC)
 	c.moveParent(1, nodeA, nodeC, nodeD)
 	c.stopNode(nodeA)
@@ -98,7 +99,6 @@ func TestFounderAppliesForkEntryBeforeItsRemoval(t *testing.T) {
 
 // C learns of its removal from the tombstone of B.
 func TestRemovedFounderWithoutForkEntryCreatesEmptyVoter(t *testing.T) {
-	const nodeE = 4
 	c, inherited := startParent(t, 1, 5)
 	c.stopNode(nodeC)
 	c.waitUntil("the fork is acknowledged", c.proposeFork)

@@ -68,6 +68,8 @@ type Group struct {
 	appliedIndex uint64
 	applyQueue   []applyTask
 	isApplying   bool
+	// isApplyPaused is set before a shutdown token is written.
+	isApplyPaused bool
 	// incomingSnapshot is set from the first byte of a snapshot until the end of its restore.
 	incomingSnapshot *incomingSnapshot
 
@@ -217,6 +219,8 @@ func (g *Group) GetStatus() GroupStatus {
 		ID: g.id, Leader: g.leader.getNodeID(), IsLeader: g.isLeader(),
 		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
 		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
+		IncomingVoters: listVoterNodes(listIncomingVoters(membership), g.memberID), OutgoingVoters: listVoterNodes(listOutgoingVoters(membership), g.memberID),
+		IsJoint: isJoint(membership), ProgressingLearners: g.listProgressingLearners(),
 		PlacementVersion: membership.GetPlacementVersion(),
 		Unproven:         g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
 		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,

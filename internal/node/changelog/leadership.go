@@ -94,7 +94,7 @@ func (g *Group) yieldToFitterVoter() bool {
 	own := g.measureFitness()
 	for _, voter := range g.state.Membership.Voters {
 		// A leader whose disk is stalled cannot apply, so it answers no proposal.
-		isBetter := g.isDiskStalled() || g.placement.mayContainNode(memberID(voter).getNodeID()) &&
+		isBetter := g.isDiskStalled() || voter != g.state.Membership.OutgoingVoter && g.placement.mayContainNode(memberID(voter).getNodeID()) &&
 			g.getPeer(memberID(voter)).isBetterThan(own, g.host.delay.isPersistent())
 		if isBetter && g.tryTransfer(memberID(voter), retryTicks) {
 			return true

@@ -58,7 +58,7 @@ func subtractMembers(members []uint64, removed ...uint64) []uint64 {
 }
 
 // mergeMemberships returns the newer of two committed memberships, without the members that either
-// excludes.
+// excludes. It returns current if that leaves no voter.
 func mergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
 	merged := current.CloneVT()
 	if other.GetIndex() > current.Index {
@@ -67,36 +67,20 @@ func mergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
 	}
 	merged.Incarnations = nil
 	merged.Excluded = append(slices.Clone(current.Excluded), subtractMembers(other.GetExcluded(), current.Excluded...)...)
-	merged.Voters = subtractMembers(merged.Voters, merged.Excluded...)
-	merged.Learners = subtractMembers(merged.Learners, merged.Excluded...)
+	if removeExcluded(merged); len(merged.Voters) == 0 {
+		return current
+	}
 	return merged
 }
 
-func convertToConfState(membership *pb.RaftMembership) *raftpb.ConfState {
-	return &raftpb.ConfState{Voters: slices.Clone(membership.GetVoters()), Learners: slices.Clone(membership.GetLearners()), AutoLeave: new(false)}
-}
-
-// listConfChanges returns the steps from current to next. Additions come first, so that no
-// intermediate configuration is empty.
-func listConfChanges(current, next *pb.RaftMembership) (changes []*raftpb.ConfChangeSingle) {
-	addChanges := func(changeType raftpb.ConfChangeType, members []uint64) {
-		for _, member := range members {
-			changes = append(changes, &raftpb.ConfChangeSingle{Type: changeType.Enum(), NodeId: new(member)})
-		}
-	}
-	addChanges(raftpb.ConfChangeAddNode, subtractMembers(next.Voters, current.Voters...))
-	addChanges(raftpb.ConfChangeAddLearnerNode, subtractMembers(next.Learners, current.Learners...))
-	addChanges(raftpb.ConfChangeRemoveNode, subtractMembers(listMembers(current), listMembers(next)...))
-	return changes
-}
-
-// proposeMembership proposes next, which must differ from the current membership in one member. The
-// entry holds all of next, so that a replica can adopt it without having applied the earlier ones.
+// proposeMembership proposes next, which must differ from the current membership in one learner, or enter or
+// leave a joint one. The entry holds all of next, so that a replica can adopt it without having applied the earlier ones.
 func (g *Group) proposeMembership(next *pb.RaftMembership) {
-	next.PlacementVersion = g.placement.version
-	change := &raftpb.ConfChangeV2{Changes: listConfChanges(g.state.Membership, next), Context: encodeMessage(g.host.attachIncarnations(next))}
+	next.PlacementVersion = max(next.PlacementVersion, g.placement.version)
+	change := buildConfChange(g.state.Membership, next)
+	change.Context = encodeMessage(g.host.attachIncarnations(next))
 	if g.node.ProposeConfChange(change) == nil {
-		g.logger.Info("proposed membership", "voters", collectNodeIDs(next.Voters), "learners", collectNodeIDs(next.Learners))
+		g.logger.Info("proposed membership", "voters", collectNodeIDs(next.Voters), "learners", collectNodeIDs(next.Learners), "is_joint", isJoint(next))
 	}
 }
 
@@ -116,8 +100,13 @@ func decodeMembershipChange(entry *raftpb.Entry) *pb.RaftMembership {
 
 // findCommittedMembership includes changes that are committed but not applied yet.
 func (g *Group) findCommittedMembership() *pb.RaftMembership {
+	return g.findMembershipAt(g.state.CommitIndex)
+}
+
+// findMembershipAt returns the last membership of the log up to index, or the adopted one if that is later.
+func (g *Group) findMembershipAt(index uint64) *pb.RaftMembership {
 	membership := g.state.Membership
-	for _, next := range g.log.readMemberships(membership.GetIndex(), g.state.CommitIndex) {
+	for _, next := range g.log.readMemberships(membership.GetIndex(), index) {
 		membership = mergeMemberships(membership, next)
 	}
 	return membership
@@ -140,7 +129,7 @@ func (g *Group) adoptMembership(membership *pb.RaftMembership) {
 	}
 	merged := mergeMemberships(g.state.Membership, membership)
 	switch {
-	case merged.EqualVT(g.state.Membership) || len(merged.Voters) == 0:
+	case merged.EqualVT(g.state.Membership):
 	case containsMember(merged, g.memberID):
 		g.configureRaft(merged)
 		g.writeState(nil)
@@ -150,8 +139,8 @@ func (g *Group) adoptMembership(membership *pb.RaftMembership) {
 }
 
 func (g *Group) configureRaft(next *pb.RaftMembership) {
-	for _, change := range listConfChanges(g.state.Membership, next) {
-		g.node.ApplyConfChange(&raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+	for _, change := range planConfChanges(g.state.Membership, next) {
+		g.node.ApplyConfChange(change)
 	}
 	g.state.Membership = next
 	maps.DeleteFunc(g.peers, func(member memberID, _ *peerState) bool { return !containsMember(next, member) })

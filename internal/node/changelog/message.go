@@ -19,19 +19,27 @@ type peerState struct {
 	isQuiescent      bool
 	lastHeartbeat    sentHeartbeat
 	// absentCount is the number of consecutive reports that the peer's node does not have it.
-	absentCount       int
+	absentCount int
+	// blockedQueryCount is the number of consecutive queries that countBlockedQuery has counted.
+	blockedQueryCount int
 	isSendingSnapshot bool
+	snapshotProgress  snapshotProgress
+	// matchIndex is the end of the peer's log. progressTick is when it last grew or was current, or a snapshot advanced.
+	matchIndex   uint64
+	progressTick int64
 	// The last acknowledgement that was sent to the peer.
 	acknowledged        entryID
 	acknowledgementTick int64
 }
 
-func (p *peerState) resetHealth(tick int64) { p.healthySinceTick, p.absentCount = tick, 0 }
+func (p *peerState) resetHealth(tick int64) {
+	p.healthySinceTick, p.progressTick, p.absentCount, p.blockedQueryCount = tick, tick, 0, 0
+}
 
 func (g *Group) getPeer(member memberID) *peerState {
 	peer := g.peers[member]
 	if peer == nil {
-		peer = &peerState{contactTick: g.tick, healthySinceTick: g.tick}
+		peer = &peerState{contactTick: g.tick, healthySinceTick: g.tick, progressTick: g.tick}
 		g.peers[member] = peer
 	}
 	return peer
@@ -124,7 +132,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		return
 	}
 	peer := g.getPeer(sender)
-	peer.contactTick, peer.absentCount = g.tick, 0
+	peer.contactTick, peer.absentCount, peer.blockedQueryCount = g.tick, 0, 0
 	peer.isCatchingUp, peer.fitness = body.IsCatchingUp, decodeFitness(body)
 	if sender == g.leader {
 		g.isSuspended = body.IsReplicationSuspended

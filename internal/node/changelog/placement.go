@@ -16,6 +16,10 @@ const (
 	// absentReportLimit is how often a node must report a member absent before it is replaced. The
 	// delay lets Bootstrap reach all nodes.
 	absentReportLimit = leaderlessTicks / heartbeatTicks
+	// blockedQueryLimit is the number of queries after which a leader gives up on a member's proof.
+	blockedQueryLimit = inactiveTicks / retryTicks
+	// stalledTicks without new data mean that a learner makes no progress. It is shorter than snapshotStallTimeout.
+	stalledTicks = 3 * inactiveTicks
 )
 
 // placementTarget is the membership that the cluster map asks for, and the leader's progress toward it.
@@ -30,7 +34,7 @@ type placementTarget struct {
 
 // SetPlacement names the nodes that should hold the group, with the preferred leader first. Call it
 // on every replica. A leader converges one member at a time: it creates the replica, adds it as a
-// learner, promotes it once it has caught up, and only then removes other voters. It does nothing
+// learner, and exchanges it for another voter once it has caught up. It starts no change
 // while version is below the version of the last membership change. The nodes in learners hold
 // replicas that follow the log and pass read barriers, but do not vote.
 func (g *Group) SetPlacement(version uint64, nodes []NodeID, learners ...NodeID) {
@@ -56,7 +60,7 @@ func (g *Group) isPlacementCurrent() bool {
 
 // isPlacementReached reports whether a leader has nothing left to do for the placement that it knows.
 func (g *Group) isPlacementReached() bool {
-	return !g.isPlacementCurrent() || g.placement.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached
+	return !isJoint(g.state.Membership) && (!g.isPlacementCurrent() || g.placement.nodes[0] == g.host.config.NodeID && g.planPlacementStep().IsReached)
 }
 
 // hasAppliedMemberships reports whether a leader has applied every membership change in its log, and all
@@ -67,7 +71,12 @@ func (g *Group) hasAppliedMemberships() bool {
 
 // canChangeMembership is false while a fork is unapplied, so every membership lists the forks before it.
 func (g *Group) canChangeMembership() bool {
-	return g.isLeader() && g.isPlacementCurrent() && g.hasAppliedMemberships() && g.appliedIndex >= g.proposals.lastForkIndex
+	return g.isMembershipStable() && g.appliedIndex >= g.proposals.lastForkIndex
+}
+
+// isMembershipStable reports whether this replica leads, knows the placement, and has no change in progress.
+func (g *Group) isMembershipStable() bool {
+	return g.isLeader() && g.isPlacementCurrent() && !isJoint(g.state.Membership) && g.hasAppliedMemberships()
 }
 
 // isMemberPlaced reports whether member exists and is on a node that is to vote.
@@ -77,6 +86,35 @@ func (g *Group) isMemberPlaced(member uint64) bool {
 
 func (p *peerState) isAbsent() bool { return p.absentCount >= absentReportLimit }
 
+// countBlockedQuery counts the queries of a proof that may wait for a node which never returns, while the group
+// has a leader: that of a learner, or of a voter whose token's holder has left. The member cannot delete itself,
+// since it may hold the last copy of an acknowledged entry, so its leader removes it and creates another.
+func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
+	membership := g.state.Membership
+	if !g.isLeader() || query.Nonce == 0 || !containsMember(membership, sender) {
+		return
+	}
+	if slices.Contains(membership.Learners, uint64(sender)) ||
+		query.Token != nil && !slices.Contains(collectNodeIDs(membership.Voters), NodeID(query.Token.HolderNodeId)) {
+		g.getPeer(sender).blockedQueryCount++
+	}
+}
+
+func (g *Group) isMemberLost(member memberID) bool {
+	isReplaced, nodeID := g.host.config.IsNodeReplaced, member.getNodeID()
+	return g.getPeer(member).blockedQueryCount >= blockedQueryLimit || isReplaced != nil && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
+}
+
+func (g *Group) listProgressingLearners() []NodeID {
+	if !g.isLeader() {
+		return nil
+	}
+	return collectNodeIDs(slices.DeleteFunc(slices.Clone(g.state.Membership.Learners), func(learner uint64) bool {
+		peer := g.getPeer(memberID(learner))
+		return g.tick-peer.contactTick > leaderlessTicks || g.tick-peer.progressTick > stalledTicks
+	}))
+}
+
 func (g *Group) planPlacementStep() placement.Step[NodeID] {
 	ids := listMembers(g.state.Membership)
 	members := make([]placement.Member[NodeID], len(ids))
@@ -85,7 +123,7 @@ func (g *Group) planPlacementStep() placement.Step[NodeID] {
 		healthyTicks := g.countHealthyTicks(member)
 		members[i] = placement.Member[NodeID]{
 			ID: id, Node: member.getNodeID(), IsVoter: i < len(g.state.Membership.Voters), IsLeader: member == g.memberID,
-			IsAbsent: g.getPeer(member).isAbsent(), IsHealthy: healthyTicks > 0, IsStable: healthyTicks >= retryTicks,
+			IsAbsent: g.getPeer(member).isAbsent(), IsLost: g.isMemberLost(member), IsHealthy: healthyTicks > 0, IsStable: healthyTicks >= retryTicks,
 		}
 	}
 	return placement.PlanStep(members, g.placement.nodes, g.placement.learners)
@@ -98,6 +136,10 @@ func (g *Group) countHealthyTicks(member memberID) int64 {
 func (g *Group) updatePeerHealth() {
 	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := g.getPeer(memberID(member))
+		if peer.snapshotProgress.hasAdvanced() || progress.Match > peer.matchIndex || progress.Match >= g.state.CommitIndex {
+			peer.progressTick = g.tick
+		}
+		peer.matchIndex = progress.Match
 		isHealthy := progress.State == tracker.StateReplicate && !peer.isCatchingUp && g.tick-peer.contactTick < electionTicks/2 &&
 			g.log.countBytes(progress.Match, g.state.CommitIndex) <= 2*g.host.config.GroupBacklogBytes
 		if !isHealthy && memberID(member) != g.memberID {
@@ -116,22 +158,42 @@ func (g *Group) convergePlacement() {
 		g.transferToSuccessor()
 		return
 	}
-	if g.yieldToFitterVoter() || !g.canChangeMembership() {
+	if g.yieldToFitterVoter() {
+		return
+	}
+	if isJoint(g.state.Membership) {
+		g.finishVoterChange()
+	}
+	if !g.canChangeMembership() {
 		return
 	}
 	step := g.planPlacementStep()
 	for _, nodeID := range step.MissingNodes {
 		g.startReplicaCreation(nodeID)
 	}
-	if step.Change != placement.NoChange {
+	switch {
+	case step.RemovedLearner != 0:
 		next := g.state.Membership.CloneVT()
-		next.Voters, next.Learners = subtractMembers(next.Voters, step.MemberID), subtractMembers(next.Learners, step.MemberID)
-		if step.Change == placement.Promote {
-			next.Voters = append(next.Voters, step.MemberID)
-		}
+		next.Learners = subtractMembers(next.Learners, step.RemovedLearner)
 		g.proposeMembership(next)
-	} else if step.PlacedVoters != nil {
+	case step.IncomingVoter != 0 || step.OutgoingVoter != 0:
+		g.proposeMembership(enterJoint(g.state.Membership, step.IncomingVoter, step.OutgoingVoter))
+	case step.PlacedVoters != nil:
 		g.yieldToPlacedVoter(step.PlacedVoters)
+	}
+}
+
+// finishVoterChange leaves the joint membership, whatever the placement has become. An outgoing leader yields instead.
+func (g *Group) finishVoterChange() {
+	membership := g.state.Membership
+	if memberID(membership.OutgoingVoter) == g.memberID {
+		for _, voter := range slices.Concat(g.planPlacementStep().PlacedVoters, membership.Voters) {
+			if g.tryTransfer(memberID(voter), retryTicks) {
+				return
+			}
+		}
+	} else if g.hasAppliedMemberships() {
+		g.proposeMembership(leaveJoint(membership))
 	}
 }
 

@@ -100,15 +100,12 @@ func (g *Group) hasStaleMajority() bool {
 	if g.proof == nil || g.proof.acceptsLoss {
 		return false
 	}
-	staleCount := 0
-	for _, voter := range g.state.Membership.Voters {
+	isStale := func(voter uint64) bool {
 		member := memberID(voter)
 		isForgotten := member != g.memberID && member.getNodeID() == g.host.config.NodeID
-		if member == g.memberID && g.state.Stale || isForgotten || g.proof.replies[member].GetIsStale() {
-			staleCount++
-		}
+		return member == g.memberID && g.state.Stale || isForgotten || g.proof.replies[member].GetIsStale()
 	}
-	return staleCount > len(g.state.Membership.Voters)/2
+	return isMajority(listIncomingVoters(g.state.Membership), isStale) || isMajority(listOutgoingVoters(g.state.Membership), isStale)
 }
 
 // findAwaitedVoters returns the voters whose reply the first phase still needs.
@@ -132,7 +129,7 @@ func (g *Group) queryPeers() {
 			g.acceptSalvagedReplies()
 		}
 		g.evaluateReplies()
-		query.Nonce, query.Token = g.proof.nonce, g.state.ShutdownToken
+		query.Nonce, query.Token, query.TokenHolderMemberId = g.proof.nonce, g.state.ShutdownToken, g.state.TokenHolderMemberId
 	} else if g.tick-g.leaderContactTick < 2*electionTicks {
 		return
 	}
@@ -158,11 +155,18 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
 	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
-	if group != nil && !group.update(func() { sender, reply = group.memberID, group.buildStateReply() }) {
+	asker, holder := memberID(query.FromMemberId), memberID(query.GetQuery().TokenHolderMemberId)
+	isHolderAwaited := holder == 0
+	if group != nil && !group.update(func() {
+		sender, reply = group.memberID, group.buildStateReply()
+		isHolderAwaited = isHolderAwaited || holder == sender && group.proof == nil && group.needsEitherVoter(asker, holder)
+		group.countBlockedQuery(asker, query.GetQuery())
+	}) {
 		return
 	}
 	if token := query.GetQuery().Token; NodeID(token.GetHolderNodeId()) == h.config.NodeID {
-		reply.IsTokenRedeemed = h.heldTokens.redeemToken(origin, token)
+		// If a start may have skipped this holder, only the asker's own mark shows that none has.
+		reply.IsTokenRedeemed = h.heldTokens.redeemToken(origin, token) && (isHolderAwaited || origin.Value == token.Incarnation)
 	}
 	if reply.Nonce = query.GetQuery().Nonce; reply.Membership != nil || reply.Nonce != 0 {
 		// The asker's incarnation must be durable first.

@@ -2,6 +2,7 @@ package changelog
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -67,6 +68,8 @@ func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func
 			g.wakeAllReplicas()
 			if !g.isLeader() {
 				err = g.newNotLeaderError(g.leader)
+			} else if g.hasOwnRemovalInLog() {
+				err = g.newNotLeaderError(0)
 			} else if err = g.checkDiskSpace(class); err != nil {
 				return
 			} else if !hasLock && len(lock) > 0 {
@@ -98,6 +101,12 @@ func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func
 		}
 		return nil, apierror.New(apierror.Overloaded, "group %d has too many unapplied entries", g.id)
 	}
+}
+
+// hasOwnRemovalInLog means that the proofs of other voters may already ignore this replica's log. An entry that
+// it committed as the leader could then be lost with one old disk.
+func (g *Group) hasOwnRemovalInLog() bool {
+	return !slices.Contains(g.findMembershipAt(g.state.LastIndex).Voters, uint64(g.memberID))
 }
 
 func (g *Group) appendProposal(data []byte, class Class) (*proposal, error) {

@@ -22,6 +22,7 @@ func (g *Group) processReady() {
 		g.requestReadIndex()
 		if !g.node.HasReady() {
 			g.finishProof()
+			g.startApplying()
 			g.backlog.SetSizes(g.measureBacklog())
 			return
 		}

@@ -66,7 +66,7 @@ func (g *Group) recoverReplica(lost []NodeID) GroupRecovery {
 	survivors := slices.DeleteFunc(slices.Clone(membership.Voters), isLost)
 	recovery := GroupRecovery{ID: g.id, LastIndex: g.state.LastIndex, Voters: collectNodeIDs(survivors)}
 	switch {
-	case len(survivors) > len(membership.Voters)/2:
+	case hasMajority(membership, func(voter uint64) bool { return !isLost(voter) }):
 		if slices.ContainsFunc(g.findAwaitedVoters(), isLost) || g.hasStaleMajority() {
 			recovery.Action, g.proof.acceptsLoss = RecoveryStoppedWaiting, true
 			g.proof.lostNodes = append(g.proof.lostNodes, lost...)

@@ -54,29 +54,34 @@ func (t *heldTokens) redeemToken(origin *pb.RaftIncarnation, token *pb.RaftShutd
 }
 
 // DepositShutdownTokens stops the replicas that have an unreachable voter, and lets them return without
-// that voter after a reboot. Call it last before Close. It takes at most two election timeouts.
+// that voter after a reboot. Call it last before Close. It takes at most six election timeouts.
 func (h *Host) DepositShutdownTokens(ctx context.Context) {
+	responses, tokens := h.probeOtherVoters(ctx), map[NodeID]*pb.RaftShutdownToken{}
+	_, segment := h.wal.GetSegmentRange()
+	// An entry that is being applied can create a fork, which needs a token too.
+	for tick, isPending := 0, true; isPending && tick < leaderlessTicks && ctx.Err() == nil; tick++ {
+		groups := h.GetGroups()
+		isPending = false
+		for _, g := range groups {
+			g.update(func() {
+				holder := g.chooseTokenHolder(responses)
+				if g.isApplyPaused = holder != 0; holder == 0 {
+					return
+				}
+				// The forks of a snapshot exist before its restore.
+				if g.isApplying && !g.isRestoring() {
+					isPending = true
+					return
+				}
+				token := &pb.RaftShutdownToken{HolderNodeId: uint64(holder.getNodeID()), Incarnation: uint64(h.incarnations.own), Segment: uint64(segment)}
+				tokens[holder.getNodeID()] = token
+				g.stopWithToken(token, holder)
+			})
+		}
+		isPending = (isPending || !slices.Equal(groups, h.GetGroups())) && h.waitForTicks(1)
+	}
 	ctx, cancel := context.WithTimeout(ctx, h.convertToDuration(2*electionTicks))
 	defer cancel()
-	_, segment := h.wal.GetSegmentRange()
-	responses, tokens := h.probeOtherVoters(ctx), map[NodeID]*pb.RaftShutdownToken{}
-	for _, g := range h.GetGroups() {
-		g.update(func() {
-			voters := collectNodeIDs(subtractMembers(g.state.Membership.GetVoters(), uint64(g.memberID)))
-			isVoter := len(voters) < len(g.state.Membership.GetVoters())
-			index := slices.IndexFunc(voters, func(nodeID NodeID) bool { return responses[nodeID] != nil && !responses[nodeID].IsStopping })
-			if g.proof != nil || !isVoter || index < 0 ||
-				!slices.ContainsFunc(voters, func(nodeID NodeID) bool { return responses[nodeID] == nil }) {
-				return
-			}
-			holder := voters[index]
-			tokens[holder] = &pb.RaftShutdownToken{HolderNodeId: uint64(holder), Incarnation: uint64(h.incarnations.own), Segment: uint64(segment)}
-			// An entry that is being applied can still create a fork, which the token does not cover.
-			g.state.ShutdownToken, g.state.ProvenIndex = tokens[holder], max(g.state.ProvenIndex, g.state.CommitIndex)
-			g.writeState(nil)
-			g.stopReplica()
-		})
-	}
 	select {
 	case <-h.appendRecords():
 	case <-ctx.Done():
@@ -95,6 +100,45 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 		})
 	}
 	deposits.Wait()
+}
+
+// chooseTokenHolder returns a running voter that no change in the log removes, or 0 if there is none or this
+// replica needs no token.
+func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) memberID {
+	voters := g.state.Membership.GetVoters()
+	isUnreachable := func(voter uint64) bool {
+		return memberID(voter) != g.memberID && responses[memberID(voter).getNodeID()] == nil
+	}
+	if g.proof != nil || g.isRemoved || !slices.Contains(voters, uint64(g.memberID)) || !slices.ContainsFunc(voters, isUnreachable) {
+		return 0
+	}
+	for _, voter := range listIncomingVoters(g.findMembershipAt(g.state.LastIndex)) {
+		if response := responses[memberID(voter).getNodeID()]; response != nil && !response.IsStopping {
+			return memberID(voter)
+		}
+	}
+	return 0
+}
+
+func (g *Group) stopWithToken(token *pb.RaftShutdownToken, holder memberID) {
+	if g.state.ShutdownToken, g.state.TokenHolderMemberId = token, 0; g.needsEitherVoter(g.memberID, holder) {
+		g.state.TokenHolderMemberId = uint64(holder)
+	}
+	g.writeState(nil)
+	g.stopReplica()
+}
+
+// needsEitherVoter reports whether, in each half of the log's last membership, both members vote and every
+// majority includes one of them.
+//
+// If that holds when a token is written, the holder's log gets every change up to the first for which it does
+// not. So a holder for which it still holds has not been removed, and no start has stopped waiting for it.
+func (g *Group) needsEitherVoter(first, second memberID) bool {
+	last := g.findMembershipAt(g.state.LastIndex)
+	isNeeded := func(voters []uint64) bool {
+		return len(voters) <= 3 && slices.Contains(voters, uint64(first)) && slices.Contains(voters, uint64(second))
+	}
+	return isNeeded(listIncomingVoters(last)) && isNeeded(listOutgoingVoters(last))
 }
 
 // probeOtherVoters returns the responses that arrive within an election timeout.
@@ -124,16 +168,21 @@ func (g *Group) isAwaitingTokenHolder() bool {
 
 // settleToken handles a reply to this replica's proof.
 func (g *Group) settleToken(sender memberID, reply *pb.RaftStateReply) {
-	holder := NodeID(g.state.ShutdownToken.GetHolderNodeId())
+	token, holder := g.state.ShutdownToken, g.state.TokenHolderMemberId
 	switch {
-	case sender.getNodeID() == holder:
-		g.state.ShutdownToken, g.state.Unproven = nil, !reply.IsTokenRedeemed || g.state.Stale || g.proof.acceptsLoss
-		if !g.state.Unproven {
-			g.logger.Info("replica is proven by its shutdown token")
-			g.proof, g.leaderContactTick = nil, g.tick
-		}
-		g.writeState(nil)
-	case g.isAwaitingTokenHolder() && !slices.Contains(collectNodeIDs(g.state.Membership.Voters), holder):
-		g.removeReplica() // The holder may never answer. The majority that removed it creates a new member.
+	case token == nil:
+		return
+	case sender.getNodeID() == NodeID(token.HolderNodeId):
+		g.state.Unproven = !reply.IsTokenRedeemed
+	case holder != 0 && !containsMember(g.findMembershipAt(g.state.LastIndex), memberID(holder)):
+		// The removed holder redeems the token for no later incarnation, so the mark alone decides.
+	default:
+		return
 	}
+	g.state.ShutdownToken, g.state.Unproven = nil, g.state.Unproven || g.state.Stale || g.proof.acceptsLoss
+	if !g.state.Unproven {
+		g.logger.Info("replica is proven by its shutdown token")
+		g.proof, g.leaderContactTick = nil, g.tick
+	}
+	g.writeState(nil)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 var seedCount = flag.Uint64("seeds", 6, "number of seeds that TestRandomFaults runs")
@@ -192,6 +193,108 @@ func (s *simulation) injectCopyFault() {
 	s.waitUntilPlaced(s.placedNodes...)
 }
 
+// injectMembershipFault moves one replica, and isolates some nodes from a random entry of that change on. Then
+// some nodes restart, one of them perhaps with its disk from before the move.
+func (s *simulation) injectMembershipFault() {
+	s.reopensFencedNodes.Store(true)
+	s.waitUntilPlaced(s.placedNodes...)
+	order := s.random.Perm(len(s.nodes))
+	oldDisk, target := s.copyDisk(order[0]), slices.IndexFunc(order, func(nodeIndex int) bool { return !slices.Contains(s.placedNodes, nodeIndex) })
+	isPromoted := hasVoterOn(s.nodes[order[target]].id)
+	entryKind, isolatedNodes := s.random.IntN(3), s.random.Perm(len(s.nodes))[:s.random.IntN(3)]
+	hasStarted := s.filterFromMembership(func(membership *pb.RaftMembership) bool {
+		return []bool{len(membership.Learners) > 0, isJoint(membership), isPromoted(membership) && !isJoint(membership)}[entryKind]
+	}, s.newIsolatingFilter(isolatedNodes...))
+	formerNodes := slices.Clone(s.placedNodes)
+	s.placedNodes[s.random.IntN(3)] = order[target]
+	s.setPlacement(s.placedNodes...)
+	stoppedNodes := order[:s.random.IntN(len(order)+1)]
+	s.t.Logf("move from %v to %v: entry %d isolates %v, and %v restart", formerNodes, s.placedNodes, entryKind, isolatedNodes, stoppedNodes)
+	s.waitUntil("the membership is proposed", hasStarted)
+	s.sleepRandomly()
+	isUnaffected := func(nodeIndex int) bool {
+		return slices.Contains(formerNodes, nodeIndex) && slices.Contains(s.placedNodes, nodeIndex)
+	}
+	if !slices.ContainsFunc(isolatedNodes, isUnaffected) {
+		for _, groupID := range s.groupIDs {
+			s.appendValues(groupID, 1, 0)
+		}
+	}
+	for _, nodeIndex := range stoppedNodes {
+		if s.random.IntN(2) == 0 {
+			s.getHost(nodeIndex).DepositShutdownTokens(s.t.Context())
+		}
+		s.stopNode(nodeIndex)
+	}
+	if len(stoppedNodes) > 0 && s.random.IntN(3) > 0 {
+		s.nodes[order[0]].disk = oldDisk
+		s.requireNoError(RemoveMark(s.markDirectory, s.nodes[order[0]].id))
+	}
+	s.network.filterMessage.Store(nil)
+	for _, nodeIndex := range stoppedNodes {
+		s.startNode(nodeIndex)
+		s.sleepRandomly()
+	}
+	s.waitUntilPlaced(s.placedNodes...)
+	for _, groupID := range s.groupIDs {
+		s.requireValues(groupID, nil, s.placedNodes...)
+	}
+}
+
+// runForkSimulation forks a group while its followers lag, and then truncates, moves and restarts the parent. The
+// fork copies nothing until the founder that proposed it is gone.
+func runForkSimulation(t *testing.T, seed uint64) {
+	c, inherited := startParent(t, seed, 5)
+	founders := c.random.Perm(3)
+	lagging, unapplied := founders[0], founders[1]
+	c.stopNode(lagging)
+	c.withholdCommitIndex(unapplied)
+	c.waitUntil("the fork is acknowledged", c.proposeFork)
+	c.stopNode(unapplied)
+	c.network.setFilter(func(_ link, message *pb.RaftMessage) bool { return GroupID(message.GroupId) == parentID })
+	c.placement = nil
+	truncateLogs := func() {
+		for nodeIndex := range c.nodes {
+			if parent, _ := c.findReplica(nodeIndex, parentID); c.random.IntN(4) > 0 && parent != nil {
+				c.truncateAppliedEntries(parent)
+			}
+		}
+	}
+	truncateLogs()
+	c.startNode(lagging)
+	stopped, placedNodes := unapplied, []int{nodeA, nodeB, nodeC}
+	for version := range uint64(3) {
+		if c.appendValues(parentID, 1, 0); c.random.IntN(2) == 0 {
+			placedNodes = slices.DeleteFunc(c.random.Perm(len(c.nodes)), func(nodeIndex int) bool { return nodeIndex == stopped })[:3]
+			c.moveParent(version+1, placedNodes...)
+		}
+		truncateLogs()
+		if c.random.IntN(2) == 0 {
+			c.requireNoError(RemoveMark(c.markDirectory, c.nodes[stopped].id))
+		}
+		c.startNode(stopped)
+		c.moveParent(version+1, placedNodes...)
+		c.requireValues(parentID, nil, placedNodes...)
+		stopped = c.random.IntN(len(c.nodes))
+		c.stopNode(stopped)
+	}
+	c.startNode(stopped)
+	c.moveParent(3, placedNodes...)
+	// A proof needs every founder, but no entry of the fork may be copied yet.
+	c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
+		return GroupID(message.GroupId) == parentID || message.GetProtocol() == nil
+	})
+	c.waitUntil("every founder exists and has its replies", func() bool {
+		return !slices.ContainsFunc(founders, func(nodeIndex int) bool {
+			status := c.getStatus(nodeIndex, forkID)
+			return status.ID != forkID || len(status.AwaitedNodes) > 0
+		})
+	})
+	c.stopNode(founders[2])
+	c.network.filterMessage.Store(nil)
+	c.requireValues(forkID, inherited, lagging, unapplied)
+}
+
 func runSimulation(t *testing.T, seed uint64, maxIdleTime time.Duration, injectFault func(*simulation)) {
 	s := &simulation{testCluster: startCluster(t, seed, 4, 3, 2, nil), placedNodes: []int{0, 1, 2}, oldDisks: map[int]*vfs.MemFS{}}
 	s.setPlacement(s.placedNodes...)
@@ -240,6 +343,11 @@ func TestRandomFaults(t *testing.T) {
 			t.Parallel()
 			runSimulation(t, seed, 0, (*simulation).injectCopyFault)
 		})
+		t.Run(fmt.Sprint("memberships/seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSimulation(t, seed, 0, (*simulation).injectMembershipFault)
+		})
+		t.Run(fmt.Sprint("forks/seed=", seed), func(t *testing.T) { runForkSimulation(t, seed) })
 		// Between the requests of these clients, groups quiesce.
 		t.Run(fmt.Sprint("idle/seed=", seed), func(t *testing.T) {
 			t.Parallel()

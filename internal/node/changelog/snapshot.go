@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -33,6 +34,12 @@ type incomingSnapshot struct {
 	cancelTransfer context.CancelFunc
 }
 
+// snapshotProgress is what an outgoing transfer reports, without the group's mutex.
+type snapshotProgress struct{ isQueued, hasSentChunk atomic.Bool }
+
+// hasAdvanced reports whether the transfer has sent data since the last call, or waits for other transfers.
+func (p *snapshotProgress) hasAdvanced() bool { return p.hasSentChunk.Swap(false) || p.isQueued.Load() }
+
 // startSnapshotTransfer answers Raft's request to send a snapshot to recipient.
 func (g *Group) startSnapshotTransfer(recipient memberID) {
 	peer := g.getPeer(recipient)
@@ -45,7 +52,7 @@ func (g *Group) startSnapshotTransfer(recipient memberID) {
 		status := raft.SnapshotFinish
 		if isSuspended {
 			status = raft.SnapshotFailure
-		} else if err := g.sendSnapshot(recipient); err != nil {
+		} else if err := g.sendSnapshot(recipient, &peer.snapshotProgress); err != nil {
 			g.logger.Debug("cannot send snapshot", "node", recipient.getNodeID(), "error", err)
 			status = raft.SnapshotFailure
 		}
@@ -63,24 +70,27 @@ func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error)
 	g.applyMutex.Lock()
 	defer g.applyMutex.Unlock()
 	g.update(func() {
+		// The membership can be ahead of the state. It is committed, but the leader may need the recipient to apply it.
 		membership := g.state.Membership
 		// A fork has state before its first entry, which it may be unable to commit without the recipient.
 		hasState := g.appliedIndex > bootstrapIndex || len(membership.GetAncestors()) > 0
-		if g.isLeader() && !g.isRestoring() && hasState && g.appliedIndex >= membership.Index {
+		if g.isLeader() && !g.isRestoring() && hasState {
 			header.LeaderTerm, header.Membership = g.state.Term, g.host.attachIncarnations(membership)
 			header.LastIndex, header.LastTerm = g.appliedIndex, g.log.getTerm(g.appliedIndex)
 		}
 	})
 	if header.Membership == nil {
-		return nil, g.newNotReadyError("is not a leader that has applied its membership")
+		return nil, g.newNotReadyError("is not a leader that has the state")
 	}
 	return g.stateMachine.CreateSnapshot()
 }
 
 // sendSnapshot must be called without mutex.
-func (g *Group) sendSnapshot(recipient memberID) (err error) {
+func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (err error) {
+	progress.isQueued.Store(true)
 	select {
 	case g.host.outgoingSnapshots <- struct{}{}:
+		progress.isQueued.Store(false)
 		defer func() { <-g.host.outgoingSnapshots }()
 	case <-g.context.Done():
 		return g.context.Err()
@@ -105,7 +115,7 @@ func (g *Group) sendSnapshot(recipient memberID) (err error) {
 		return err
 	}
 	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil {
-		err = encodeSnapshot(chunkWriter{stream, stallTimer, g.host.snapshotLimiter}, snapshot)
+		err = encodeSnapshot(chunkWriter{stream, stallTimer, g.host.snapshotLimiter, progress}, snapshot)
 	}
 	if err != nil && !errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the recipient's error.
 		return err
@@ -119,6 +129,7 @@ type chunkWriter struct {
 	stream     pb.Raft_InstallSnapshotClient
 	stallTimer *time.Timer
 	limiter    *rate.Limiter
+	progress   *snapshotProgress
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
@@ -131,6 +142,7 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 			return 0, err
 		}
 		w.stallTimer.Reset(snapshotStallTimeout)
+		w.progress.hasSentChunk.Store(true)
 	}
 	return len(data), nil
 }

@@ -47,13 +47,10 @@ func (g *Group) findSpaceLevel(member memberID) (level spaceLevel, isActive bool
 }
 
 func (g *Group) hasMajorityWithSpace() bool {
-	count := 0
-	for _, voter := range g.state.Membership.Voters {
-		if level, isActive := g.findSpaceLevel(memberID(voter)); isActive && level.allowsClass(ClassEdit) {
-			count++
-		}
-	}
-	return count > len(g.state.Membership.Voters)/2
+	return hasMajority(g.state.Membership, func(voter uint64) bool {
+		level, isActive := g.findSpaceLevel(memberID(voter))
+		return isActive && level.allowsClass(ClassEdit)
+	})
 }
 
 // checkDiskSpace refuses ClassBulk if any active member's disk is too full for it, and ClassEdit only

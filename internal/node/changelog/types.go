@@ -84,6 +84,12 @@ type GroupStatus struct {
 	// node's forgotten member is being replaced, Voters can name that node twice. It names this node
 	// only if this replica votes.
 	Voters, Learners []NodeID
+	// IsJoint means that the voters are changing from OutgoingVoters to IncomingVoters, and that a quorum is a
+	// majority of each. Otherwise both equal Voters.
+	IsJoint                        bool
+	IncomingVoters, OutgoingVoters []NodeID
+	// ProgressingLearners is set on a leader. They answer it, and are caught up or receiving data.
+	ProgressingLearners []NodeID
 	// PlacementVersion is the version recorded by the last applied membership change.
 	PlacementVersion uint64
 	// Unproven means that the disk may be old, and that the replica has not caught up yet.

@@ -6,11 +6,11 @@ import (
 	"testing"
 )
 
-// parseMembers reads words of a node's letter and flags: voter, leader, absent, healthy and stable. IDs count from 1.
+// parseMembers reads words of a node's letter and flags: voter, leader, absent, lost (x), healthy and stable. IDs count from 1.
 func parseMembers(text string) (members []Member[rune]) {
 	for i, word := range strings.Fields(text) {
 		hasFlag := func(flag rune) bool { return strings.ContainsRune(word[1:], flag) }
-		members = append(members, Member[rune]{uint64(i + 1), rune(word[0]), hasFlag('v'), hasFlag('l'), hasFlag('a'), hasFlag('h'), hasFlag('s')})
+		members = append(members, Member[rune]{uint64(i + 1), rune(word[0]), hasFlag('v'), hasFlag('l'), hasFlag('a'), hasFlag('x'), hasFlag('h'), hasFlag('s')})
 	}
 	return members
 }
@@ -21,10 +21,20 @@ func TestPlanStep(t *testing.T) {
 		"Avlh Bvh Dvh R":     {MissingNodes: []rune("C")},
 		"Avlh Bvh Cva R":     {MissingNodes: []rune("C")},
 		"Avlh Bvh Dvh Ch R":  {},
-		"Avlh Bvh Dvh Chs R": {Change: Promote, MemberID: 4},
-		"Avlh Bvh Cvh Dvh R": {Change: Remove, MemberID: 4},
-		"Avlh Bvh Cvh Rvh":   {Change: Remove, MemberID: 4},
-		"Avlh Bvh Cvh D R":   {Change: Remove, MemberID: 4},
+		"Avlh Bvh Dvh Chs R": {IncomingVoter: 4, OutgoingVoter: 3},
+		"Avh Bvh Dvlh Chs R": {IncomingVoter: 4, OutgoingVoter: 3},
+		"Avlh Bvh Cva Chs R": {IncomingVoter: 4, OutgoingVoter: 3},
+		"Avlh Dvh Ev Chs R":  {IncomingVoter: 4, OutgoingVoter: 3},
+		"Avlh Bvh Chs R":     {IncomingVoter: 3},
+		"Avlh Bvh Dv C R":    {},
+		"Avlh Bvh Dvx C R":   {OutgoingVoter: 3},
+		"Avlh Bv Dvx C R":    {},
+		"Avlh Bvh Cvx R":     {OutgoingVoter: 3},
+		"Avlh Bvh Dv Cx R":   {RemovedLearner: 4},
+		"Dvlh Avh Bvh C R":   {PlacedVoters: []uint64{2, 3}},
+		"Avlh Bvh Cvh Dvh R": {OutgoingVoter: 4},
+		"Avlh Bvh Cvh Rvh":   {OutgoingVoter: 4},
+		"Avlh Bvh Cvh D R":   {RemovedLearner: 4},
 		"Avlh Bv Cv Dvh R":   {PlacedVoters: []uint64{1, 2, 3}},
 		"Dvlh Cvh Bvh Avh R": {PlacedVoters: []uint64{4, 3, 2}},
 		"Avh Bvh Cvh Rvlh":   {PlacedVoters: []uint64{1, 2, 3}},

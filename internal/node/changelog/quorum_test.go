@@ -1,0 +1,204 @@
+package changelog
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// listAppendedMemberships returns the memberships among the entries of message.
+func listAppendedMemberships(message *pb.RaftMessage) (memberships []*pb.RaftMembership) {
+	if body := message.GetProtocol(); body != nil {
+		for _, entry := range convertToRaftMessage(0, 0, body).Entries {
+			if entry.GetType() == raftpb.EntryConfChangeV2 {
+				memberships = append(memberships, decodeMembershipChange(entry))
+			}
+		}
+	}
+	return memberships
+}
+
+// filterFromMembership applies filter from the first message on that carries a membership which isAwaited accepts.
+func (c *testCluster) filterFromMembership(isAwaited func(*pb.RaftMembership) bool, filter messageFilter) (hasStarted func() bool) {
+	var isActive atomic.Bool
+	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+		if slices.ContainsFunc(listAppendedMemberships(message), isAwaited) {
+			isActive.Store(true)
+		}
+		return !isActive.Load() || filter(path, message)
+	})
+	return isActive.Load
+}
+
+func (c *testCluster) newIsolatingFilter(nodeIndexes ...int) messageFilter {
+	return func(path link, _ *pb.RaftMessage) bool {
+		return !slices.ContainsFunc(nodeIndexes, func(i int) bool { return path.from == c.nodes[i].address || path.to == c.nodes[i].address })
+	}
+}
+
+func hasVoterOn(nodeID NodeID) func(*pb.RaftMembership) bool {
+	return func(membership *pb.RaftMembership) bool {
+		return slices.Contains(collectNodeIDs(membership.Voters), nodeID)
+	}
+}
+
+func drawMembership(random *rand.Rand) *pb.RaftMembership {
+	membership := &pb.RaftMembership{}
+	for _, index := range random.Perm(7)[:1+random.IntN(5)] {
+		membership.Voters = append(membership.Voters, uint64(index+1))
+	}
+	membership.IncomingVoter = membership.Voters[0] * random.Uint64N(2)
+	membership.OutgoingVoter = membership.Voters[len(membership.Voters)-1] * random.Uint64N(2)
+	membership.Learners = []uint64{8 + random.Uint64N(2)}
+	removeExcluded(membership)
+	return mergeMemberships(membership, &pb.RaftMembership{Excluded: []uint64{1 + random.Uint64N(9), 1 + random.Uint64N(9)}})
+}
+
+func TestRaftReachesAnyMembershipFromAnyOther(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	current := drawMembership(random)
+	node, err := raft.NewRawNode(&raft.Config{
+		ID: 1, Storage: &groupLog{state: &pb.RaftReplicaState{Membership: current}}, Logger: raftLogger{slog.New(slog.DiscardHandler)},
+		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks, MaxInflightMsgs: 1,
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	actual := convertToConfState(current)
+	for range 2000 {
+		next := drawMembership(random)
+		for _, change := range planConfChanges(current, next) {
+			actual = node.ApplyConfChange(change)
+		}
+		if err := actual.Equivalent(convertToConfState(next)); err != nil {
+			t.Fatalf("from %v to %v: %v", current, next, err)
+		}
+		current = next
+	}
+}
+
+func TestGroupSurvivesLossOfSourceAndTargetOfMove(t *testing.T) {
+	for _, source := range []int{nodeA, nodeC} {
+		t.Run(fmt.Sprint("source ", source), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 4, 3, 1, nil)
+			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+			hasStarted := c.filterFromMembership(hasVoterOn(c.nodes[nodeD].id), c.newIsolatingFilter(nodeD))
+			others := slices.DeleteFunc([]int{nodeA, nodeB, nodeC}, func(nodeIndex int) bool { return nodeIndex == source })
+			c.setPlacement(others[0], others[1], nodeD)
+			c.waitUntil("the promotion is committed", func() bool {
+				return hasStarted() && slices.Contains(c.getStatus(nodeB, 1).Voters, c.nodes[nodeD].id)
+			})
+			c.stopNode(source, nodeD)
+			c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), others...)
+		})
+	}
+}
+
+func TestRebootedLearnerIsPromotedWithoutLostVoter(t *testing.T) {
+	for name, isReplaced := range map[string]bool{"replaced voter": true, "silent voter": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 4, 3, 1, func(config *Config) { config.IsNodeReplaced = func(NodeID) bool { return isReplaced } })
+			acknowledged := c.appendValues(1, 3, 0)
+			c.stopNode(nodeC)
+			c.addLearner(nodeD)
+			c.requireValues(1, acknowledged, nodeD)
+			c.rebootNode(nodeD)
+			c.setPlacement(nodeA, nodeB, nodeD)
+			c.waitUntilPlaced(nodeA, nodeB, nodeD)
+			c.requireValues(1, acknowledged, nodeD)
+		})
+	}
+}
+
+func TestReplacedVoterIsRemovedBeforeItsSuccessorExists(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 4, 3, 1, func(config *Config) { config.IsNodeReplaced = func(NodeID) bool { return true } })
+	acknowledged := c.appendValues(1, 3, 0)
+	c.stopNode(nodeC, nodeD)
+	c.setPlacement(nodeA, nodeB, nodeD)
+	c.waitUntilPlaced(nodeA, nodeB)
+	c.rebootNode(nodeA)
+	c.requireValues(1, acknowledged, nodeA, nodeB)
+}
+
+// proposeAsLeader makes a node the leader of group 1, and proposes the result of change there.
+func (c *testCluster) proposeAsLeader(nodeIndex int, change func(*pb.RaftMembership) *pb.RaftMembership) {
+	group, _ := c.findReplica(nodeIndex, 1)
+	c.waitUntil("the membership is proposed", func() (isProposed bool) {
+		leader, _ := c.findReplica(c.waitForLeader(1), 1)
+		leader.update(func() {
+			if isProposed = leader == group && leader.isLeader() && leader.hasAppliedMemberships(); isProposed {
+				leader.proposeMembership(change(leader.state.Membership))
+			} else {
+				leader.node.TransferLeader(uint64(group.memberID))
+			}
+		})
+		return isProposed
+	})
+}
+
+// No leader proposes its own removal, but a voter that holds it can be elected.
+func TestLeaderWhoseLogHoldsItsRemovalRefusesProposals(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	group, _ := c.findReplica(nodeA, 1)
+	for hasLeft := false; !hasLeft; {
+		c.proposeAsLeader(nodeA, func(current *pb.RaftMembership) *pb.RaftMembership {
+			if hasLeft = isJoint(current); !hasLeft {
+				return enterJoint(current, 0, uint64(group.memberID))
+			}
+			c.setIsolated(nodeA, true)
+			return leaveJoint(current)
+		})
+	}
+	if _, _, err := c.proposeValue(nodeA, 1, 0); !apierror.HasCode(err, apierror.NotLeader) {
+		t.Fatalf("Propose returned %v, expected NotLeader", err)
+	}
+}
+
+// startWithUnconfirmedRemoval moves B's replica to D while C is down. D has acknowledged the entry that removes B,
+// but does not know of its commit, and A is stopped.
+func startWithUnconfirmedRemoval(t *testing.T) (c *testCluster, acknowledged []uint64) {
+	t.Parallel()
+	c = startCluster(t, 1, 4, 3, 1, nil)
+	c.requireValues(1, c.appendValues(1, 1, 0), nodeC)
+	c.stopNode(nodeC)
+	acknowledged = c.appendValues(1, 3, 0)
+	var removalIndex atomic.Uint64
+	isRemoval := func(membership *pb.RaftMembership) bool {
+		if !hasVoterOn(c.nodes[nodeB].id)(membership) {
+			removalIndex.CompareAndSwap(0, membership.Index)
+		}
+		return removalIndex.Load() != 0
+	}
+	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+		body := message.GetProtocol()
+		if path.to != c.nodes[nodeD].address {
+			return true
+		} else if body != nil && (removalIndex.Load() != 0 || slices.ContainsFunc(listAppendedMemberships(message), isRemoval)) {
+			body.Commit = min(body.Commit, removalIndex.Load()-1)
+		}
+		return body != nil && raftpb.MessageType(body.Type) != raftpb.MsgPreVoteResp && raftpb.MessageType(body.Type) != raftpb.MsgTimeoutNow
+	})
+	c.setPlacement(nodeA, nodeC, nodeD)
+	c.waitUntil("B is removed", func() bool { return c.getHost(nodeB).GetGroup(1) == nil })
+	c.stopNode(nodeA)
+	return c, acknowledged
+}
+
+func TestLeaderSendsSnapshotBeforeItHasAppliedItsMembership(t *testing.T) {
+	c, acknowledged := startWithUnconfirmedRemoval(t)
+	c.network.filterMessage.Store(nil)
+	c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC, nodeD)
+}
