@@ -78,7 +78,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
 		SalvagedLog: salvagedLog, BatchClock: batchClock,
-		PreloadStateMachines: replicas.PreloadStateMachines,
+		PreloadStateMachines: replicas.PreloadStateMachines, ListStoredGroups: replicas.ListStoredGroups,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
 				return controlState, nil

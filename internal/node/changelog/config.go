@@ -62,6 +62,9 @@ type Config struct {
 	// PreloadStateMachines, if set, may be called once by Open, before any OpenStateMachine, with the
 	// groups that it is about to open. It can load them in parallel.
 	PreloadStateMachines func([]GroupID) error
+	// ListStoredGroups, if set, returns the groups whose state machines hold data. Open returns ErrCorrupt if the
+	// log lacks one: nothing would keep a later replica from overwriting that data, or from being overwritten by it.
+	ListStoredGroups func() ([]GroupID, error)
 	// OnFatalError is called at most once, after the host has stopped all groups.
 	OnFatalError func(error)
 	// BatchClock batches messages and syncs. It may be nil.

@@ -141,9 +141,27 @@ func (h *Host) recoverReplicas() (err error) {
 		if err := group.createForks(); err != nil {
 			return err
 		}
+	}
+	if err := h.checkStoredGroups(); err != nil {
+		return err
+	}
+	for _, group := range groups {
 		group.update(func() { group.adoptMembership(group.findCommittedMembership()) })
 	}
 	return nil
+}
+
+func (h *Host) checkStoredGroups() error {
+	if h.config.ListStoredGroups == nil {
+		return nil
+	}
+	groupIDs, err := h.config.ListStoredGroups()
+	for _, groupID := range groupIDs {
+		if h.GetGroup(groupID) == nil {
+			return fmt.Errorf("%w: group %d has stored data, but no replica in %s", ErrCorrupt, groupID, h.config.Directory)
+		}
+	}
+	return err
 }
 
 // GetGroup returns the local replica of a group, or nil.

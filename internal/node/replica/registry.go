@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -71,6 +72,15 @@ func (s *registry) PreloadStateMachines(groups []changelog.GroupID) error {
 		})
 	}
 	return loads.Wait()
+}
+
+// ListStoredGroups returns the partitions that have data in the store, whether or not they are open.
+func (s *registry) ListStoredGroups() (groups []changelog.GroupID, _ error) {
+	err := s.store.ScanPartitions(func(id keyspace.PartitionID, _ *pb.StoredPartition) error {
+		groups = append(groups, changelog.GroupID(id))
+		return nil
+	})
+	return groups, err
 }
 
 func (s *registry) getReplica(id keyspace.PartitionID) *replica {

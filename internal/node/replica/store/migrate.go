@@ -2,7 +2,6 @@ package store
 
 import (
 	"cmp"
-	"encoding/binary"
 	"errors"
 	"fmt"
 
@@ -40,12 +39,8 @@ func (s *Store) upgradeFormat() error {
 }
 
 func (s *Store) upgradePartitions() error {
-	return s.scanSpan(pebble.KeyRange{Start: []byte{tablePartitions}, End: []byte{tablePartitions + 1}}, func(key, value []byte) error {
-		state := &pb.StoredPartition{}
-		if err := decodeMessage(value, state); err != nil || state.Range == nil {
-			return err
-		}
-		batch := s.NewBatch(keyspace.PartitionID(binary.BigEndian.Uint32(key[1:])))
+	return s.ScanPartitions(func(id keyspace.PartitionID, state *pb.StoredPartition) error {
+		batch := s.NewBatch(id)
 		err := batch.upgradePartition(state)
 		if err == nil {
 			err = batch.Commit(state)
