@@ -30,6 +30,8 @@ func (c *Client) DrainNode(ctx context.Context, node string, onProgress func(Dra
 		if err != nil || drain.State == NodeRetired {
 			return drain, err
 		}
+		// Another node can take over the address.
+		node = drain.ID
 		if onProgress != nil {
 			onProgress(*drain)
 		}

@@ -159,7 +159,3 @@ func (d *dataDirectory) loadSalvagedLog() *pb.RaftSalvagedLog {
 	}
 	return salvaged
 }
-
-func (d *dataDirectory) deleteDiscardedState() error {
-	return d.filesystem.RemoveAll(filepath.Join(d.root, discardedName))
-}

@@ -47,7 +47,7 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 	defer cancel(nil)
 	tasks.Go(func() { cancel(m.keepRegistered(ctx)) })
 	tasks.Go(func() { m.keepMapSaved(ctx) })
-	tasks.Go(func() { m.deleteDiscardedOnceHealed(ctx) })
+	tasks.Go(func() { m.deleteDiscardedOnceUnneeded(ctx) })
 
 	for followedVersion := uint64(0); ctx.Err() == nil; {
 		current, mapChanged := m.watcher.SubscribeToMap()
@@ -58,6 +58,12 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 			followedVersion = current.Version
 		}
 		if current.IsDrained(m.id) {
+			// The next start may reach no node that knows of the drain.
+			cancel(nil)
+			tasks.Wait()
+			if err := m.directory.saveMap(current.Encoded); err != nil {
+				m.Logger.Warn("cannot store the cluster map that drains this node", "error", err)
+			}
 			return errNodeDrained
 		}
 		if current.IsRetired(m.id) {
@@ -169,27 +175,4 @@ func (m *member) keepMapSaved(ctx context.Context) {
 		savedVersion = current.Version
 		ctxtime.TrySleep(ctx, mapSaveInterval)
 	}
-}
-
-// deleteDiscardedOnceHealed frees the data of earlier identities once this one is a voter with a
-// leader in all its groups.
-func (m *member) deleteDiscardedOnceHealed(ctx context.Context) {
-	for ctxtime.TrySleep(ctx, followInterval) {
-		if m.isHealed(m.watcher.GetMap()) {
-			if err := m.directory.deleteDiscardedState(); err != nil {
-				m.Logger.Warn("cannot delete the data of earlier identities", "error", err)
-			}
-			return
-		}
-	}
-}
-
-func (m *member) isHealed(current *clustermap.Map) bool {
-	for _, group := range current.GetGroups() {
-		if group.HasReplica(m.id) && !group.ClassifyReplica(m.id, describeGroup(m.getGroup(changelog.GroupID(group.ID)))).IsHealthy() {
-			return false
-		}
-	}
-	_, isMember := current.FindNode(m.id)
-	return isMember
 }

@@ -77,7 +77,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 		Directory: p.directory.getStatePath(logName), MarkDirectory: p.MarkDirectory,
 		SegmentBytes: p.LogRetentionBytes / logSegmentCount, SegmentCount: logSegmentCount, SnapshotBytesPerSecond: p.SnapshotBytesPerSecond,
 		ResolveAddress: p.resolveAddress, Dial: p.dialForLog, DialLink: p.dialLogLink, OnFatalError: stop, Logger: p.Logger,
-		SalvagedLog: salvagedLog, BatchClock: batchClock,
+		SalvagedLog: salvagedLog, IsNodeReplaced: p.isNodeReplaced, BatchClock: batchClock,
 		PreloadStateMachines: replicas.PreloadStateMachines, ListStoredGroups: replicas.ListStoredGroups,
 		OpenStateMachine: func(id changelog.GroupID) (changelog.StateMachine, error) {
 			if id == changelog.ControlGroupID {
@@ -199,4 +199,10 @@ func (p *process) resolveAddress(id changelog.NodeID) (string, bool) {
 	}
 	node, found := current.FindNode(clustermap.NodeID(id))
 	return node.Address, found
+}
+
+// isNodeReplaced includes retired identities: a recovery or an earlier version can retire one that groups still count.
+func (p *process) isNodeReplaced(id changelog.NodeID) bool {
+	current := p.watcher.GetMap()
+	return current != nil && (current.IsReplaced(clustermap.NodeID(id)) || current.IsRetired(clustermap.NodeID(id)))
 }

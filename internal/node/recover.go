@@ -92,7 +92,7 @@ func planRecovery(ctx context.Context, pool *transport.Pool, config RecoverConfi
 		return nil, err
 	}
 	descriptions := current.DescribeNodes(ctx, pool)
-	lostIDs := slices.Clone(current.Encoded.RetiredNodeIds)
+	lostIDs := current.ListFormerNodes()
 	report := &RecoveryReport{}
 	var survivors []string
 	for _, node := range current.Nodes {

@@ -74,7 +74,8 @@ func describeGroup(group *changelog.Group) *pb.GroupInfo {
 		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
 		Voters: convertIDs[uint64](status.Voters), Learners: convertIDs[uint64](status.Learners),
 		Unproven: status.Unproven, AwaitedNodeIds: convertIDs[uint64](status.AwaitedNodes), ReadCount: status.ReadCount,
-		HasStaleMajority: status.HasStaleMajority,
+		HasStaleMajority: status.HasStaleMajority, ProgressingLearners: convertIDs[uint64](status.ProgressingLearners),
+		IncomingVoters: convertIDs[uint64](status.IncomingVoters), OutgoingVoters: convertIDs[uint64](status.OutgoingVoters),
 	}
 }
 

@@ -419,7 +419,7 @@ type ClusterMap struct {
 	// Increases with every change. The first map has version 1.
 	Version uint64      `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Nodes   []*NodeInfo `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	// Identities that were replaced or removed. They never return.
+	// Identities that no group counts any more, or that a recovery removed. They never return.
 	RetiredNodeIds []uint64 `protobuf:"fixed64,4,rep,packed,name=retired_node_ids,json=retiredNodeIds,proto3" json:"retired_node_ids,omitempty"`
 	// In key order, covering the key space exactly once.
 	Partitions    []*PartitionInfo `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
@@ -437,6 +437,9 @@ type ClusterMap struct {
 	// The greatest ID that was reserved for a split, or 0.
 	LastPartitionId uint32       `protobuf:"varint,30,opt,name=last_partition_id,json=lastPartitionId,proto3" json:"last_partition_id,omitempty"`
 	SplitLimits     *SplitLimits `protobuf:"bytes,31,opt,name=split_limits,json=splitLimits,proto3" json:"split_limits,omitempty"`
+	// Identities whose address and placements another has taken over. Until one is retired, groups may need its
+	// data, and it can register again.
+	ReplacedNodes []*NodeInfo `protobuf:"bytes,40,rep,name=replaced_nodes,json=replacedNodes,proto3" json:"replaced_nodes,omitempty"`
 	// The token registry, in ID order.
 	Tokens        []*TokenRecord `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -574,6 +577,13 @@ func (x *ClusterMap) GetLastPartitionId() uint32 {
 func (x *ClusterMap) GetSplitLimits() *SplitLimits {
 	if x != nil {
 		return x.SplitLimits
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetReplacedNodes() []*NodeInfo {
+	if x != nil {
+		return x.ReplacedNodes
 	}
 	return nil
 }
@@ -1105,8 +1115,13 @@ type GroupInfo struct {
 	ReadCount uint64 `protobuf:"varint,20,opt,name=read_count,json=readCount,proto3" json:"read_count,omitempty"`
 	// A majority of the voters know that their disks are old.
 	HasStaleMajority bool `protobuf:"varint,21,opt,name=has_stale_majority,json=hasStaleMajority,proto3" json:"has_stale_majority,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set only while the voters change. A quorum is then a majority of each, and voters is their union.
+	IncomingVoters []uint64 `protobuf:"fixed64,40,rep,packed,name=incoming_voters,json=incomingVoters,proto3" json:"incoming_voters,omitempty"`
+	OutgoingVoters []uint64 `protobuf:"fixed64,41,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
+	// From a leader: the learners that answer it, and are caught up or receiving data.
+	ProgressingLearners []uint64 `protobuf:"fixed64,42,rep,packed,name=progressing_learners,json=progressingLearners,proto3" json:"progressing_learners,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GroupInfo) Reset() {
@@ -1214,6 +1229,27 @@ func (x *GroupInfo) GetHasStaleMajority() bool {
 		return x.HasStaleMajority
 	}
 	return false
+}
+
+func (x *GroupInfo) GetIncomingVoters() []uint64 {
+	if x != nil {
+		return x.IncomingVoters
+	}
+	return nil
+}
+
+func (x *GroupInfo) GetOutgoingVoters() []uint64 {
+	if x != nil {
+		return x.OutgoingVoters
+	}
+	return nil
+}
+
+func (x *GroupInfo) GetProgressingLearners() []uint64 {
+	if x != nil {
+		return x.ProgressingLearners
+	}
+	return nil
 }
 
 type DescribeNodeResponse struct {
@@ -3138,7 +3174,7 @@ const file_control_proto_rawDesc = "" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\xc3\x06\n" +
+	"\t_if_epoch\"\x82\a\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3159,7 +3195,8 @@ const file_control_proto_rawDesc = "" +
 	"\rdrained_nodes\x18\x15 \x03(\v2\x16.genswitch.v1.NodeInfoR\fdrainedNodes\x12H\n" +
 	"\x10placement_policy\x18\x16 \x01(\v2\x1d.genswitch.v1.PlacementPolicyR\x0fplacementPolicy\x12*\n" +
 	"\x11last_partition_id\x18\x1e \x01(\rR\x0flastPartitionId\x12<\n" +
-	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\x121\n" +
+	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\x12=\n" +
+	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x121\n" +
 	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
@@ -3199,7 +3236,7 @@ const file_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
-	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xe4\x02\n" +
+	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xe9\x03\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3212,7 +3249,10 @@ const file_control_proto_rawDesc = "" +
 	"\x10awaited_node_ids\x18\t \x03(\x06R\x0eawaitedNodeIds\x12\x1d\n" +
 	"\n" +
 	"read_count\x18\x14 \x01(\x04R\treadCount\x12,\n" +
-	"\x12has_stale_majority\x18\x15 \x01(\bR\x10hasStaleMajority\"\xac\x01\n" +
+	"\x12has_stale_majority\x18\x15 \x01(\bR\x10hasStaleMajority\x12'\n" +
+	"\x0fincoming_voters\x18( \x03(\x06R\x0eincomingVoters\x12'\n" +
+	"\x0foutgoing_voters\x18) \x03(\x06R\x0eoutgoingVoters\x121\n" +
+	"\x14progressing_learners\x18* \x03(\x06R\x13progressingLearners\"\xac\x01\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
@@ -3465,85 +3505,86 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
 	54, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
-	55, // 12: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	6,  // 13: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 14: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 15: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 16: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 17: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 18: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 19: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 20: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 21: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 22: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	6,  // 23: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	21, // 24: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	22, // 25: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	22, // 26: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	32, // 27: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	35, // 28: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	41, // 29: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	33, // 30: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	56, // 31: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	57, // 32: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 33: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	51, // 34: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	58, // 35: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	59, // 36: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	45, // 37: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	0,  // 38: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 39: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 40: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	60, // 41: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 42: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 43: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 44: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	19, // 45: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	42, // 46: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	44, // 47: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	23, // 48: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	25, // 49: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	27, // 50: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	28, // 51: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	29, // 52: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	31, // 53: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	34, // 54: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	37, // 55: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	38, // 56: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	39, // 57: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	49, // 58: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	47, // 59: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	50, // 60: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 61: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	61, // 62: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	62, // 63: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 64: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 65: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 66: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	20, // 67: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	43, // 68: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	46, // 69: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	24, // 70: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	26, // 71: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	22, // 72: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	22, // 73: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	30, // 74: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	33, // 75: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	36, // 76: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	41, // 77: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	41, // 78: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	40, // 79: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 80: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	48, // 81: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 82: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	55, // 83: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	63, // 84: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	64, // 85: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	64, // [64:86] is the sub-list for method output_type
-	42, // [42:64] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	0,  // 12: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
+	55, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	6,  // 14: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 15: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 16: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 17: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 18: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 19: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 20: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 21: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 22: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 23: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	6,  // 24: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	21, // 25: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	22, // 26: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	22, // 27: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	32, // 28: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
+	35, // 29: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	41, // 30: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	33, // 31: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	56, // 32: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	57, // 33: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 34: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	51, // 35: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	58, // 36: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	59, // 37: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	45, // 38: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	0,  // 39: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 40: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 41: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	60, // 42: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 43: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 44: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 45: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	19, // 46: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	42, // 47: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	44, // 48: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	23, // 49: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	25, // 50: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	27, // 51: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	28, // 52: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	29, // 53: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	31, // 54: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	34, // 55: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	37, // 56: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	38, // 57: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	39, // 58: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	49, // 59: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	47, // 60: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	50, // 61: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 62: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	61, // 63: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	62, // 64: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 65: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 66: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 67: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	20, // 68: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	43, // 69: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	46, // 70: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	24, // 71: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	26, // 72: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	22, // 73: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	22, // 74: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	30, // 75: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	33, // 76: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	36, // 77: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	41, // 78: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	41, // 79: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	40, // 80: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 81: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	48, // 82: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 83: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	55, // 84: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	63, // 85: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	64, // 86: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	65, // [65:87] is the sub-list for method output_type
+	43, // [43:65] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

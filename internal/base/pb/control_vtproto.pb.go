@@ -190,6 +190,13 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 		}
 		r.DrainedNodes = tmpContainer
 	}
+	if rhs := m.ReplacedNodes; rhs != nil {
+		tmpContainer := make([]*NodeInfo, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ReplacedNodes = tmpContainer
+	}
 	if rhs := m.Tokens; rhs != nil {
 		tmpContainer := make([]*TokenRecord, len(rhs))
 		for k, v := range rhs {
@@ -412,6 +419,21 @@ func (m *GroupInfo) CloneVT() *GroupInfo {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.AwaitedNodeIds = tmpContainer
+	}
+	if rhs := m.IncomingVoters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.IncomingVoters = tmpContainer
+	}
+	if rhs := m.OutgoingVoters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.OutgoingVoters = tmpContainer
+	}
+	if rhs := m.ProgressingLearners; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ProgressingLearners = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1412,6 +1434,23 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 	if !this.SplitLimits.EqualVT(that.SplitLimits) {
 		return false
 	}
+	if len(this.ReplacedNodes) != len(that.ReplacedNodes) {
+		return false
+	}
+	for i, vx := range this.ReplacedNodes {
+		vy := that.ReplacedNodes[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &NodeInfo{}
+			}
+			if q == nil {
+				q = &NodeInfo{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
 	if len(this.Tokens) != len(that.Tokens) {
 		return false
 	}
@@ -1744,6 +1783,33 @@ func (this *GroupInfo) EqualVT(that *GroupInfo) bool {
 	}
 	if this.HasStaleMajority != that.HasStaleMajority {
 		return false
+	}
+	if len(this.IncomingVoters) != len(that.IncomingVoters) {
+		return false
+	}
+	for i, vx := range this.IncomingVoters {
+		vy := that.IncomingVoters[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.OutgoingVoters) != len(that.OutgoingVoters) {
+		return false
+	}
+	for i, vx := range this.OutgoingVoters {
+		vy := that.OutgoingVoters[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.ProgressingLearners) != len(that.ProgressingLearners) {
+		return false
+	}
+	for i, vx := range this.ProgressingLearners {
+		vy := that.ProgressingLearners[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3072,6 +3138,20 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x92
 		}
 	}
+	if len(m.ReplacedNodes) > 0 {
+		for iNdEx := len(m.ReplacedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ReplacedNodes[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xc2
+		}
+	}
 	if m.SplitLimits != nil {
 		size, err := m.SplitLimits.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3746,6 +3826,39 @@ func (m *GroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ProgressingLearners) > 0 {
+		for iNdEx := len(m.ProgressingLearners) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ProgressingLearners[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ProgressingLearners)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd2
+	}
+	if len(m.OutgoingVoters) > 0 {
+		for iNdEx := len(m.OutgoingVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutgoingVoters[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.OutgoingVoters)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
+	if len(m.IncomingVoters) > 0 {
+		for iNdEx := len(m.IncomingVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IncomingVoters[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.IncomingVoters)*8))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.HasStaleMajority {
 		i--
@@ -5823,6 +5936,12 @@ func (m *ClusterMap) SizeVT() (n int) {
 		l = m.SplitLimits.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.ReplacedNodes) > 0 {
+		for _, e := range m.ReplacedNodes {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	if len(m.Tokens) > 0 {
 		for _, e := range m.Tokens {
 			l = e.SizeVT()
@@ -6050,6 +6169,15 @@ func (m *GroupInfo) SizeVT() (n int) {
 	}
 	if m.HasStaleMajority {
 		n += 3
+	}
+	if len(m.IncomingVoters) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.IncomingVoters)*8)) + len(m.IncomingVoters)*8
+	}
+	if len(m.OutgoingVoters) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.OutgoingVoters)*8)) + len(m.OutgoingVoters)*8
+	}
+	if len(m.ProgressingLearners) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.ProgressingLearners)*8)) + len(m.ProgressingLearners)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7988,6 +8116,40 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacedNodes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReplacedNodes = append(m.ReplacedNodes, &NodeInfo{})
+			if err := m.ReplacedNodes[len(m.ReplacedNodes)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 50:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Tokens", wireType)
@@ -9526,6 +9688,162 @@ func (m *GroupInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasStaleMajority = bool(v != 0)
+		case 40:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.IncomingVoters = append(m.IncomingVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.IncomingVoters) == 0 {
+					m.IncomingVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.IncomingVoters = append(m.IncomingVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncomingVoters", wireType)
+			}
+		case 41:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.OutgoingVoters = append(m.OutgoingVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.OutgoingVoters) == 0 {
+					m.OutgoingVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.OutgoingVoters = append(m.OutgoingVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingVoters", wireType)
+			}
+		case 42:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.ProgressingLearners = append(m.ProgressingLearners, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.ProgressingLearners) == 0 {
+					m.ProgressingLearners = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.ProgressingLearners = append(m.ProgressingLearners, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProgressingLearners", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

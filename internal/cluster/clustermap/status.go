@@ -153,7 +153,8 @@ func (p *Partition) ClassifyReplica(id NodeID, info *pb.GroupInfo) ReplicaState 
 		return ReplicaLearner
 	case info.LeaderNodeId == 0:
 		return ReplicaLeaderless
-	case len(info.Voters) != len(p.Replicas) || slices.ContainsFunc(info.Voters, func(voter uint64) bool { return !p.HasReplica(NodeID(voter)) }):
+	case len(info.IncomingVoters) > 0 || len(info.Voters) != len(p.Replicas) ||
+		slices.ContainsFunc(info.Voters, func(voter uint64) bool { return !p.HasReplica(NodeID(voter)) }):
 		return ReplicaReconfiguring
 	case NodeID(info.LeaderNodeId) == id:
 		return ReplicaLeader

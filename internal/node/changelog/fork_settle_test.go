@@ -66,8 +66,9 @@ func (c *testCluster) moveParent(version uint64, nodeIndexes ...int) {
 				parent.SetPlacement(c.placementVersion+version, nodes)
 			}
 		}
-		first, _ := c.findReplica(nodeIndexes[0], parentID)
-		first.update(func() { hasMoved = first.isLeader() && first.hasSettledVoters() })
+		if first, _ := c.findReplica(nodeIndexes[0], parentID); first != nil {
+			first.update(func() { hasMoved = first.isLeader() && first.hasSettledVoters() })
+		}
 		return hasMoved
 	})
 }

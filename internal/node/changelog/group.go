@@ -215,14 +215,17 @@ func (g *Group) GetStatus() GroupStatus {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	membership := g.state.Membership
-	return GroupStatus{
+	status := GroupStatus{
 		ID: g.id, Leader: g.leader.getNodeID(), IsLeader: g.isLeader(),
 		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
 		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
-		IncomingVoters: listVoterNodes(listIncomingVoters(membership), g.memberID), OutgoingVoters: listVoterNodes(listOutgoingVoters(membership), g.memberID),
-		IsJoint: isJoint(membership), ProgressingLearners: g.listProgressingLearners(),
-		PlacementVersion: membership.GetPlacementVersion(),
-		Unproven:         g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
+		ProgressingLearners: g.listProgressingLearners(),
+		PlacementVersion:    membership.GetPlacementVersion(),
+		Unproven:            g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
 		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
 	}
+	if isJoint(membership) {
+		status.IncomingVoters, status.OutgoingVoters = collectNodeIDs(listIncomingVoters(membership)), collectNodeIDs(listOutgoingVoters(membership))
+	}
+	return status
 }

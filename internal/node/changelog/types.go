@@ -84,9 +84,7 @@ type GroupStatus struct {
 	// node's forgotten member is being replaced, Voters can name that node twice. It names this node
 	// only if this replica votes.
 	Voters, Learners []NodeID
-	// IsJoint means that the voters are changing from OutgoingVoters to IncomingVoters, and that a quorum is a
-	// majority of each. Otherwise both equal Voters.
-	IsJoint                        bool
+	// IncomingVoters and OutgoingVoters are set only while the voters change. A quorum is then a majority of each.
 	IncomingVoters, OutgoingVoters []NodeID
 	// ProgressingLearners is set on a leader. They answer it, and are caught up or receiving data.
 	ProgressingLearners []NodeID

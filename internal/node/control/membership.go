@@ -53,15 +53,21 @@ func (s *Service) RemoveNodes(ctx context.Context, request *pb.RemoveNodesReques
 	})
 }
 
-// registerNode makes node a member, unless it is retired. A new identity takes over the replicas of
-// the one at its address, whose disk is evidently gone.
+// registerNode makes node a member, unless it is retired. It takes over the placements of the identity at its
+// address, whose disk may only be unmounted: that one is listed as replaced, and can register again in the same way.
 func registerNode(next *pb.ClusterMap, node *pb.NodeInfo) {
 	if slices.Contains(next.RetiredNodeIds, node.Id) {
 		return
 	}
-	if i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Id == node.Id }); i >= 0 {
+	hasID := func(other *pb.NodeInfo) bool { return other.Id == node.Id }
+	if i := slices.IndexFunc(next.Nodes, hasID); i >= 0 {
 		next.Nodes[i].Address, next.Nodes[i].Zone = node.Address, node.Zone
 		return
+	}
+	node = node.CloneVT()
+	if i := slices.IndexFunc(next.ReplacedNodes, hasID); i >= 0 {
+		node.IsDraining = next.ReplacedNodes[i].IsDraining
+		next.ReplacedNodes = slices.Delete(next.ReplacedNodes, i, i+1)
 	}
 	i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Address == node.Address })
 	if i < 0 {
@@ -72,8 +78,7 @@ func registerNode(next *pb.ClusterMap, node *pb.NodeInfo) {
 		return
 	}
 	replacedID := next.Nodes[i].Id
-	next.Nodes[i].Id, next.Nodes[i].Zone = node.Id, node.Zone
-	next.RetiredNodeIds = append(next.RetiredNodeIds, replacedID)
+	next.ReplacedNodes, next.Nodes[i] = append(next.ReplacedNodes, next.Nodes[i]), node
 	for _, placement := range getPlacements(next) {
 		if j := slices.Index(placement.NodeIds, replacedID); j >= 0 {
 			placement.NodeIds[j], placement.Version = node.Id, next.Version
@@ -86,12 +91,13 @@ func registerNode(next *pb.ClusterMap, node *pb.NodeInfo) {
 // forced recovery may have changed any group's membership.
 func removeNodes(next *pb.ClusterMap, lostIDs []uint64) error {
 	isLost := func(id uint64) bool { return slices.Contains(lostIDs, id) }
-	for _, member := range next.Nodes {
+	for _, member := range slices.Concat(next.Nodes, next.ReplacedNodes) {
 		if isLost(member.Id) {
 			next.RetiredNodeIds = append(next.RetiredNodeIds, member.Id)
 		}
 	}
-	next.Nodes = slices.DeleteFunc(next.Nodes, func(member *pb.NodeInfo) bool { return isLost(member.Id) })
+	isLostNode := func(node *pb.NodeInfo) bool { return isLost(node.Id) }
+	next.Nodes, next.ReplacedNodes = slices.DeleteFunc(next.Nodes, isLostNode), slices.DeleteFunc(next.ReplacedNodes, isLostNode)
 	if len(next.Nodes) == 0 {
 		return apierror.New(apierror.InvalidRequest, "node_ids names every member of the cluster")
 	}

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	readRateTimeConstant = 10 * time.Second
 	// buildSlackDivisor bounds the share of a running build that a completed move can add to it.
 	buildSlackDivisor = 10
+	// stalledTargetRetention is for how long a group avoids the target of a move that made no progress.
+	stalledTargetRetention = 2 * time.Minute
 )
 
 // observation is what one round of calls to all nodes tells the planner. Absent entries read as zero.
@@ -28,7 +31,7 @@ type observation struct {
 }
 
 type nodeObservation struct {
-	isUp bool
+	isUp, isReplaced bool
 	// downDuration is for how long this controller has found the node unreachable.
 	downDuration time.Duration
 	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
@@ -44,7 +47,11 @@ type groupObservation struct {
 	isSettled bool
 	// isTargetReady means that the target of the move can answer requests.
 	isTargetReady bool
-	textBytes     uint64
+	// isMoveStalled means that the leader has reported no progress of the target for learnerTimeout.
+	isMoveStalled bool
+	// stalledTargets are the targets of the moves that stalled recently.
+	stalledTargets []uint64
+	textBytes      uint64
 	// readRate is in reads per second, over all replicas. It is negative while it is unknown.
 	readRate float64
 }
@@ -55,6 +62,33 @@ type groupSample struct {
 	readCount     uint64
 	reporterCount int
 	readRate      float64
+	move          moveSample
+}
+
+// moveSample follows the progress of a group's moves.
+type moveSample struct {
+	placementVersion uint64
+	progressTime     time.Time
+	// stallTimes holds when a move to each node was last found stalled.
+	stallTimes map[uint64]time.Time
+}
+
+// recordProgress reports whether the group's move is stalled. Time without a leader does not count.
+func (s *moveSample) recordProgress(group *clustermap.Partition, leader *pb.GroupInfo, now time.Time) (isStalled bool) {
+	maps.DeleteFunc(s.stallTimes, func(_ uint64, stallTime time.Time) bool { return now.Sub(stallTime) > stalledTargetRetention })
+	target := group.MoveTarget
+	if target == nil || leader == nil || group.PlacementVersion != s.placementVersion ||
+		slices.Contains(slices.Concat(leader.ProgressingLearners, leader.Voters), uint64(target.ID)) {
+		s.placementVersion, s.progressTime = group.PlacementVersion, now
+	}
+	if now.Sub(s.progressTime) < learnerTimeout {
+		return false
+	}
+	if s.stallTimes == nil {
+		s.stallTimes = map[uint64]time.Time{}
+	}
+	s.stallTimes[uint64(target.ID)] = now
+	return true
 }
 
 // observer turns the answers of successive rounds into observations.
@@ -90,6 +124,9 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			}
 		}
 	}
+	for _, node := range m.Encoded.ReplacedNodes {
+		result.nodes[node.Id] = nodeObservation{isReplaced: true}
+	}
 	for _, leader := range leaders {
 		for _, member := range slices.Concat(leader.Voters, leader.Learners) {
 			result.raftMembers[member] = true
@@ -104,13 +141,16 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 			placementVersion: group.PlacementVersion, hasLeader: leader != nil, readRate: sample.readRate,
 			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
 		}
+		sample.move = previous.move
+		observed.isMoveStalled = sample.move.recordProgress(group, leader, now)
+		observed.stalledTargets = slices.Collect(maps.Keys(sample.move.stallTimes))
 		for _, replica := range s.getReplicas(group) {
 			observed.textBytes = max(observed.textBytes, replica.TextBytes)
 		}
 		if target := group.MoveTarget; target != nil && leader != nil {
 			// The answers of one round are not simultaneous, so the previous round sets the index to reach.
 			info := descriptions[target.ID][group.ID]
-			observed.isTargetReady = slices.Contains(leader.Learners, uint64(target.ID)) && !info.GetUnproven() &&
+			observed.isTargetReady = slices.Contains(slices.Concat(leader.Learners, leader.Voters), uint64(target.ID)) && !info.GetUnproven() &&
 				previous.commitIndex > 0 && info.GetAppliedIndex() >= previous.commitIndex &&
 				(group == m.Control || s.canTargetAnswer(group, m.Configuration))
 		}

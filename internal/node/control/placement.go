@@ -89,7 +89,13 @@ func applyDrain(next *pb.ClusterMap, request *pb.DrainNodeRequest) (*pb.DrainSta
 	isNamed := func(node *pb.NodeInfo) bool {
 		return node.Address == request.Node || clustermap.NodeID(node.Id).String() == request.Node
 	}
-	index := slices.IndexFunc(next.Nodes, isNamed)
+	named := slices.DeleteFunc(slices.Clone(next.Nodes), func(node *pb.NodeInfo) bool { return !isNamed(node) })
+	if len(named) > 1 {
+		return nil, apierror.New(apierror.InvalidRequest, "the nodes %s and %s both have the address %.256q: name one by its ID",
+			clustermap.NodeID(named[0].Id), clustermap.NodeID(named[1].Id), request.Node)
+	}
+	named = append(named, next.ReplacedNodes...)
+	index := slices.IndexFunc(named, isNamed)
 	if index < 0 {
 		for _, node := range slices.Backward(next.DrainedNodes) {
 			if isNamed(node) && !request.Cancel {
@@ -98,7 +104,7 @@ func applyDrain(next *pb.ClusterMap, request *pb.DrainNodeRequest) (*pb.DrainSta
 		}
 		return nil, apierror.New(apierror.NotFound, "no member of the cluster has the address or ID %.256q", request.Node)
 	}
-	status := &pb.DrainStatus{Node: next.Nodes[index]}
+	status := &pb.DrainStatus{Node: named[index]}
 	isStarted := !request.Cancel && !status.Node.IsDraining
 	status.Node.IsDraining = !request.Cancel
 	if remainingCount := countStayingNodes(next); isStarted && remainingCount < int(next.ReplicaCount) {

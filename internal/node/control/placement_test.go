@@ -65,9 +65,8 @@ func TestNewIdentityReplacesTheOneAtItsAddress(t *testing.T) {
 	before := m.CloneVT()
 	m.Version++
 	registerNode(m, &pb.NodeInfo{Id: 9, Address: "node2"})
-	registerNode(m, &pb.NodeInfo{Id: 2, Address: "node2"})
-	if len(m.Nodes) != 5 || m.Nodes[1].Id != 9 || !slices.Equal(m.RetiredNodeIds, []uint64{2}) {
-		t.Fatalf("members are %v, retired are %v", m.Nodes, m.RetiredNodeIds)
+	if len(m.Nodes) != 5 || m.Nodes[1].Id != 9 || len(m.ReplacedNodes) != 1 || m.ReplacedNodes[0].Id != 2 || len(m.RetiredNodeIds) > 0 {
+		t.Fatalf("members are %v, replaced are %v, retired are %v", m.Nodes, m.ReplacedNodes, m.RetiredNodeIds)
 	}
 	for i, expected := range getPlacements(before) {
 		if j := slices.Index(expected.NodeIds, 2); j >= 0 {

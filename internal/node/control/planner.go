@@ -20,6 +20,7 @@ const (
 
 const (
 	// learnerTimeout is how long a reader or the target of a move may be unreachable before it is dropped.
+	// It also limits how long a move may make no progress.
 	learnerTimeout = 15 * time.Second
 	// diskBytesPerTextByte estimates the disk space of a replica: its snapshot, store and two generations.
 	diskBytesPerTextByte = 2
@@ -199,15 +200,15 @@ func (p *planner) isLearnerLost(nodeID uint64) bool {
 	return node.isLeaving || node.isDiskFull || node.downDuration >= learnerTimeout
 }
 
-// advanceMoves completes the moves whose target can answer. The group's leader then promotes the
-// target, and only after that removes the source.
+// advanceMoves completes the moves whose target can answer. The group's leader then exchanges
+// the source for the target.
 func (p *planner) advanceMoves() {
 	for _, group := range p.groups {
 		move := group.Move
 		if move == nil {
 			continue
 		}
-		if p.isLearnerLost(move.TargetNodeId) {
+		if p.isLearnerLost(move.TargetNodeId) || group.isMoveStalled {
 			group.Move = nil
 			p.recordChange(group, "canceled a move", move.TargetNodeId, move.SourceNodeId)
 			continue
@@ -338,7 +339,7 @@ func (p *planner) countZoneConflicts(group *plannedGroup, node, excluded *planne
 }
 
 func (n *plannedNode) canReceive(group *plannedGroup) bool {
-	return !group.hasNode(n) && n.freeBytes > diskBytesPerTextByte*group.textBytes
+	return !group.hasNode(n) && !slices.Contains(group.stalledTargets, n.Id) && n.freeBytes > diskBytesPerTextByte*group.textBytes
 }
 
 // findTarget returns the best node to replace source in group, and its number of zone conflicts. It
@@ -375,9 +376,16 @@ func (p *planner) findTarget(group *plannedGroup, source *plannedNode, isUrgent 
 	return target, best[0]
 }
 
-// retireNodes removes the leaving nodes that neither the map nor any Raft group has a replica on.
+// retireNodes removes the leaving and the replaced nodes that neither the map nor any Raft group has a replica on.
 func (p *planner) retireNodes() {
-	if !slices.ContainsFunc(p.nodes, func(node *plannedNode) bool { return node.isLeaving }) {
+	// A group may have added a node that was still a member when it was observed.
+	candidates := slices.DeleteFunc(slices.Clone(p.next.ReplacedNodes), func(node *pb.NodeInfo) bool { return !p.observed.nodes[node.Id].isReplaced })
+	for _, node := range p.nodes {
+		if node.isLeaving {
+			candidates = append(candidates, node.NodeInfo)
+		}
+	}
+	if len(candidates) == 0 {
 		return
 	}
 	isPlaced := map[uint64]bool{}
@@ -389,14 +397,15 @@ func (p *planner) retireNodes() {
 			isPlaced[id] = true
 		}
 	}
-	for _, node := range p.nodes {
-		if !node.isLeaving || isPlaced[node.Id] || p.observed.raftMembers[node.Id] {
+	for _, node := range candidates {
+		if isPlaced[node.Id] || p.observed.raftMembers[node.Id] {
 			continue
 		}
-		p.next.Nodes = slices.DeleteFunc(p.next.Nodes, func(info *pb.NodeInfo) bool { return info == node.NodeInfo })
+		isRetired := func(info *pb.NodeInfo) bool { return info == node }
+		p.next.Nodes, p.next.ReplacedNodes = slices.DeleteFunc(p.next.Nodes, isRetired), slices.DeleteFunc(p.next.ReplacedNodes, isRetired)
 		p.next.RetiredNodeIds = append(p.next.RetiredNodeIds, node.Id)
 		if node.IsDraining {
-			p.next.DrainedNodes = append(p.next.DrainedNodes, node.NodeInfo)
+			p.next.DrainedNodes = append(p.next.DrainedNodes, node)
 		}
 		p.events = append(p.events, placementEvent{message: "retired a node", nodeID: node.Id})
 	}

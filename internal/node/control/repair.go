@@ -85,6 +85,9 @@ func (p *planner) replaceVoter(group *plannedGroup, source *plannedNode, reason 
 		p.startMove(group, source, target, reason)
 	} else if len(group.ReaderNodeIds) > 0 {
 		p.removeReader(group, group.ReaderNodeIds[0]) // Its node may be the only one left.
+	} else if len(group.stalledTargets) > 0 {
+		group.stalledTargets = nil // Another attempt is better than none.
+		p.replaceVoter(group, source, reason)
 	}
 }
 

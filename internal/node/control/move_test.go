@@ -1,0 +1,54 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// newMoveObserver returns a function that observes a move of the control group to node 4, whose leader reports info.
+func newMoveObserver(t *testing.T) (*pb.ClusterMap, func(info *pb.GroupInfo, elapsed time.Duration) *observation) {
+	encoded := buildTestMap(t, 5, Layout{}).Encoded
+	encoded.Control.NodeIds, encoded.Control.Move = []uint64{1, 2, 3}, &pb.ReplicaMove{TargetNodeId: 4, SourceNodeId: 3}
+	var o observer
+	now := time.Now()
+	return encoded, func(info *pb.GroupInfo, elapsed time.Duration) *observation {
+		m, err := clustermap.Decode(encoded.CloneVT())
+		require.NoError(t, err)
+		descriptions, statuses := clustermap.Descriptions{}, map[clustermap.NodeID]*pb.GetStatusResponse{}
+		info.LeaderNodeId, info.CommitIndex, info.AppliedIndex = 1, 7, 7
+		for _, node := range m.Nodes {
+			descriptions[node.ID] = map[keyspace.PartitionID]*pb.GroupInfo{clustermap.ControlGroupID: info}
+			statuses[node.ID] = &pb.GetStatusResponse{DiskBuildBytes: 1 << 40}
+		}
+		now = now.Add(elapsed)
+		return o.buildObservation(m, &survey{clustermap.NewSurvey(statuses), m}, descriptions, now)
+	}
+}
+
+func TestMoveCompletesIfItsTargetAlreadyVotes(t *testing.T) {
+	_, observeMove := newMoveObserver(t)
+	info := &pb.GroupInfo{Voters: []uint64{1, 2, 4}, Learners: []uint64{3}}
+	observeMove(info, 0)
+	observed := observeMove(info, learnerTimeout).groups[0]
+	require.True(t, observed.isTargetReady && !observed.isMoveStalled, "the observation is %+v", observed)
+}
+
+func TestMoveWithoutProgressGetsAnotherTarget(t *testing.T) {
+	m, observeMove := newMoveObserver(t)
+	m.Nodes[2].IsDraining = true
+	planRound := func(progressingLearners ...uint64) uint64 {
+		observed := observeMove(&pb.GroupInfo{Voters: []uint64{1, 2, 3}, ProgressingLearners: progressingLearners}, learnerTimeout)
+		m.Version++
+		planPlacement(m, observed)
+		return m.Control.Move.GetTargetNodeId()
+	}
+	targets := []uint64{planRound(4), planRound(4), planRound(), planRound(), planRound(), planRound()}
+	require.Equal(t, []uint64{4, 4, 0, 5, 5, 0}, targets)
+	require.NotZero(t, planRound(), "no target is tried again after all have stalled")
+}

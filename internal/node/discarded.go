@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/base/statefile"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// unknownNodeID stands for a discarded identity whose file is unreadable, so that it may be any node.
+const unknownNodeID clustermap.NodeID = 0
+
+// deleteDiscardedOnceUnneeded frees the data of earlier identities once no group can need it.
+func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context) {
+	ids, err := m.directory.listDiscardedIdentities()
+	for err == nil && m.mayNeedDiscardedData(ctx, ids) {
+		if !ctxtime.TrySleep(ctx, followInterval) {
+			return
+		}
+	}
+	if err == nil {
+		err = m.directory.deleteDiscardedState()
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		m.Logger.Warn("cannot delete the data of earlier identities", "error", err)
+	}
+}
+
+// mayNeedDiscardedData is false once each of ids is retired, has never been a member, or runs elsewhere. Unless a
+// recovery gives it up, an identity is retired only when every group has a leader and a membership without it.
+func (m *member) mayNeedDiscardedData(ctx context.Context, ids []clustermap.NodeID) bool {
+	current := m.watcher.GetMap()
+	// A map that has this identity is later than the registration of all earlier ones.
+	if _, isMember := current.FindNode(m.id); !isMember {
+		return true
+	}
+	mayBeDiscarded := func(id clustermap.NodeID) bool {
+		return slices.Contains(ids, id) || slices.Contains(ids, unknownNodeID)
+	}
+	return slices.ContainsFunc(current.Encoded.ReplacedNodes, func(node *pb.NodeInfo) bool { return mayBeDiscarded(clustermap.NodeID(node.Id)) }) ||
+		slices.ContainsFunc(current.Nodes, func(node clustermap.Node) bool { return mayBeDiscarded(node.ID) && !m.hasProvenCopy(ctx, node) })
+}
+
+// hasProvenCopy reports whether node answers, and has no unproven replica.
+func (m *member) hasProvenCopy(ctx context.Context, node clustermap.Node) bool {
+	response, err := clustermap.DescribeNode(ctx, m.pool, node.GetTarget(), &pb.DescribeNodeRequest{AllGroups: true})
+	return err == nil && !slices.ContainsFunc(response.Groups, (*pb.GroupInfo).GetUnproven)
+}
+
+// listDiscardedIdentities returns fs.ErrNotExist if nothing is discarded.
+func (d *dataDirectory) listDiscardedIdentities() (ids []clustermap.NodeID, _ error) {
+	parent := filepath.Join(d.root, discardedName)
+	names, err := d.filesystem.List(parent)
+	for _, name := range names {
+		if _, err := strconv.Atoi(name); err != nil {
+			continue
+		}
+		identity := &pb.NodeIdentity{}
+		if statefile.Read(d.filesystem, filepath.Join(parent, name, identityFileName), identityMagic, identity) != nil {
+			identity.NodeId = uint64(unknownNodeID)
+		}
+		ids = append(ids, clustermap.NodeID(identity.NodeId))
+	}
+	return ids, err
+}
+
+func (d *dataDirectory) deleteDiscardedState() error {
+	return d.filesystem.RemoveAll(filepath.Join(d.root, discardedName))
+}
