@@ -755,6 +755,8 @@ type RaftProtocolMessage struct {
 	SpaceLevel int32 `protobuf:"varint,11,opt,name=space_level,json=spaceLevel,proto3" json:"space_level,omitempty"`
 	// The leader sends no entries to the recipient, whose disk is full.
 	IsReplicationSuspended bool `protobuf:"varint,12,opt,name=is_replication_suspended,json=isReplicationSuspended,proto3" json:"is_replication_suspended,omitempty"`
+	// The leader has left out the entries of this append. It sends them once the recipient has answered.
+	HasWithheldEntries bool `protobuf:"varint,13,opt,name=has_withheld_entries,json=hasWithheldEntries,proto3" json:"has_withheld_entries,omitempty"`
 	// In a heartbeat, asks the follower to stop its timeouts. In the response, confirms that.
 	IsQuiescent           bool   `protobuf:"varint,20,opt,name=is_quiescent,json=isQuiescent,proto3" json:"is_quiescent,omitempty"`
 	DelayMilliseconds     uint32 `protobuf:"varint,21,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
@@ -874,6 +876,13 @@ func (x *RaftProtocolMessage) GetSpaceLevel() int32 {
 func (x *RaftProtocolMessage) GetIsReplicationSuspended() bool {
 	if x != nil {
 		return x.IsReplicationSuspended
+	}
+	return false
+}
+
+func (x *RaftProtocolMessage) GetHasWithheldEntries() bool {
+	if x != nil {
+		return x.HasWithheldEntries
 	}
 	return false
 }
@@ -1822,7 +1831,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
 	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
 	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wakeB\x06\n" +
-	"\x04body\"\xc0\x04\n" +
+	"\x04body\"\xf2\x04\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1838,7 +1847,8 @@ const file_changelog_proto_rawDesc = "" +
 	" \x01(\bR\fisCatchingUp\x12\x1f\n" +
 	"\vspace_level\x18\v \x01(\x05R\n" +
 	"spaceLevel\x128\n" +
-	"\x18is_replication_suspended\x18\f \x01(\bR\x16isReplicationSuspended\x12!\n" +
+	"\x18is_replication_suspended\x18\f \x01(\bR\x16isReplicationSuspended\x120\n" +
+	"\x14has_withheld_entries\x18\r \x01(\bR\x12hasWithheldEntries\x12!\n" +
 	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\x12-\n" +
 	"\x12delay_milliseconds\x18\x15 \x01(\rR\x11delayMilliseconds\x126\n" +
 	"\x17unreachable_voter_count\x18\x16 \x01(\rR\x15unreachableVoterCount\x12'\n" +

@@ -280,6 +280,7 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.IsCatchingUp = m.IsCatchingUp
 	r.SpaceLevel = m.SpaceLevel
 	r.IsReplicationSuspended = m.IsReplicationSuspended
+	r.HasWithheldEntries = m.HasWithheldEntries
 	r.IsQuiescent = m.IsQuiescent
 	r.DelayMilliseconds = m.DelayMilliseconds
 	r.UnreachableVoterCount = m.UnreachableVoterCount
@@ -1023,6 +1024,9 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 		return false
 	}
 	if this.IsReplicationSuspended != that.IsReplicationSuspended {
+		return false
+	}
+	if this.HasWithheldEntries != that.HasWithheldEntries {
 		return false
 	}
 	if this.IsQuiescent != that.IsQuiescent {
@@ -2172,6 +2176,16 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.HasWithheldEntries {
+		i--
+		if m.HasWithheldEntries {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.IsReplicationSuspended {
 		i--
@@ -3353,6 +3367,9 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpaceLevel))
 	}
 	if m.IsReplicationSuspended {
+		n += 2
+	}
+	if m.HasWithheldEntries {
 		n += 2
 	}
 	if m.IsQuiescent {
@@ -5227,6 +5244,26 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsReplicationSuspended = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasWithheldEntries", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasWithheldEntries = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsQuiescent", wireType)

@@ -1,6 +1,11 @@
 package changelog
 
-import "github.com/genswitch/genswitch/internal/base/pb"
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
 
 // largeAppendBytes is the size from which entries would delay other messages, and repeating them is costly.
 const largeAppendBytes = 64 << 10
@@ -9,36 +14,59 @@ const largeAppendBytes = 64 << 10
 type appendFlow struct {
 	// acknowledgedIndex is from the peer's last response, and appendLaneIndex is the last index sent on appendLane.
 	acknowledgedIndex, appendLaneIndex uint64
-	// While Raft probes a follower, it repeats the append at every heartbeat response, and every read
+	// While Raft probes a follower, it reads the entries again at every heartbeat response, and every read
 	// barrier causes one. So after a repeated large append, these are ignored until throttleEndTick.
 	largeAppendIndex uint64
 	throttleEndTick  int64
+	// hasGap means that appendLane has refused an append, so the peer will reject the later ones.
+	hasGap bool
 }
 
 // sendAppend puts a small append on controlLane, where it shares frames with barriers and responses,
 // unless it would overtake a large one.
 func (g *Group) sendAppend(recipient memberID, message *pb.RaftMessage) {
 	body, flow, messenger := message.GetProtocol(), &g.getPeer(recipient).appendFlow, g.host.messenger
-	if body.SizeVT() >= largeAppendBytes {
+	lastIndex, isLarge := body.Index+uint64(len(body.Entries)), body.SizeVT() >= largeAppendBytes
+	if isLarge {
 		if flow.largeAppendIndex == body.Index {
 			flow.throttleEndTick = g.tick + heartbeatTicks
 		}
 		flow.largeAppendIndex = body.Index
 	}
-	lastIndex, isQueued := body.Index+uint64(len(body.Entries)), false
+	// Entries that the peer may already have queued, or will reject, would saturate a slow link.
+	if isProbing := (isLarge || flow.hasGap) && g.isProbing(recipient); isProbing || flow.hasGap {
+		body.Entries, body.HasWithheldEntries, flow.hasGap = nil, true, !isProbing
+	}
+	isReachable := false
 	switch {
 	case body.IsReplicationSuspended:
 	case flow.acknowledgedIndex < flow.appendLaneIndex,
 		g.log.countBytes(min(flow.acknowledgedIndex, body.Index), lastIndex) >= largeAppendBytes:
-		flow.appendLaneIndex = lastIndex
-		isQueued = messenger.queueMessage(recipient.getNodeID(), appendLane, message)
+		// If the link is only full, a report would make Raft repeat the appends in its queue. The rejection follows those.
+		flow.appendLaneIndex, isReachable = lastIndex, true
+		if !messenger.queueMessage(recipient.getNodeID(), appendLane, message) && len(body.Entries) > 0 {
+			flow.hasGap = true
+		}
 	case len(body.Entries) == 0 && body.Commit > flow.appendLaneIndex && g.id != ControlGroupID:
 		// Only a read barrier waits for the commit index of a small entry, and the barrier's response flushes it.
-		isQueued = messenger.queueUntilNextFrame(recipient.getNodeID(), message)
+		isReachable = messenger.queueUntilNextFrame(recipient.getNodeID(), message)
 	default:
-		isQueued = messenger.queueMessage(recipient.getNodeID(), controlLane, message)
+		isReachable = messenger.queueMessage(recipient.getNodeID(), controlLane, message)
 	}
-	if !isQueued {
+	if !isReachable {
 		g.node.ReportUnreachable(uint64(recipient))
 	}
+}
+
+// isProbing reports whether this leader has yet to learn where the log of follower ends.
+func (g *Group) isProbing(follower memberID) (isProbing bool) {
+	g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isProbing = isProbing || memberID(member) == follower && progress.State == tracker.StateProbe
+	})
+	return isProbing
+}
+
+// offersEntries reports whether an append has entries, or its answer would bring some.
+func offersEntries(body *pb.RaftProtocolMessage) bool {
+	return len(body.Entries) > 0 || body.HasWithheldEntries
 }

@@ -2,7 +2,13 @@ package changelog
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 func TestSmallAppendsShareControlLaneAndReachIdleFollowers(t *testing.T) {
@@ -26,4 +32,34 @@ func TestSmallAppendsShareControlLaneAndReachIdleFollowers(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The follower's responses are delayed for many heartbeats, and its link is full once.
+func TestSlowLinkCarriesEachLargeEntryOnce(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SegmentBytes = 32 << 20 })
+	c.stopNode(nodeC)
+	acknowledged := c.appendValues(1, 6, maxAppendBytes)
+	var sentEntries sync.Map
+	var heartbeatCount atomic.Int64
+	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+		body := message.GetProtocol()
+		for _, entry := range body.GetEntries() {
+			if path.to != c.nodes[nodeC].address || len(entry.Data) < largeAppendBytes {
+				continue
+			}
+			if _, isRepeated := sentEntries.LoadOrStore(entryID{body.Term, entry.Index}, true); isRepeated {
+				t.Errorf("the leader of term %d has sent entry %d twice", body.Term, entry.Index)
+			}
+		}
+		if path.from != c.nodes[nodeC].address {
+			return true
+		} else if raftpb.MessageType(body.GetType()) == raftpb.MsgHeartbeatResp {
+			heartbeatCount.Add(1)
+		}
+		return raftpb.MessageType(body.GetType()) != raftpb.MsgAppResp || body.Reject || heartbeatCount.Load() > 10
+	})
+	c.network.refusalCountdown.Store(3)
+	c.startNode(nodeC)
+	c.requireValues(1, acknowledged, nodeC)
 }

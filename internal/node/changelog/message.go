@@ -158,7 +158,7 @@ func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMes
 		if isCurrentTerm {
 			g.leaderContactTick = g.tick
 		}
-		if len(body.Entries) > 0 && g.host.backlog.IsApplyQueueFull(g.countCommittedBacklog()) {
+		if offersEntries(body) && g.host.backlog.IsApplyQueueFull(g.countCommittedBacklog()) {
 			return
 		}
 	case raftpb.MsgAppResp:
@@ -222,5 +222,5 @@ func convertToRaftMessage(sender, recipient memberID, body *pb.RaftProtocolMessa
 
 func isAppendWithEntries(message *pb.RaftMessage) bool {
 	body := message.GetProtocol()
-	return raftpb.MessageType(body.GetType()) == raftpb.MsgApp && len(body.Entries) > 0
+	return raftpb.MessageType(body.GetType()) == raftpb.MsgApp && offersEntries(body)
 }

@@ -1,10 +1,10 @@
 package changelog
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -51,8 +51,8 @@ type outgoingLink struct {
 // nodeAddress is the address that a node last reported as its own.
 type nodeAddress struct {
 	reported string
-	// prefersResolver alternates on each failure, since either source may be out of date.
-	prefersResolver bool
+	// failureCount selects among the known addresses, since any of their sources may be out of date.
+	failureCount int
 }
 
 // messenger sends messages in batches, and drops them when a node is unreachable or slow.
@@ -190,15 +190,18 @@ func (m *messenger) findAddress(nodeID NodeID) (string, error) {
 // findAddressLocked returns the probable address of a node.
 func (m *messenger) findAddressLocked(nodeID NodeID) (string, error) {
 	known := m.addresses[nodeID]
-	address := known.reported
-	if resolved, isPresent := m.host.config.ResolveAddress(nodeID); isPresent && (address == "" || known.prefersResolver) {
-		address = resolved
+	resolved, _ := m.host.config.ResolveAddress(nodeID)
+	// The cluster map drops a replaced identity before its groups do, and cannot change without the control group.
+	var candidates []string
+	for _, address := range []string{known.reported, resolved, m.host.incarnations.getLatest(nodeID).GetAddress()} {
+		if address != "" && !slices.Contains(candidates, address) {
+			candidates = append(candidates, address)
+		}
 	}
-	// The cluster map drops a replaced identity before its groups do.
-	if address = cmp.Or(address, m.host.incarnations.getLatest(nodeID).GetAddress()); address == "" {
+	if len(candidates) == 0 {
 		return "", fmt.Errorf("node %d has no known address", nodeID)
 	}
-	return address, nil
+	return candidates[known.failureCount%len(candidates)], nil
 }
 
 // connectToNode returns a client of a node, and the envelope for requests.
@@ -218,7 +221,7 @@ func (m *messenger) reportFailure(nodeID NodeID) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	known := m.addresses[nodeID]
-	known.prefersResolver = !known.prefersResolver
+	known.failureCount++
 	m.addresses[nodeID] = known
 }
 

@@ -39,6 +39,8 @@ type testNetwork struct {
 	faultPercent int
 	// filterMessage, if set, sees a copy of each Raft message. It may change it, and returns false to drop it.
 	filterMessage atomic.Pointer[messageFilter]
+	// refusalCountdown falls with each large message. The one that brings it to 0 finds its link full.
+	refusalCountdown atomic.Int64
 }
 
 type messageFilter func(link, *pb.RaftMessage) (isDelivered bool)
@@ -140,8 +142,9 @@ func (s *faultyStream) SendMsg(request any) error {
 
 // faultyLink implements Link. It delivers nothing without a Flush, and ends with either host.
 type faultyLink struct {
-	ctx       context.Context
-	hasFrames chan struct{}
+	ctx              context.Context
+	refusalCountdown *atomic.Int64
+	hasFrames        chan struct{}
 
 	mutex           sync.Mutex
 	queued, flushed []transport.Message
@@ -152,7 +155,7 @@ func (n *testNetwork) dialLink(ctx context.Context, path link) Link {
 	recipient := n.hosts[path.to]
 	n.mutex.Unlock()
 	ctx, cancel := context.WithCancelCause(ctx)
-	dialed := &faultyLink{ctx: ctx, hasFrames: make(chan struct{}, 1)}
+	dialed := &faultyLink{ctx: ctx, refusalCountdown: &n.refusalCountdown, hasFrames: make(chan struct{}, 1)}
 	go func() { cancel(dialed.deliverFrames(n, path, recipient)) }()
 	return dialed
 }
@@ -160,6 +163,9 @@ func (n *testNetwork) dialLink(ctx context.Context, path link) Link {
 func (l *faultyLink) GetContext() context.Context { return l.ctx }
 
 func (l *faultyLink) QueueMessage(message transport.Message) bool {
+	if message.SizeVT() >= largeAppendBytes && l.refusalCountdown.Add(-1) == 0 {
+		return false
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queued = append(l.queued, message)

@@ -3,19 +3,20 @@ package changelog
 import (
 	"bytes"
 	"io"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// damageLog inverts byteCount bytes of a node's first segment, from the entry of value on.
-func (c *testCluster) damageLog(nodeIndex int, value uint64, byteCount int) {
+// damageLog inverts the bytes that selectBytes takes from a node's first segment, from the entry of value on.
+func (c *testCluster) damageLog(nodeIndex int, value uint64, selectBytes func([]byte) []byte) {
 	file, err := c.nodes[nodeIndex].disk.OpenReadWrite("/log/0000000000000001.wal", vfs.WriteCategoryUnspecified)
 	c.requireNoError(err)
 	data, err := io.ReadAll(file)
 	c.requireNoError(err)
 	offset := bytes.Index(data, encodeValue(value, 0))
-	damaged := data[offset:min(offset+byteCount, len(data))]
+	damaged := selectBytes(data[offset:])
 	for i := range damaged {
 		damaged[i] ^= 0xff
 	}
@@ -25,13 +26,19 @@ func (c *testCluster) damageLog(nodeIndex int, value uint64, byteCount int) {
 }
 
 func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
+	selectFirstByte := func(data []byte) []byte { return data[:1] }
+	selectAllButLastRecord := func(data []byte) []byte {
+		const recordHeaderBytes = 21
+		return data[:bytes.LastIndex(data, append(encodeIncarnationRecord(1).Prefix, encodeIncarnationRecord(1).Data[0]))-recordHeaderBytes]
+	}
 	for name, scenario := range map[string]struct {
-		damagedBytes             int
+		selectDamagedBytes       func([]byte) []byte
 		isOtherDiskOld, isServed bool
 	}{
-		"one damaged record":             {1, false, true},
-		"damage up to the end":           {1 << 20, false, false},
-		"the other holder's disk is old": {1, true, false},
+		"one damaged record":             {selectFirstByte, false, true},
+		"a torn tail":                    {slices.Clip[[]byte], false, true},
+		"damage up to the group's end":   {selectAllButLastRecord, false, false},
+		"the other holder's disk is old": {selectFirstByte, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -41,8 +48,13 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 			oldDisk := c.copyDisk(nodeB)
 			c.stopNode(nodeC)
 			acknowledged := c.appendValues(1, 1, 0)
+			// A later record of no group shows that the last entry was synced.
+			c.stopReplica(nodeA, 1)
+			c.requireNoError(c.getHost(nodeA).waitUntilDurable(c.getHost(nodeA).appendRecords()))
+			c.getHost(nodeA).incarnations.rewriteRecord()
+			c.requireNoError(c.getHost(nodeA).waitUntilDurable(c.getHost(nodeA).appendRecords()))
 			c.stopNode(nodeA, nodeB)
-			c.damageLog(nodeA, acknowledged[0], scenario.damagedBytes)
+			c.damageLog(nodeA, acknowledged[0], scenario.selectDamagedBytes)
 			c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeA].id))
 			salvaged, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id)
 			c.requireNoError(err)

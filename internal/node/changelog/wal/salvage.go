@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
@@ -10,7 +9,8 @@ import (
 )
 
 // Salvage visits every intact record of a log that may be corrupt, and returns the end of the last one.
-// It skips a single damaged record silently, and calls onGap where more than one may be missing.
+// It skips a single damaged record silently, and calls onGap where more than one may be missing. Damage
+// that Open would take for a torn tail is no gap: if it had been synced after all, the log equals an old disk.
 func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (end Position, err error) {
 	l := &Log{config: Config{FS: filesystem, Directory: directory}, firstSequence: 1}
 	defer func() { err = errors.Join(err, l.closeFiles()) }()
@@ -23,12 +23,14 @@ func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (
 			return end, err
 		}
 		end = Position{current.sequence, current.salt, segmentHeaderBytes}
+		isLast := i == len(l.segments)-1
+		isTorn := func() bool { return isLast && !current.wasSyncedPast(data, end.Length) }
 		for offset := end.Length; offset < int64(len(data)); offset = max(offset+1, end.Length) {
 			_, payload, isValid := current.parseRecord(data, offset)
 			if !isValid {
 				continue
 			}
-			if offset > end.Length && !isSingleRecord(data[end.Length:offset]) {
+			if offset > end.Length && !isSingleRecord(data[end.Length:offset]) && !isTorn() {
 				onGap()
 			}
 			if err := visit(Location{current.sequence, offset}, payload); err != nil {
@@ -36,8 +38,7 @@ func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (
 			}
 			end.Length = offset + recordHeaderBytes + int64(len(payload))
 		}
-		// Unlike Open, this takes no tail for torn: the disk is known to damage data.
-		if remainder := data[end.Length:]; !isZero(remainder) || len(remainder) > 0 && i < len(l.segments)-1 {
+		if end.Length < int64(len(data)) && !isTorn() {
 			onGap()
 		}
 	}
@@ -53,5 +54,3 @@ func isSingleRecord(damaged []byte) bool {
 	return int(binary.LittleEndian.Uint32(damaged)) == len(payload) ||
 		binary.LittleEndian.Uint32(damaged[4:]) == crc32.Checksum(payload, castagnoliTable)
 }
-
-func isZero(data []byte) bool { return len(bytes.TrimLeft(data, "\x00")) == 0 }
