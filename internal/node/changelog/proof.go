@@ -139,7 +139,10 @@ func (g *Group) queryPeers() {
 }
 
 func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
-	nodes := slices.Concat(collectNodeIDs(listMembers(g.state.Membership)), g.placement.nodes)
+	nodes := slices.Concat(collectNodeIDs(listMembers(g.state.Membership)), collectNodeIDs(g.findAwaitedVoters()), g.placement.nodes)
+	if token := g.state.ShutdownToken; token != nil {
+		nodes = append(nodes, NodeID(token.HolderNodeId))
+	}
 	slices.Sort(nodes)
 	for _, nodeID := range slices.Compact(nodes) {
 		if nodeID != g.host.config.NodeID {

@@ -199,6 +199,8 @@ func startWithUnconfirmedRemoval(t *testing.T) (c *testCluster, acknowledged []u
 
 func TestLeaderSendsSnapshotBeforeItHasAppliedItsMembership(t *testing.T) {
 	c, acknowledged := startWithUnconfirmedRemoval(t)
+	c.stopNode(nodeD)
 	c.network.filterMessage.Store(nil)
+	c.startNode(nodeC, nodeD)
 	c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC, nodeD)
 }
