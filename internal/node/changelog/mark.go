@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -20,9 +21,10 @@ import (
 const (
 	volatileDirectory = "/dev/shm"
 	markLockSuffix    = ".lock"
-	// markHeader is the magic number followed by the format version.
-	markHeader = "GSHW\x02\x00\x00\x00"
-	markBytes  = len(markHeader) + 4*8 + 4
+	// A header is the magic number followed by the format version. Version 1 has no incarnation.
+	markHeader         = "GSHW\x02\x00\x00\x00"
+	markHeaderVersion1 = "GSHW\x01\x00\x00\x00"
+	markBytes          = len(markHeader) + 4*8 + 4
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -70,23 +72,22 @@ func (m *highWaterMark) openFile(markDirectory string, nodeID NodeID) (err error
 	return nil
 }
 
-func encodeMark(owner incarnation, position wal.Position) []byte {
-	data := append(make([]byte, 0, markBytes), markHeader...)
-	for _, field := range []uint64{uint64(position.Segment), position.Salt, uint64(position.Length), uint64(owner)} {
+func encodeMark(header string, position wal.Position, furtherFields ...uint64) []byte {
+	data := append(make([]byte, 0, markBytes), header...)
+	for _, field := range append([]uint64{uint64(position.Segment), position.Salt, uint64(position.Length)}, furtherFields...) {
 		data = binary.LittleEndian.AppendUint64(data, field)
 	}
 	return binary.LittleEndian.AppendUint32(data, crc32.Checksum(data, castagnoliTable))
 }
 
-// readPosition treats a mark that is damaged or of another version as a missing one.
+// readPosition treats a mark that is damaged or of an unknown version as a missing one. The owner of a mark
+// of version 1 is 0, as is the incarnation of a log that no later version has opened.
 func (m *highWaterMark) readPosition() (owner incarnation, position wal.Position, isPresent bool) {
 	data := make([]byte, markBytes)
 	if m.file == nil {
 		return 0, position, false
 	}
-	if _, err := io.ReadFull(m.file, data); err != nil {
-		return 0, position, false
-	}
+	length, _ := io.ReadFull(m.file, data) // A failure leaves no valid mark in data.
 	fields := data[len(markHeader):]
 	position = wal.Position{
 		Segment: wal.Sequence(binary.LittleEndian.Uint64(fields)),
@@ -94,8 +95,8 @@ func (m *highWaterMark) readPosition() (owner incarnation, position wal.Position
 		Length:  int64(binary.LittleEndian.Uint64(fields[16:])),
 	}
 	owner = incarnation(binary.LittleEndian.Uint64(fields[24:]))
-	if string(encodeMark(owner, position)) != string(data) {
-		return 0, position, false
+	if !bytes.Equal(encodeMark(markHeader, position, uint64(owner)), data[:length]) {
+		return 0, position, bytes.Equal(encodeMark(markHeaderVersion1, position), data[:length])
 	}
 	return owner, position, true
 }
@@ -105,7 +106,7 @@ func (m *highWaterMark) writePosition(position wal.Position) error {
 	if m.file == nil || owner == 0 {
 		return nil
 	}
-	_, err := m.file.WriteAt(encodeMark(owner, position), 0)
+	_, err := m.file.WriteAt(encodeMark(markHeader, position, uint64(owner)), 0)
 	return err
 }
 
@@ -144,16 +145,17 @@ func (m *highWaterMark) classifyDisk(nodeID NodeID, log *replayedLog, containsPo
 }
 
 // establishIncarnation continues the log's incarnation if the mark vouches for it. Otherwise one
-// atomic append starts a new incarnation and makes every replica unproven.
+// atomic append starts a new incarnation and makes every replica unproven. A current log of version
+// 0.1.0 gets its first incarnation, and stays proven.
 func (h *Host) establishIncarnation(log *replayedLog) error {
 	age, latest := h.mark.classifyDisk(h.config.NodeID, log, h.wal.ContainsPosition)
 	h.isDiskStale = age == diskStale
 	h.incarnations.wal, h.incarnations.own = h.wal, log.ownIncarnation
 	h.incarnations.known.Store(&log.knownIncarnations)
-	if age != diskCurrent {
+	if age != diskCurrent || log.ownIncarnation == 0 {
 		h.incarnations.own = latest.drawSuccessor()
 		records := []wal.Record{encodeIncarnationRecord(h.incarnations.own)}
-		if len(log.replicas) > 0 && !fault.IsPlanted(fault.VoteFromOldDisk) {
+		if age != diskCurrent && len(log.replicas) > 0 && !fault.IsPlanted(fault.VoteFromOldDisk) {
 			h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "is_known_old", h.isDiskStale)
 			states, err := log.replicas.markUnproven(h.isDiskStale)
 			if err != nil {
