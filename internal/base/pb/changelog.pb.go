@@ -1164,10 +1164,10 @@ type RaftMembership struct {
 	Incarnations []*RaftIncarnation `protobuf:"bytes,21,rep,name=incarnations,proto3" json:"incarnations,omitempty"`
 	// Committed forks of this group, among them all before index.
 	Forks []*RaftFork `protobuf:"bytes,22,rep,name=forks,proto3" json:"forks,omitempty"`
-	// The membership is joint if either is set. Its incoming half is voters without outgoing_voter, and its
-	// outgoing half is voters without incoming_voter. A quorum is a majority of each.
-	IncomingVoter uint64 `protobuf:"fixed64,23,opt,name=incoming_voter,json=incomingVoter,proto3" json:"incoming_voter,omitempty"`
-	OutgoingVoter uint64 `protobuf:"fixed64,24,opt,name=outgoing_voter,json=outgoingVoter,proto3" json:"outgoing_voter,omitempty"`
+	// The membership is joint if either is set. Its incoming half is voters without removed_voters, and its
+	// outgoing half is voters without added_voters. A quorum is a majority of each.
+	AddedVoters   []uint64 `protobuf:"fixed64,23,rep,packed,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty"`
+	RemovedVoters []uint64 `protobuf:"fixed64,24,rep,packed,name=removed_voters,json=removedVoters,proto3" json:"removed_voters,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1258,18 +1258,18 @@ func (x *RaftMembership) GetForks() []*RaftFork {
 	return nil
 }
 
-func (x *RaftMembership) GetIncomingVoter() uint64 {
+func (x *RaftMembership) GetAddedVoters() []uint64 {
 	if x != nil {
-		return x.IncomingVoter
+		return x.AddedVoters
 	}
-	return 0
+	return nil
 }
 
-func (x *RaftMembership) GetOutgoingVoter() uint64 {
+func (x *RaftMembership) GetRemovedVoters() []uint64 {
 	if x != nil {
-		return x.OutgoingVoter
+		return x.RemovedVoters
 	}
-	return 0
+	return nil
 }
 
 // A group that an entry of another group creates.
@@ -1873,7 +1873,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_stale\x18\x06 \x01(\bR\aisStale\x12'\n" +
 	"\x0fproposed_voters\x18\a \x03(\x06R\x0eproposedVoters\x12*\n" +
-	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\x80\x03\n" +
+	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\xfc\x02\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
@@ -1882,9 +1882,9 @@ const file_changelog_proto_rawDesc = "" +
 	"\bexcluded\x18\x05 \x03(\x06R\bexcluded\x12\x1c\n" +
 	"\tancestors\x18\x14 \x03(\rR\tancestors\x12A\n" +
 	"\fincarnations\x18\x15 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\fincarnations\x12,\n" +
-	"\x05forks\x18\x16 \x03(\v2\x16.genswitch.v1.RaftForkR\x05forks\x12%\n" +
-	"\x0eincoming_voter\x18\x17 \x01(\x06R\rincomingVoter\x12%\n" +
-	"\x0eoutgoing_voter\x18\x18 \x01(\x06R\routgoingVoter\"g\n" +
+	"\x05forks\x18\x16 \x03(\v2\x16.genswitch.v1.RaftForkR\x05forks\x12!\n" +
+	"\fadded_voters\x18\x17 \x03(\x06R\vaddedVoters\x12%\n" +
+	"\x0eremoved_voters\x18\x18 \x03(\x06R\rremovedVoters\"g\n" +
 	"\bRaftFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

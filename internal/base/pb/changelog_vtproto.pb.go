@@ -386,8 +386,6 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 	r := new(RaftMembership)
 	r.Index = m.Index
 	r.PlacementVersion = m.PlacementVersion
-	r.IncomingVoter = m.IncomingVoter
-	r.OutgoingVoter = m.OutgoingVoter
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -421,6 +419,16 @@ func (m *RaftMembership) CloneVT() *RaftMembership {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Forks = tmpContainer
+	}
+	if rhs := m.AddedVoters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AddedVoters = tmpContainer
+	}
+	if rhs := m.RemovedVoters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.RemovedVoters = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1232,11 +1240,23 @@ func (this *RaftMembership) EqualVT(that *RaftMembership) bool {
 			}
 		}
 	}
-	if this.IncomingVoter != that.IncomingVoter {
+	if len(this.AddedVoters) != len(that.AddedVoters) {
 		return false
 	}
-	if this.OutgoingVoter != that.OutgoingVoter {
+	for i, vx := range this.AddedVoters {
+		vy := that.AddedVoters[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.RemovedVoters) != len(that.RemovedVoters) {
 		return false
+	}
+	for i, vx := range this.RemovedVoters {
+		vy := that.RemovedVoters[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2507,21 +2527,27 @@ func (m *RaftMembership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.OutgoingVoter != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.OutgoingVoter))
+	if len(m.RemovedVoters) > 0 {
+		for iNdEx := len(m.RemovedVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RemovedVoters[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RemovedVoters)*8))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xc1
+		dAtA[i] = 0xc2
 	}
-	if m.IncomingVoter != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.IncomingVoter))
+	if len(m.AddedVoters) > 0 {
+		for iNdEx := len(m.AddedVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AddedVoters[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AddedVoters)*8))
 		i--
 		dAtA[i] = 0x1
 		i--
-		dAtA[i] = 0xb9
+		dAtA[i] = 0xba
 	}
 	if len(m.Forks) > 0 {
 		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
@@ -3506,11 +3532,11 @@ func (m *RaftMembership) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.IncomingVoter != 0 {
-		n += 10
+	if len(m.AddedVoters) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.AddedVoters)*8)) + len(m.AddedVoters)*8
 	}
-	if m.OutgoingVoter != 0 {
-		n += 10
+	if len(m.RemovedVoters) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.RemovedVoters)*8)) + len(m.RemovedVoters)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6227,25 +6253,109 @@ func (m *RaftMembership) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 23:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IncomingVoter", wireType)
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.AddedVoters = append(m.AddedVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.AddedVoters) == 0 {
+					m.AddedVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.AddedVoters = append(m.AddedVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AddedVoters", wireType)
 			}
-			m.IncomingVoter = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.IncomingVoter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 24:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field OutgoingVoter", wireType)
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.RemovedVoters = append(m.RemovedVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.RemovedVoters) == 0 {
+					m.RemovedVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.RemovedVoters = append(m.RemovedVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovedVoters", wireType)
 			}
-			m.OutgoingVoter = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.OutgoingVoter = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,6 +1,7 @@
 package changelog
 
 import (
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -94,7 +95,7 @@ func (g *Group) yieldToFitterVoter() bool {
 	own := g.measureFitness()
 	for _, voter := range g.state.Membership.Voters {
 		// A leader whose disk is stalled cannot apply, so it answers no proposal.
-		isBetter := g.isDiskStalled() || voter != g.state.Membership.OutgoingVoter && g.placement.mayContainNode(memberID(voter).getNodeID()) &&
+		isBetter := g.isDiskStalled() || !slices.Contains(g.state.Membership.RemovedVoters, voter) && g.placement.mayContainNode(memberID(voter).getNodeID()) &&
 			g.getPeer(memberID(voter)).isBetterThan(own, g.host.delay.isPersistent())
 		if isBetter && g.tryTransfer(memberID(voter), retryTicks) {
 			return true

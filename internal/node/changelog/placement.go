@@ -176,8 +176,8 @@ func (g *Group) convergePlacement() {
 		next := g.state.Membership.CloneVT()
 		next.Learners = subtractMembers(next.Learners, step.RemovedLearner)
 		g.proposeMembership(next)
-	case step.IncomingVoter != 0 || step.OutgoingVoter != 0:
-		g.proposeMembership(enterJoint(g.state.Membership, step.IncomingVoter, step.OutgoingVoter))
+	case step.AddedVoters != nil || step.RemovedVoters != nil:
+		g.proposeMembership(enterJoint(g.state.Membership, step.AddedVoters, step.RemovedVoters))
 	case step.PlacedVoters != nil:
 		g.yieldToPlacedVoter(step.PlacedVoters)
 	}
@@ -186,8 +186,8 @@ func (g *Group) convergePlacement() {
 // finishVoterChange leaves the joint membership, whatever the placement has become. An outgoing leader yields instead.
 func (g *Group) finishVoterChange() {
 	membership := g.state.Membership
-	if memberID(membership.OutgoingVoter) == g.memberID {
-		for _, voter := range slices.Concat(g.planPlacementStep().PlacedVoters, membership.Voters) {
+	if slices.Contains(membership.RemovedVoters, uint64(g.memberID)) {
+		for _, voter := range subtractMembers(append(g.planPlacementStep().PlacedVoters, membership.Voters...), membership.RemovedVoters...) {
 			if g.tryTransfer(memberID(voter), retryTicks) {
 				return
 			}

@@ -13,23 +13,23 @@ import (
 // or zone can hold two, or reach two voters by a step that one old disk can undo.
 
 func isJoint(membership *pb.RaftMembership) bool {
-	return membership.GetIncomingVoter() != 0 || membership.GetOutgoingVoter() != 0
+	return len(membership.GetAddedVoters()) > 0 || len(membership.GetRemovedVoters()) > 0
 }
 
 // listIncomingVoters returns the voters after the change that is in progress, if any.
 func listIncomingVoters(membership *pb.RaftMembership) []uint64 {
-	if membership.GetOutgoingVoter() == 0 {
+	if !isJoint(membership) {
 		return membership.GetVoters()
 	}
-	return subtractMembers(membership.Voters, membership.OutgoingVoter)
+	return subtractMembers(membership.Voters, membership.RemovedVoters...)
 }
 
 // listOutgoingVoters returns the voters before the change that is in progress, if any.
 func listOutgoingVoters(membership *pb.RaftMembership) []uint64 {
-	if membership.GetIncomingVoter() == 0 {
+	if !isJoint(membership) {
 		return membership.GetVoters()
 	}
-	return subtractMembers(membership.Voters, membership.IncomingVoter)
+	return subtractMembers(membership.Voters, membership.AddedVoters...)
 }
 
 func isMajority(voters []uint64, isCounted func(voter uint64) bool) bool {
@@ -47,13 +47,11 @@ func hasMajority(membership *pb.RaftMembership, isCounted func(voter uint64) boo
 	return isMajority(listIncomingVoters(membership), isCounted) && (!isJoint(membership) || isMajority(listOutgoingVoters(membership), isCounted))
 }
 
-// enterJoint returns the membership that promotes the learner incoming and starts to remove the voter outgoing.
-// Either may be 0.
-func enterJoint(current *pb.RaftMembership, incoming, outgoing uint64) *pb.RaftMembership {
+// enterJoint returns the membership that starts to promote the learners added and to remove the voters removed.
+func enterJoint(current *pb.RaftMembership, added, removed []uint64) *pb.RaftMembership {
 	next := current.CloneVT()
-	if next.IncomingVoter, next.OutgoingVoter = incoming, outgoing; incoming != 0 {
-		next.Voters, next.Learners = append(next.Voters, incoming), subtractMembers(next.Learners, incoming)
-	}
+	next.AddedVoters, next.RemovedVoters = added, removed
+	next.Voters, next.Learners = append(next.Voters, added...), subtractMembers(next.Learners, added...)
 	return next
 }
 
@@ -61,18 +59,17 @@ func enterJoint(current *pb.RaftMembership, incoming, outgoing uint64) *pb.RaftM
 func leaveJoint(current *pb.RaftMembership) *pb.RaftMembership {
 	next := current.CloneVT()
 	next.Voters = listIncomingVoters(next)
-	next.IncomingVoter, next.OutgoingVoter = 0, 0
+	next.AddedVoters, next.RemovedVoters = nil, nil
 	return next
 }
 
 // removeExcluded modifies membership. If one half loses all its voters, the other is the whole.
 func removeExcluded(membership *pb.RaftMembership) {
-	membership.Voters = subtractMembers(membership.Voters, membership.Excluded...)
-	membership.Learners = subtractMembers(membership.Learners, membership.Excluded...)
-	for _, changed := range []*uint64{&membership.IncomingVoter, &membership.OutgoingVoter} {
-		if len(membership.Voters) == 1 || !slices.Contains(membership.Voters, *changed) {
-			*changed = 0
-		}
+	for _, members := range []*[]uint64{&membership.Voters, &membership.Learners, &membership.AddedVoters, &membership.RemovedVoters} {
+		*members = subtractMembers(*members, membership.Excluded...)
+	}
+	if len(listIncomingVoters(membership)) == 0 || len(listOutgoingVoters(membership)) == 0 {
+		membership.AddedVoters, membership.RemovedVoters = nil, nil
 	}
 }
 

@@ -56,9 +56,8 @@ func drawMembership(random *rand.Rand) *pb.RaftMembership {
 	for _, index := range random.Perm(7)[:1+random.IntN(5)] {
 		membership.Voters = append(membership.Voters, uint64(index+1))
 	}
-	membership.IncomingVoter = membership.Voters[0] * random.Uint64N(2)
-	membership.OutgoingVoter = membership.Voters[len(membership.Voters)-1] * random.Uint64N(2)
-	membership.Learners = []uint64{8 + random.Uint64N(2)}
+	addedCount := random.IntN(len(membership.Voters))
+	membership.AddedVoters, membership.RemovedVoters = membership.Voters[:addedCount], membership.Voters[addedCount:][:random.IntN(len(membership.Voters)-addedCount+1)]
 	removeExcluded(membership)
 	return mergeMemberships(membership, &pb.RaftMembership{Excluded: []uint64{1 + random.Uint64N(9), 1 + random.Uint64N(9)}})
 }
@@ -156,7 +155,7 @@ func TestLeaderWhoseLogHoldsItsRemovalRefusesProposals(t *testing.T) {
 	for hasLeft := false; !hasLeft; {
 		c.proposeAsLeader(nodeA, func(current *pb.RaftMembership) *pb.RaftMembership {
 			if hasLeft = isJoint(current); !hasLeft {
-				return enterJoint(current, 0, uint64(group.memberID))
+				return enterJoint(current, nil, []uint64{uint64(group.memberID)})
 			}
 			c.setIsolated(nodeA, true)
 			return leaveJoint(current)

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -51,4 +52,26 @@ func TestMoveWithoutProgressGetsAnotherTarget(t *testing.T) {
 	targets := []uint64{planRound(4), planRound(4), planRound(), planRound(), planRound(), planRound()}
 	require.Equal(t, []uint64{4, 4, 0, 5, 5, 0}, targets)
 	require.NotZero(t, planRound(), "no target is tried again after all have stalled")
+}
+
+func TestControlGroupSurvivesAnyZoneWhileItsSizeChanges(t *testing.T) {
+	model := newPlannerModel(t, 6, 3, Layout{})
+	runUntilControlSize := func(expectedSize int) {
+		for isChanging := true; isChanging; {
+			isChanging = model.runRound()
+			voters, zoneSizes := model.m.Control.NodeIds, make([]int, 3)
+			for _, id := range voters {
+				zoneSizes[id%3]++
+			}
+			require.Less(t, 2*slices.Max(zoneSizes), len(voters), "the voters are %v", voters)
+		}
+		require.Len(t, model.m.Control.NodeIds, expectedSize)
+	}
+	model.addNodes(1)
+	runUntilControlSize(5)
+	for _, id := range []uint64{1, 2, 3} {
+		_, err := model.drainNode(id)
+		require.NoError(t, err)
+	}
+	runUntilControlSize(3)
 }

@@ -179,9 +179,9 @@ func (model *plannerModel) expectDistinctZones() {
 func TestNewNodesTakeTheirShareWithFewestMoves(t *testing.T) {
 	model := newPlannerModel(t, 3, 0, Layout{PartitionCount: 48})
 	model.addNodes(9)
-	// Each new node needs 12 replicas, and the control group 2.
-	if moveCount := model.runUntilStable(); moveCount != 9*12+2 {
-		t.Errorf("%d moves, expected %d", moveCount, 9*12+2)
+	// Each new node needs 12 replicas. The control group grows without a move.
+	if moveCount := model.runUntilStable(); moveCount != 9*12 {
+		t.Errorf("%d moves, expected %d", moveCount, 9*12)
 	}
 	model.expectBalance(12, 5)
 }

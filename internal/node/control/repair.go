@@ -1,6 +1,9 @@
 package control
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // getVoterCount returns how many voters a group should have. A control group of five keeps its size
 // for as long as the nodes allow.
@@ -38,9 +41,11 @@ func (p *planner) repairGroup(group *plannedGroup) {
 	leaving := p.findLeavingVoter(group)
 	switch voterCount := p.getVoterCount(group); {
 	case len(group.NodeIds) > voterCount:
-		p.removeVoter(group, leaving)
+		p.removeVoters(group, voterCount)
 	case leaving != nil && !leaving.isUp:
 		p.replaceVoter(group, leaving, "from a node that is down")
+	case len(group.NodeIds) == voterCount-2 && group.isControl() && voterCount == maxControlSize:
+		p.addVoterPair(group)
 	case len(group.NodeIds) < voterCount:
 		p.replaceVoter(group, nil, "to add a voter")
 	case leaving != nil:
@@ -68,14 +73,37 @@ func (p *planner) leaveFullDisk(group *plannedGroup) {
 	}
 }
 
-// removeVoter shrinks the control group, by leaving if that is not nil.
-func (p *planner) removeVoter(group *plannedGroup, leaving *plannedNode) {
-	if leaving == nil && p.isMovable(group) {
-		leaving = p.nodesByID[group.NodeIds[len(group.NodeIds)-1]]
+// removeVoters shrinks the control group in one step, since four voters do not survive the loss of every zone.
+// It removes leaving nodes first, then those that are down, and then those that share a zone.
+func (p *planner) removeVoters(group *plannedGroup, voterCount int) {
+	if !group.isSettled || p.findLeavingVoter(group) == nil && !p.isMovable(group) {
+		return
 	}
-	if leaving != nil && group.isSettled {
-		group.NodeIds = slices.DeleteFunc(group.NodeIds, func(id uint64) bool { return id == leaving.Id })
-		p.recordChange(group, "removed a voter", leaving.Id, 0)
+	for len(group.NodeIds) > voterCount {
+		removed := p.findLeavingVoter(group)
+		if index := slices.IndexFunc(group.NodeIds, func(id uint64) bool { return !p.nodesByID[id].isUp }); removed == nil && index >= 0 {
+			removed = p.nodesByID[group.NodeIds[index]]
+		}
+		conflicting, _ := p.findVoterInSharedZone(group)
+		removed = cmp.Or(removed, conflicting, p.nodesByID[group.NodeIds[len(group.NodeIds)-1]])
+		group.NodeIds = slices.DeleteFunc(group.NodeIds, func(id uint64) bool { return id == removed.Id })
+		p.recordChange(group, "removed a voter", removed.Id, 0)
+	}
+}
+
+// addVoterPair grows the control group in one step. Its state is small, so the new voters need no move.
+func (p *planner) addVoterPair(group *plannedGroup) {
+	previous := group.NodeIds
+	for range 2 {
+		target, _ := p.findTarget(group, nil, true)
+		if target == nil {
+			group.NodeIds = previous
+			return
+		}
+		group.NodeIds = append(group.NodeIds, target.Id)
+	}
+	for _, id := range group.NodeIds[len(previous):] {
+		p.recordChange(group, "added a voter", id, 0)
 	}
 }
 
@@ -91,16 +119,20 @@ func (p *planner) replaceVoter(group *plannedGroup, source *plannedNode, reason 
 	}
 }
 
-// separateZones moves the most loaded of the voters that share a zone, if another zone has fewer.
-func (p *planner) separateZones(group *plannedGroup) {
-	var source *plannedNode
-	var worstCount int
+// findVoterInSharedZone returns the most loaded voter of the zone that has the most, and the number of others there.
+func (p *planner) findVoterInSharedZone(group *plannedGroup) (source *plannedNode, worstCount int) {
 	for _, id := range group.NodeIds {
 		node := p.nodesByID[id]
 		if count := p.countZoneConflicts(group, node, node); count > worstCount || count > 0 && count == worstCount && comparePartitionCounts(node, source) > 0 {
 			source, worstCount = node, count
 		}
 	}
+	return source, worstCount
+}
+
+// separateZones moves a voter that shares its zone, if another zone has fewer.
+func (p *planner) separateZones(group *plannedGroup) {
+	source, worstCount := p.findVoterInSharedZone(group)
 	if source == nil || !p.isMovable(group) || source.outgoingCount >= p.movesPerNode {
 		return
 	}

@@ -21,8 +21,8 @@ type Member[NodeID comparable] struct {
 type Step[NodeID comparable] struct {
 	// RemovedLearner, if not 0, is the only change.
 	RemovedLearner uint64
-	// IncomingVoter is a learner to promote, and OutgoingVoter a voter to remove, in one change. Either may be 0.
-	IncomingVoter, OutgoingVoter uint64
+	// AddedVoters are the learners to promote, and RemovedVoters the voters to remove, in one change.
+	AddedVoters, RemovedVoters []uint64
 	// MissingNodes need a new learner.
 	MissingNodes []NodeID
 	// PlacedVoters are the voters on target nodes, in the target's order. It is set if no change is possible, and
@@ -45,7 +45,7 @@ func PlanStep[NodeID comparable](members []Member[NodeID], voterNodes, learnerNo
 		}
 	}
 	var step Step[NodeID]
-	if step.IncomingVoter, step.OutgoingVoter = planVoterChange(members, voterNodes); step.IncomingVoter != 0 || step.OutgoingVoter != 0 {
+	if step.AddedVoters, step.RemovedVoters = planVoterChange(members, voterNodes); step.AddedVoters != nil || step.RemovedVoters != nil {
 		return step
 	}
 	for _, node := range slices.Concat(voterNodes, learnerNodes) {
@@ -67,51 +67,49 @@ func PlanStep[NodeID comparable](members []Member[NodeID], voterNodes, learnerNo
 	return step
 }
 
-// planVoterChange returns 0 and 0 if no change is due or possible.
-func planVoterChange[NodeID comparable](members []Member[NodeID], voterNodes []NodeID) (incoming, outgoing uint64) {
-	var voters, unplaced []Member[NodeID]
-	for _, member := range members {
-		if member.IsVoter {
-			if voters = append(voters, member); !member.isOn(voterNodes...) {
-				unplaced = append(unplaced, member)
+// planVoterChange returns nil and nil if no change is due or possible.
+func planVoterChange[NodeID comparable](members []Member[NodeID], voterNodes []NodeID) (added, removed []uint64) {
+	members = slices.SortedStableFunc(slices.Values(members), func(a, b Member[NodeID]) int { return a.rankForRemoval() - b.rankForRemoval() })
+	selectIDs := func(isSelected func(Member[NodeID]) bool) (ids []uint64) {
+		for _, member := range members {
+			if isSelected(member) {
+				ids = append(ids, member.ID)
 			}
 		}
+		return ids
 	}
-	slices.SortStableFunc(unplaced, func(a, b Member[NodeID]) int { return a.rankForRemoval() - b.rankForRemoval() })
-	hasAllPlacedVoters := len(voters)-len(unplaced) >= len(voterNodes)
-	for _, voter := range unplaced {
-		if (voter.IsLost || hasAllPlacedVoters) && !voter.IsLeader && hasHealthyMajorityWithout(voters, voter.ID) {
-			return 0, voter.ID
+	keepsHealthyMajority := func(added, removed []uint64) bool {
+		willVote := func(m Member[NodeID]) bool {
+			return m.IsVoter && !slices.Contains(removed, m.ID) || slices.Contains(added, m.ID)
 		}
+		return len(selectIDs(func(m Member[NodeID]) bool { return willVote(m) && m.IsHealthy })) > len(selectIDs(willVote))/2
 	}
-	index := slices.IndexFunc(members, func(member Member[NodeID]) bool {
-		return !member.IsVoter && member.IsStable && member.isOn(voterNodes...)
-	})
-	if index < 0 {
-		return 0, 0
+	voterCount := len(selectIDs(func(m Member[NodeID]) bool { return m.IsVoter }))
+	unplaced := selectIDs(func(m Member[NodeID]) bool { return m.IsVoter && !m.isOn(voterNodes...) })
+	removed = selectIDs(func(m Member[NodeID]) bool { return m.IsVoter && m.IsLost && !m.IsLeader })
+	if voterCount-len(unplaced) >= len(voterNodes) && slices.ContainsFunc(members, func(m Member[NodeID]) bool { return m.IsLeader && m.isOn(voterNodes...) }) {
+		removed = unplaced
 	}
-	if len(voters) < len(voterNodes) {
-		return members[index].ID, 0
-	}
-	for _, voter := range unplaced {
-		if hasHealthyMajorityWithout(append(voters, members[index]), voter.ID) {
-			return members[index].ID, voter.ID
+	added = selectIDs(func(m Member[NodeID]) bool { return !m.IsVoter && m.IsStable && m.isOn(voterNodes...) })
+	switch {
+	case removed != nil && keepsHealthyMajority(nil, removed):
+		return nil, removed
+	case added == nil:
+	case voterCount < len(voterNodes):
+		// Three voters grow to five in one change: of four, two share one of three zones.
+		if added = added[:min(len(added), len(voterNodes)-voterCount)]; voterCount+len(added) == 4 && len(voterNodes) > 4 {
+			added = added[1:]
 		}
+		if len(added) > 0 {
+			return added, nil
+		}
+	case unplaced != nil && keepsHealthyMajority(added[:1], unplaced[:1]):
+		return added[:1], unplaced[:1]
 	}
-	return 0, 0
+	return nil, nil
 }
 
 // rankForRemoval is lowest for the voter that the group needs least.
 func (m Member[NodeID]) rankForRemoval() int {
 	return slices.Index([]bool{m.IsAbsent || m.IsLost, !m.IsHealthy, !m.IsLeader, true}, true)
-}
-
-func hasHealthyMajorityWithout[NodeID comparable](voters []Member[NodeID], removedID uint64) bool {
-	healthyCount := 0
-	for _, voter := range voters {
-		if voter.IsHealthy && voter.ID != removedID {
-			healthyCount++
-		}
-	}
-	return healthyCount > (len(voters)-1)/2
 }
