@@ -7,12 +7,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
+
+// discardedCheckInterval separates the rounds of calls to all nodes while data is discarded.
+const discardedCheckInterval = time.Second
 
 // unknownNodeID stands for a discarded identity whose file is unreadable, so that it may be any node.
 const unknownNodeID clustermap.NodeID = 0
@@ -21,7 +25,7 @@ const unknownNodeID clustermap.NodeID = 0
 func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context) {
 	ids, err := m.directory.listDiscardedIdentities()
 	for err == nil && m.mayNeedDiscardedData(ctx, ids) {
-		if !ctxtime.TrySleep(ctx, followInterval) {
+		if !ctxtime.TrySleep(ctx, discardedCheckInterval) {
 			return
 		}
 	}
@@ -33,8 +37,8 @@ func (m *member) deleteDiscardedOnceUnneeded(ctx context.Context) {
 	}
 }
 
-// mayNeedDiscardedData is false once each of ids is retired, has never been a member, or runs elsewhere. Unless a
-// recovery gives it up, an identity is retired only when every group has a leader and a membership without it.
+// mayNeedDiscardedData is false once every group has a leader, and each of ids is retired, has never been a member,
+// or runs elsewhere. Unless a recovery gives it up, an identity is retired only when no group counts it.
 func (m *member) mayNeedDiscardedData(ctx context.Context, ids []clustermap.NodeID) bool {
 	current := m.watcher.GetMap()
 	// A map that has this identity is later than the registration of all earlier ones.
@@ -44,14 +48,17 @@ func (m *member) mayNeedDiscardedData(ctx context.Context, ids []clustermap.Node
 	mayBeDiscarded := func(id clustermap.NodeID) bool {
 		return slices.Contains(ids, id) || slices.Contains(ids, unknownNodeID)
 	}
-	return slices.ContainsFunc(current.Encoded.ReplacedNodes, func(node *pb.NodeInfo) bool { return mayBeDiscarded(clustermap.NodeID(node.Id)) }) ||
-		slices.ContainsFunc(current.Nodes, func(node clustermap.Node) bool { return mayBeDiscarded(node.ID) && !m.hasProvenCopy(ctx, node) })
-}
-
-// hasProvenCopy reports whether node answers, and has no unproven replica.
-func (m *member) hasProvenCopy(ctx context.Context, node clustermap.Node) bool {
-	response, err := clustermap.DescribeNode(ctx, m.pool, node.GetTarget(), &pb.DescribeNodeRequest{AllGroups: true})
-	return err == nil && !slices.ContainsFunc(response.Groups, (*pb.GroupInfo).GetUnproven)
+	if slices.ContainsFunc(current.Encoded.ReplacedNodes, func(node *pb.NodeInfo) bool { return mayBeDiscarded(clustermap.NodeID(node.Id)) }) {
+		return true
+	}
+	descriptions := current.DescribeNodes(ctx, m.pool)
+	lacksLeader := func(group *clustermap.Partition) bool {
+		return !slices.ContainsFunc(group.Replicas, func(node clustermap.Node) bool {
+			return descriptions[node.ID][group.ID].GetLeaderNodeId() == uint64(node.ID)
+		})
+	}
+	return slices.ContainsFunc(current.GetGroups(), lacksLeader) ||
+		slices.ContainsFunc(current.Nodes, func(node clustermap.Node) bool { return mayBeDiscarded(node.ID) && descriptions[node.ID] == nil })
 }
 
 // listDiscardedIdentities returns fs.ErrNotExist if nothing is discarded.

@@ -53,9 +53,13 @@ func TestDiscardedDataIsKeptUntilItsIdentityIsRetired(t *testing.T) {
 	encoded.ReplacedNodes, encoded.RetiredNodeIds = []*pb.NodeInfo{{Id: uint64(replacedID)}}, []uint64{uint64(retiredID)}
 	m := &member{id: c.findNodeID(c.nodes[0]), process: &process{pool: c.pool, watcher: clustermap.NewWatcher(c.pool, nil, slog.New(slog.DiscardHandler))}}
 	require.NoError(t, m.watcher.OfferMap(encoded))
-	for id, isNeeded := range map[clustermap.NodeID]bool{stoppedID: true, replacedID: true, unknownNodeID: true, retiredID: false} {
-		require.Equal(t, isNeeded, m.mayNeedDiscardedData(t.Context(), []clustermap.NodeID{id}), "identity %s", id)
+	isNeeded := func(id clustermap.NodeID) bool { return m.mayNeedDiscardedData(t.Context(), []clustermap.NodeID{id}) }
+	require.Eventually(t, func() bool { return !isNeeded(retiredID) }, testTimeout, commandRetryDelay)
+	for _, id := range []clustermap.NodeID{stoppedID, replacedID, unknownNodeID} {
+		require.True(t, isNeeded(id), "identity %s", id)
 	}
+	c.nodes[1].stopNode()
+	require.Eventually(t, func() bool { return isNeeded(retiredID) }, testTimeout, commandRetryDelay, "no group has a leader")
 }
 
 func TestDrainedNodeStoresItsRetirement(t *testing.T) {

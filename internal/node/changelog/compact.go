@@ -173,8 +173,9 @@ func (g *Group) planTruncation(cutoff wal.Sequence, retainsForFollowers bool) (t
 	limit := g.appliedIndex
 	if retainsForFollowers && g.isLeader() {
 		g.node.WithProgress(func(member uint64, _ raft.ProgressType, progress tracker.Progress) {
-			neededAfter := max(progress.Match, progress.PendingSnapshot)
-			if neededAfter >= g.state.TruncatedIndex && g.tick-g.getPeer(memberID(member)).contactTick < inactiveTicks {
+			peer := g.getPeer(memberID(member))
+			neededAfter := max(progress.Match, progress.PendingSnapshot, peer.snapshotIndex)
+			if neededAfter >= g.state.TruncatedIndex && g.tick-peer.contactTick < inactiveTicks {
 				limit = min(limit, neededAfter)
 			}
 		})

@@ -24,6 +24,8 @@ type peerState struct {
 	blockedQueryCount int
 	isSendingSnapshot bool
 	snapshotProgress  snapshotProgress
+	// snapshotIndex is the index of the last snapshot for the peer, which is later than Raft assumes.
+	snapshotIndex uint64
 	// matchIndex is the end of the peer's log. progressTick is when it last grew or was current, or a snapshot advanced.
 	matchIndex   uint64
 	progressTick int64

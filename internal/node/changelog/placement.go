@@ -18,7 +18,7 @@ const (
 	absentReportLimit = leaderlessTicks / heartbeatTicks
 	// blockedQueryLimit is the number of queries after which a leader gives up on a member's proof.
 	blockedQueryLimit = inactiveTicks / retryTicks
-	// stalledTicks without new data mean that a learner makes no progress. It is shorter than snapshotStallTimeout.
+	// stalledTicks without new data mean that a learner makes no progress. It is shorter than snapshotStallTicks.
 	stalledTicks = 3 * inactiveTicks
 )
 

@@ -68,8 +68,11 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 				if g.isApplyPaused = holder != 0; holder == 0 {
 					return
 				}
+				if g.incomingSnapshot != nil {
+					g.incomingSnapshot.cancelTransfer()
+				}
 				// The forks of a snapshot exist before its restore.
-				if g.isApplying && !g.isRestoring() {
+				if (g.isApplying || g.incomingSnapshot != nil) && !g.isRestoring() {
 					isPending = true
 					return
 				}

@@ -20,8 +20,8 @@ import (
 const (
 	// maxConcurrentSnapshots applies to each direction of a node.
 	maxConcurrentSnapshots = 4
-	// snapshotStallTimeout ends a transfer that makes no progress.
-	snapshotStallTimeout = time.Minute
+	// snapshotStallTicks without progress end a transfer, on either side. The default is a minute.
+	snapshotStallTicks = 1200
 )
 
 // incomingSnapshot is a snapshot on its way from a leader into the state machine.
@@ -77,6 +77,7 @@ func (g *Group) captureSnapshot(header *pb.RaftSnapshotHeader) (Snapshot, error)
 		if g.isLeader() && !g.isRestoring() && hasState {
 			header.LeaderTerm, header.Membership = g.state.Term, g.host.attachIncarnations(membership)
 			header.LastIndex, header.LastTerm = g.appliedIndex, g.log.getTerm(g.appliedIndex)
+			g.getPeer(memberID(header.ToMemberId)).snapshotIndex = g.appliedIndex
 		}
 	})
 	if header.Membership == nil {
@@ -108,14 +109,18 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 
 	ctx, cancel := context.WithCancel(g.context)
 	defer cancel()
-	stallTimer := time.AfterFunc(snapshotStallTimeout, cancel)
+	stallTimeout := g.host.convertToDuration(snapshotStallTicks)
+	stallTimer := time.AfterFunc(stallTimeout, cancel)
 	defer stallTimer.Stop()
 	stream, err := client.InstallSnapshot(ctx)
 	if err != nil {
 		return err
 	}
 	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil {
-		err = encodeSnapshot(chunkWriter{stream, stallTimer, g.host.snapshotLimiter, progress}, snapshot)
+		err = encodeSnapshot(chunkWriter{stream, g.host.snapshotLimiter, func() {
+			stallTimer.Reset(stallTimeout)
+			progress.hasSentChunk.Store(true)
+		}}, snapshot)
 	}
 	if err != nil && !errors.Is(err, io.EOF) { // After io.EOF, CloseAndRecv returns the recipient's error.
 		return err
@@ -126,10 +131,9 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 
 // chunkWriter sends what is written to it as snapshot chunks.
 type chunkWriter struct {
-	stream     pb.Raft_InstallSnapshotClient
-	stallTimer *time.Timer
-	limiter    *rate.Limiter
-	progress   *snapshotProgress
+	stream  pb.Raft_InstallSnapshotClient
+	limiter *rate.Limiter
+	onSent  func()
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
@@ -141,8 +145,7 @@ func (w chunkWriter) Write(data []byte) (int, error) {
 		if err := w.stream.Send(&pb.RaftSnapshotChunk{Data: bytes.Clone(chunk)}); err != nil {
 			return 0, err
 		}
-		w.stallTimer.Reset(snapshotStallTimeout)
-		w.progress.hasSentChunk.Store(true)
+		w.onSent()
 	}
 	return len(data), nil
 }
@@ -167,7 +170,11 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	if !isStarted {
 		return g.newNotReadyError("accepts no snapshot now")
 	}
-	err := g.host.writeSnapshotFile(snapshot.id, func() ([]byte, error) { return receiveUnlessCanceled(ctx, readChunk) }, g.reserveSnapshot)
+	err := g.host.writeSnapshotFile(snapshot.id, func() ([]byte, error) {
+		chunkContext, cancel := context.WithTimeout(ctx, g.host.convertToDuration(snapshotStallTicks))
+		defer cancel()
+		return receiveUnlessCanceled(chunkContext, readChunk)
+	}, g.reserveSnapshot)
 	if err == nil {
 		err = g.settleForks(ctx, header.Membership.GetForks())
 	}

@@ -1,7 +1,11 @@
 package changelog
 
 import (
+	"context"
+	"errors"
+	"math"
 	"testing"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -46,4 +50,42 @@ func TestSnapshotOfPausedLeaderDoesNotBlockItsSuccessor(t *testing.T) {
 
 	c.startNode(successorIndex)
 	c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC)
+}
+
+func TestRecipientEndsStalledSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, 1, 1, func(config *Config) { config.TickInterval = time.Millisecond })
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	err := c.getHost(nodeA).GetGroup(1).receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
+		<-ctx.Done()
+		return nil, errLinkDown
+	})
+	if !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("receiveSnapshot returned %v, expected a timeout", err)
+	}
+}
+
+// A snapshot that has waited for others is taken after the log has passed the index that Raft asked for.
+func TestLeaderRetainsEntriesAfterDelayedSnapshot(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 2, 1, 1, nil)
+	c.addLearner(nodeB)
+	leader, learner := c.getHost(nodeA).GetGroup(1), c.getHost(nodeB).GetGroup(1).memberID
+	c.stopNode(nodeB)
+	for range maxConcurrentSnapshots {
+		leader.host.outgoingSnapshots <- struct{}{}
+	}
+	c.appendValues(1, 3, 0)
+	c.truncateAppliedEntries(leader)
+	header := &pb.RaftSnapshotHeader{ToMemberId: uint64(learner)}
+	_, err := leader.captureSnapshot(header)
+	c.requireNoError(err)
+	c.appendValues(1, 3, 0)
+	leader.update(func() {
+		leader.getPeer(learner).contactTick = leader.tick
+		if index, _ := leader.planTruncation(math.MaxInt32, true); index > header.LastIndex {
+			t.Errorf("the leader would truncate up to %d, past its snapshot at %d", index, header.LastIndex)
+		}
+	})
 }
