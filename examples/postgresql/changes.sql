@@ -1,27 +1,39 @@
--- Returns the next outbox entries as bulk lines. It is one statement, so each version comes from the
--- same snapshot as the rows that it describes.
-SELECT entry.id, jsonb_build_object('org', key[2], 'version', coalesce(version, 1)) || CASE
-    WHEN key[1] = 'member' THEN jsonb_build_object(
-        'op', CASE WHEN EXISTS (SELECT FROM team_members WHERE (org, team, agent) = (key[2], key[3], key[4]))
-            THEN 'add_member' ELSE 'remove_member' END,
-        'group', key[3],
-        'principal', 'user:' || key[4])
-    ELSE jsonb_build_object('id', key[1] || '-' || key[3]) || coalesce((
+-- Returns the bulk line of outbox entry $1, or NULL while the entry must wait. It is one statement, so the
+-- version and the pending revocations come from the same snapshot as the rows that the line describes.
+SELECT jsonb_build_object('org', key[2], 'version', coalesce(revoked_version, version, 1)) || CASE
+    WHEN key[1] = 'member' THEN jsonb_build_object('group', key[3], 'principal', 'user:' || key[4])
+    ELSE jsonb_build_object('id', key[1] || '-' || key[3])
+END || CASE
+    WHEN key[1] = 'member' AND (is_revocation OR NOT EXISTS (SELECT FROM team_members WHERE (org, team, agent) = (key[2], key[3], key[4])))
+        THEN '{"op": "remove_member"}'
+    WHEN is_revocation THEN '{"op": "set_acl", "allow": []}'
+    -- A new member waits for the revocations of the team's documents, and a document for those of the team's members.
+    WHEN EXISTS (
+        SELECT FROM search_outbox AS pending
+        WHERE pending.is_revocation AND pending.key[2] = entry.key[2]
+            AND pending.revoked_team = CASE WHEN entry.key[1] = 'member' THEN entry.key[3] ELSE tickets.team END
+            AND (pending.key[1] = 'member') = (entry.key[1] <> 'member')
+    ) THEN NULL
+    WHEN key[1] = 'member' THEN '{"op": "add_member"}'
+    ELSE coalesce((
         SELECT jsonb_build_object(
             'op', 'put',
             'title', left(subject, 1000),
-            'body', left(body, 1000000),
+            'body', left(string_agg(left(body, 1000000), E'\n\n' ORDER BY thread.id), 1000000),
             'attributes', jsonb_build_object('ticket', tickets.id, 'status', status),
             'acl', jsonb_build_object(
                 'version', coalesce(version, 1),
                 'allow', array_remove(ARRAY['group:' || team, CASE WHEN key[1] = 'ticket' THEN 'user:' || requester END], NULL)))
-        FROM tickets, LATERAL (
-            SELECT string_agg(body, E'\n\n' ORDER BY comments.id) AS body FROM comments
+        FROM (
+            SELECT id, body, sum(octet_length(body)) OVER (ORDER BY id) - octet_length(body) AS byte_offset FROM comments
             WHERE (comments.org, ticket_id, is_private) = (tickets.org, tickets.id, key[1] = 'notes')
         ) AS thread
-        WHERE (tickets.org, tickets.id) = (key[2], key[3]::bigint) AND (key[1] = 'ticket' OR body IS NOT NULL)
+        -- A character has at most 4 bytes, so later comments would be cut anyway.
+        WHERE byte_offset < 4 * 1000000
+        HAVING tickets.id IS NOT NULL AND (key[1] = 'ticket' OR count(*) > 0)
     ), '{"op": "delete"}')
 END
-FROM (SELECT * FROM search_outbox WHERE due_time <= now() ORDER BY is_backfill, id LIMIT 500) AS entry
+FROM search_outbox AS entry
 LEFT JOIN search_versions USING (key)
-ORDER BY is_backfill, entry.id;
+LEFT JOIN tickets ON (tickets.org, tickets.id) = (key[2], CASE WHEN key[1] <> 'member' THEN key[3]::bigint END)
+WHERE entry.id = $1;

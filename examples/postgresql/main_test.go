@@ -57,7 +57,7 @@ func (f *fixture) requireNoError(err error) {
 	}
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T, databaseOptions ...string) *fixture {
 	if os.Getenv(serverVariable) == "" {
 		t.Skipf("no PostgreSQL: run %s=1 pg_virtualenv -t go test ./examples/postgresql", serverVariable)
 	}
@@ -67,7 +67,7 @@ func startFixture(t *testing.T) *fixture {
 	server, err := pgx.Connect(t.Context(), "")
 	f.requireNoError(err)
 	name := fmt.Sprint("genswitch_test_", rand.Uint32())
-	_, err = server.Exec(t.Context(), "CREATE DATABASE "+name)
+	_, err = server.Exec(t.Context(), "CREATE DATABASE "+name+" "+strings.Join(databaseOptions, " "))
 	f.requireNoError(err)
 	t.Cleanup(func() {
 		_, err := server.Exec(context.Background(), "DROP DATABASE "+name+" WITH (FORCE)")
@@ -111,13 +111,39 @@ func queryRows[Row any](f *fixture, query string) []Row {
 	return collected
 }
 
-func (f *fixture) drainOutbox() {
-	ctx, cancel := context.WithTimeout(f.Context(), batchTimeout)
-	defer cancel()
-	for len(queryRows[struct{ ID int64 }](f, "SELECT id FROM search_outbox LIMIT 1")) > 0 {
-		_, err := feedBatch(ctx, f.database, f.search)
-		f.requireNoError(err)
+// runFeeders feeds through search until stop is called.
+func (f *fixture) runFeeders(search *client.Client) (stop func()) {
+	ctx, cancel := context.WithCancel(f.Context())
+	result := make(chan error, 1)
+	go func() { result <- runFeeders(ctx, f.database.Config().ConnString(), search) }()
+	return func() {
+		cancel()
+		f.requireNoError(<-result)
 	}
+}
+
+func (f *fixture) waitUntil(description string, isDone func() bool) {
+	f.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !isDone(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			f.Fatalf("timeout before %s", description)
+		}
+	}
+}
+
+func (f *fixture) countEntries(condition string) int {
+	return len(queryRows[struct{ ID int64 }](f, "SELECT id FROM search_outbox WHERE "+condition))
+}
+
+func (f *fixture) waitUntilSent(condition string) {
+	f.Helper()
+	f.waitUntil("the outbox has no entry where "+condition, func() bool { return f.countEntries(condition) == 0 })
+}
+
+func (f *fixture) drainOutbox() {
+	f.Helper()
+	defer f.runFeeders(f.search)()
+	f.waitUntilSent("true")
 }
 
 // listExpectedDocuments derives the documents of acme from the application's tables, without changes.sql.

@@ -3,40 +3,48 @@
 
 -- Rows are never deleted, so a ticket that is created again continues above its tombstone.
 -- A key without a row has not changed since the triggers were installed, and has version 1.
-CREATE TABLE search_versions (
+CREATE TABLE IF NOT EXISTS search_versions (
     key     text[] PRIMARY KEY,
     version bigint NOT NULL
 );
 
+-- Every change has an entry that sends the key's current state. One that takes a reader or text away also has a revocation.
 CREATE TABLE search_outbox (
-    id          bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
-    key         text[] NOT NULL,
-    is_backfill boolean NOT NULL DEFAULT false,
-    due_time    timestamptz NOT NULL DEFAULT '-infinity'
+    id              bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY,
+    key             text[] NOT NULL,
+    is_backfill     boolean NOT NULL DEFAULT false,
+    is_retry        boolean NOT NULL DEFAULT false,
+    due_time        timestamptz NOT NULL DEFAULT '-infinity',
+    revoked_version bigint,
+    revoked_team    text,
+    is_revocation   boolean GENERATED ALWAYS AS (revoked_version IS NOT NULL) STORED
 );
-CREATE INDEX ON search_outbox (is_backfill, id);
+CREATE INDEX ON search_outbox (is_revocation, is_retry, is_backfill, due_time, id);
+CREATE INDEX ON search_outbox (key);
+CREATE INDEX ON search_outbox ((key[2]), revoked_team, (key[1] = 'member')) WHERE is_revocation;
 
 -- The upsert locks the key until the commit, so its versions rise in commit order. The clock only
 -- keeps them above those already sent, after the database is restored to an earlier point.
-CREATE FUNCTION enqueue_key(changed_key text[]) RETURNS void LANGUAGE sql AS $$
+-- The version below each new one is reserved for its revocation.
+CREATE OR REPLACE FUNCTION enqueue_key(changed_key text[]) RETURNS void LANGUAGE sql AS $$
     INSERT INTO search_versions VALUES (changed_key, extract(epoch FROM clock_timestamp()) * 1e6)
-    ON CONFLICT (key) DO UPDATE SET version = greatest(search_versions.version + 1, excluded.version);
+    ON CONFLICT (key) DO UPDATE SET version = greatest(search_versions.version + 2, excluded.version);
     INSERT INTO search_outbox (key) VALUES (changed_key);
 $$;
 
-CREATE FUNCTION list_keys(changed tickets) RETURNS SETOF text[] LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION list_keys(changed tickets) RETURNS SETOF text[] LANGUAGE sql AS $$
     VALUES (ARRAY['ticket', changed.org, changed.id::text]), (ARRAY['notes', changed.org, changed.id::text]);
 $$;
 
-CREATE FUNCTION list_keys(changed comments) RETURNS SETOF text[] LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION list_keys(changed comments) RETURNS SETOF text[] LANGUAGE sql AS $$
     SELECT ARRAY[CASE WHEN changed.is_private THEN 'notes' ELSE 'ticket' END, changed.org, changed.ticket_id::text];
 $$;
 
-CREATE FUNCTION list_keys(changed team_members) RETURNS SETOF text[] LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION list_keys(changed team_members) RETURNS SETOF text[] LANGUAGE sql AS $$
     SELECT ARRAY['member', changed.org, changed.team, changed.agent];
 $$;
 
-CREATE FUNCTION enqueue_row() RETURNS trigger LANGUAGE plpgsql AS $$
+CREATE OR REPLACE FUNCTION enqueue_row() RETURNS trigger LANGUAGE plpgsql AS $$
 BEGIN
     -- OLD is null for an insert, and NEW for a delete.
     PERFORM enqueue_key(key) FROM (SELECT list_keys(OLD) UNION SELECT list_keys(NEW)) AS keys (key) WHERE key[2] IS NOT NULL ORDER BY key;
@@ -44,6 +52,50 @@ BEGIN
 END
 $$;
 
-CREATE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION enqueue_row();
-CREATE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON comments FOR EACH ROW EXECUTE FUNCTION enqueue_row();
-CREATE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON team_members FOR EACH ROW EXECUTE FUNCTION enqueue_row();
+CREATE OR REPLACE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION enqueue_row();
+CREATE OR REPLACE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON comments FOR EACH ROW EXECUTE FUNCTION enqueue_row();
+CREATE OR REPLACE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON team_members FOR EACH ROW EXECUTE FUNCTION enqueue_row();
+
+-- Requires that enqueue_key has just raised the version. A team is cut to the longest valid identifier, which fits the index.
+CREATE OR REPLACE FUNCTION enqueue_revocation(revoked_key text[], team text, send_time timestamptz) RETURNS void LANGUAGE sql AS $$
+    INSERT INTO search_outbox (key, revoked_version, revoked_team, due_time)
+    SELECT key, version - 1, left(team, 256), send_time FROM search_versions WHERE key = revoked_key;
+$$;
+
+CREATE OR REPLACE FUNCTION revoke_member() RETURNS trigger LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM enqueue_revocation(key, OLD.team, '-infinity') FROM list_keys(OLD) AS key WHERE NEW IS DISTINCT FROM OLD;
+    RETURN NULL;
+END
+$$;
+
+-- A document's revocation hides it from all readers, so its put has a second to make that unnecessary.
+-- The revocation of edited text is never sent: it only delays the team's new members until the put.
+CREATE OR REPLACE FUNCTION get_revocation_time(is_access_reduced boolean) RETURNS timestamptz LANGUAGE sql AS $$
+    SELECT CASE WHEN is_access_reduced THEN clock_timestamp() + interval '1 s' ELSE 'infinity' END;
+$$;
+
+CREATE OR REPLACE FUNCTION revoke_ticket() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    is_access_reduced boolean := (NEW.org, NEW.id, NEW.team, NEW.requester) IS DISTINCT FROM (OLD.org, OLD.id, OLD.team, OLD.requester);
+BEGIN
+    PERFORM enqueue_revocation(key, OLD.team, get_revocation_time(is_access_reduced))
+    FROM list_keys(OLD) AS key WHERE is_access_reduced OR NEW.subject <> OLD.subject;
+    RETURN NULL;
+END
+$$;
+
+CREATE OR REPLACE FUNCTION revoke_comment() RETURNS trigger LANGUAGE plpgsql AS $$
+DECLARE
+    is_access_reduced boolean := (NEW.org, NEW.ticket_id, NEW.is_private) IS DISTINCT FROM (OLD.org, OLD.ticket_id, OLD.is_private);
+BEGIN
+    PERFORM enqueue_revocation(key, (SELECT team FROM tickets WHERE (org, id) = (OLD.org, OLD.ticket_id)), get_revocation_time(is_access_reduced))
+    FROM list_keys(OLD) AS key WHERE is_access_reduced OR NEW.body <> OLD.body;
+    RETURN NULL;
+END
+$$;
+
+-- The triggers of a row fire in the order of their names, so these follow the ones above.
+CREATE OR REPLACE TRIGGER search_revocation AFTER UPDATE OR DELETE ON tickets FOR EACH ROW EXECUTE FUNCTION revoke_ticket();
+CREATE OR REPLACE TRIGGER search_revocation AFTER UPDATE OR DELETE ON comments FOR EACH ROW EXECUTE FUNCTION revoke_comment();
+CREATE OR REPLACE TRIGGER search_revocation AFTER UPDATE OR DELETE ON team_members FOR EACH ROW EXECUTE FUNCTION revoke_member();

@@ -1,0 +1,181 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/genswitch/genswitch/client"
+)
+
+const (
+	// maxRequestBytes is exceeded only by a request with one line.
+	maxRequestBytes = 1 << 20
+	writeTimeout    = time.Minute
+	pollInterval    = 100 * time.Millisecond
+	// retryDelay follows a failed claim, and a change that must wait for a revocation.
+	retryDelay = 500 * time.Millisecond
+	// leaseDuration is the time after which a failed entry, or that of a killed feeder, is due again.
+	leaseDuration = 5 * time.Second
+)
+
+// feeder sends the entries of one queue.
+type feeder struct {
+	queue
+	outbox outbox
+	search *client.Client
+}
+
+func sleepUnlessCanceled(ctx context.Context, duration time.Duration) (hasElapsed bool) {
+	select {
+	case <-ctx.Done():
+		return false
+	case <-time.After(duration):
+		return true
+	}
+}
+
+func logError(ctx context.Context, action string, err error) {
+	if err != nil && ctx.Err() == nil {
+		log.Printf("%s: %v", action, err)
+	}
+}
+
+func (f feeder) feedQueue(ctx context.Context) {
+	var batches sync.WaitGroup
+	defer batches.Wait()
+	for slots := semaphore.NewWeighted(int64(f.maxBatchCount)); slots.Acquire(ctx, 1) == nil; {
+		batch, err := f.outbox.claimEntries(ctx, f.queue)
+		if len(batch) > 0 {
+			batches.Go(func() {
+				defer slots.Release(1)
+				f.feedBatch(ctx, batch)
+			})
+			continue
+		}
+		slots.Release(1)
+		if logError(ctx, "claim outbox entries", err); err != nil {
+			sleepUnlessCanceled(ctx, retryDelay)
+		}
+		sleepUnlessCanceled(ctx, pollInterval)
+	}
+}
+
+// renewLease keeps entryIDs from being sent again until stop is called.
+func (f feeder) renewLease(ctx context.Context, entryIDs []int64) (stop func()) {
+	renewalContext, cancel := context.WithCancel(ctx)
+	var renewal sync.WaitGroup
+	renewal.Go(func() {
+		for sleepUnlessCanceled(renewalContext, leaseDuration/2) {
+			logError(ctx, "renew the lease of outbox entries", f.outbox.postponeEntries(ctx, entryIDs, leaseDuration))
+		}
+	})
+	return func() {
+		cancel()
+		renewal.Wait()
+	}
+}
+
+// feedBatch sends one line for each element of batch, which holds the entry IDs of a key.
+func (f feeder) feedBatch(ctx context.Context, batch [][]int64) {
+	stopRenewal := func() {}
+	// A revocation is cheap to repeat, and must not wait for a feeder that is cut off from the routers.
+	if !f.isRevocation {
+		stopRenewal = f.renewLease(ctx, slices.Concat(batch...))
+	}
+	var changes []change
+	var waitingIDs []int64
+	byteCount := 0
+	for _, entryIDs := range batch {
+		next, err := f.outbox.readChange(ctx, entryIDs)
+		switch {
+		case err != nil:
+			logError(ctx, fmt.Sprint("read outbox entry ", entryIDs[0]), err)
+			if f.isRevocation && isEncodingError(err) {
+				logError(ctx, "delete the revocation of a key that cannot be sent", f.completeChanges(ctx, []change{next}))
+			}
+		case next.line == nil:
+			waitingIDs = append(waitingIDs, entryIDs...)
+		default:
+			if byteCount += len(next.line); byteCount > maxRequestBytes {
+				logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
+				changes, byteCount = nil, len(next.line)
+			}
+			changes = append(changes, next)
+		}
+	}
+	logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
+	if stopRenewal(); len(waitingIDs) > 0 {
+		logError(ctx, "postpone outbox entries", f.outbox.postponeEntries(ctx, waitingIDs, retryDelay))
+	}
+}
+
+// writeLines does not repeat failed lines, which the queues of retries do.
+func (f feeder) writeLines(ctx context.Context, changes []change) ([]client.BulkItem, error) {
+	var body []byte
+	for _, next := range changes {
+		body = append(append(body, next.line...), '\n')
+	}
+	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
+	defer cancel()
+	response, err := f.search.WriteBulkLines(ctx, body)
+	switch {
+	case len(changes) == 1 && client.HasCode(err, client.CodeTooLarge):
+		return []client.BulkItem{{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}}, nil
+	case err != nil:
+		return nil, err
+	case len(response.Items) != len(changes):
+		return nil, fmt.Errorf("bulk response has %d items, expected %d", len(response.Items), len(changes))
+	}
+	return response.Items, nil
+}
+
+// sendChanges deletes an outbox entry only after genswitch has acknowledged it.
+func (f feeder) sendChanges(ctx context.Context, changes []change) error {
+	if len(changes) == 0 {
+		return nil
+	}
+	items, err := f.writeLines(ctx, changes)
+	if err != nil {
+		return err
+	}
+	var acknowledged, deletes []change
+	for i, item := range items {
+		sent := changes[i]
+		switch isInvalid := item.Code == client.CodeInvalidRequest || item.Code == client.CodeTooLarge; {
+		case isInvalid && sent.Op == client.OpPut:
+			// Skipping the put would leave the previous text in effect.
+			log.Printf("deleting document %q of %q, which cannot be indexed: %v", sent.ID, sent.Org, item.GetError())
+			sent.Op = client.OpDelete
+			if sent.line, err = json.Marshal(client.Operation{Op: sent.Op, Org: sent.Org, ID: sent.ID, Version: sent.Version}); err != nil {
+				return err
+			}
+			deletes = append(deletes, sent)
+		// Nothing can have been granted under an invalid identifier.
+		case item.Status == http.StatusOK || item.Code == client.CodeOrgErased || isInvalid && f.isRevocation:
+			if item.Result == client.ResultSuperseded || item.ACLResult == client.ResultSuperseded {
+				sent.WinningVersion = max(item.Version, sent.Version+1)
+			}
+			acknowledged = append(acknowledged, sent)
+		default:
+			log.Printf("outbox entry %d will be retried: %v", sent.EntryIDs[0], item.GetError())
+		}
+	}
+	return errors.Join(f.completeChanges(ctx, acknowledged), f.sendChanges(ctx, deletes))
+}
+
+func (f feeder) completeChanges(ctx context.Context, acknowledged []change) error {
+	supersededIDs, err := f.outbox.deleteEntries(ctx, acknowledged)
+	for _, id := range supersededIDs {
+		log.Printf("outbox entry %d will be retried: it is superseded, although its version is the database's latest; repair the register", id)
+	}
+	return err
+}

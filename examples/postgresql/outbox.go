@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"errors"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgxpool"
+)
+
+const (
+	maxBatchEntries    = 500
+	maxConnectionCount = 4
+)
+
+//go:embed changes.sql
+var changesQuery string
+
+// outbox is a pool of connections to the database.
+type outbox struct{ *pgxpool.Pool }
+
+// change is the claimed entries of one key, and the bulk line that covers them all.
+type change struct {
+	// EntryIDs has the newest entry first.
+	EntryIDs []int64 `json:"entry_ids,omitempty"`
+	// WinningVersion is 0 unless the line was superseded, and then the least version that the cluster can hold.
+	WinningVersion int64 `json:"winning_version,omitempty"`
+	// The next fields are those of line.
+	Op      string `json:"op"`
+	Org     string `json:"org"`
+	ID      string `json:"id"`
+	Version int64  `json:"version"`
+	line    []byte
+}
+
+func openOutbox(ctx context.Context, databaseURL string) (outbox, error) {
+	config, err := pgxpool.ParseConfig(databaseURL)
+	if err != nil {
+		return outbox{}, err
+	}
+	config.MaxConns = maxConnectionCount
+	// The default is the encoding of the database.
+	config.ConnConfig.RuntimeParams["client_encoding"] = "UTF8"
+	config.AfterConnect = func(ctx context.Context, connection *pgx.Conn) error {
+		// A plan that was cached for an empty outbox would otherwise scan a whole backlog for each entry.
+		_, err := connection.Exec(ctx, "SET enable_seqscan = off; SET jit = off")
+		return err
+	}
+	pool, err := pgxpool.NewWithConfig(ctx, config)
+	return outbox{pool}, err
+}
+
+// claimEntries leases the next due entries of source, with all others of their keys, and returns the IDs for each key.
+// They become retries, which are due if they still exist when the lease ends.
+func (o outbox) claimEntries(ctx context.Context, source queue) ([][]int64, error) {
+	// CollectRows returns the error.
+	rows, _ := o.Query(ctx, `
+		WITH next AS (
+			SELECT key FROM search_outbox WHERE (is_revocation, is_retry) = ($1, $2) AND due_time <= now()
+			ORDER BY is_backfill, due_time, id LIMIT $3
+		), claimed AS (
+			UPDATE search_outbox SET is_retry = true, is_backfill = false, due_time = now() + $4 WHERE id = ANY(ARRAY(
+				SELECT id FROM (SELECT DISTINCT key FROM next) AS keys, LATERAL (
+					SELECT id FROM search_outbox
+					WHERE key = keys.key AND ((is_revocation, is_retry) = ($1, $2) AND due_time <= now()) IS TRUE -- Selects the index on key.
+					FOR UPDATE SKIP LOCKED
+				) AS entries))
+			RETURNING id, key
+		)
+		SELECT array_agg(id ORDER BY id DESC) FROM claimed GROUP BY key ORDER BY min(id)`,
+		source.isRevocation, source.isRetry, maxBatchEntries, leaseDuration)
+	return pgx.CollectRows(rows, pgx.RowTo[[]int64])
+}
+
+func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay time.Duration) error {
+	_, err := o.Exec(ctx, `
+		UPDATE search_outbox SET due_time = now() + $2
+		WHERE id = ANY(ARRAY(SELECT id FROM search_outbox WHERE id = ANY($1) FOR UPDATE SKIP LOCKED))`, entryIDs, delay)
+	return err
+}
+
+// readChange returns a change without a line if it must wait for a revocation, or has been sent meanwhile.
+func (o outbox) readChange(ctx context.Context, entryIDs []int64) (change, error) {
+	result := change{EntryIDs: entryIDs}
+	err := o.QueryRow(ctx, changesQuery, entryIDs[0]).Scan(&result.line)
+	if errors.Is(err, pgx.ErrNoRows) {
+		return result, nil
+	} else if err == nil && result.line != nil {
+		err = json.Unmarshal(result.line, &result)
+	}
+	return result, err
+}
+
+// isEncodingError reports whether the database could not convert a value to UTF-8.
+func isEncodingError(err error) bool {
+	const characterNotInRepertoire, untranslatableCharacter = "22021", "22P05"
+	failure, isServerError := errors.AsType[*pgconn.PgError](err)
+	return isServerError && (failure.Code == characterNotInRepertoire || failure.Code == untranslatableCharacter)
+}
+
+// deleteEntries deletes the entries of acknowledged changes, and the revocations that those cover. It deletes by ID, since
+// an entry with a lower ID can still commit later. It keeps and returns those that lost to a version that the database has not issued.
+func (o outbox) deleteEntries(ctx context.Context, acknowledged []change) (supersededIDs []int64, err error) {
+	if len(acknowledged) == 0 {
+		return nil, nil
+	}
+	// CollectRows returns the error.
+	rows, _ := o.Query(ctx, `
+		WITH sent AS MATERIALIZED (
+			SELECT sent.*, key, coalesce(winning_version, 0) <= coalesce((SELECT version FROM search_versions WHERE key = entry.key), 1) AS is_done
+			FROM jsonb_to_recordset($1) AS sent (entry_ids bigint[], version bigint, winning_version bigint),
+				LATERAL (SELECT key FROM search_outbox WHERE id = entry_ids[1] LIMIT 1) AS entry
+		), deleted AS (
+			DELETE FROM search_outbox WHERE id = ANY(ARRAY(
+				SELECT id FROM search_outbox WHERE id = ANY(ARRAY(
+					SELECT unnest(entry_ids || ARRAY(SELECT id FROM search_outbox WHERE key = sent.key AND revoked_version <= sent.version))
+					FROM sent WHERE is_done))
+				ORDER BY id FOR UPDATE))
+		)
+		SELECT entry_ids[1] FROM sent WHERE NOT is_done`, acknowledged)
+	return pgx.CollectRows(rows, pgx.RowTo[int64])
+}
