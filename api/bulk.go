@@ -48,6 +48,18 @@ type Repair struct {
 	Count int64 `json:"count"`
 	// MaxVersion is the highest version that none of them took for a mistake.
 	MaxVersion int64 `json:"max_version"`
+	// Intervals is empty if they took every version above MaxVersion for a mistake.
+	Intervals []RepairInterval `json:"intervals,omitempty"`
+	// HasValue is set in the reset of a register that has a value. The line of that value applies the repairs.
+	HasValue bool `json:"has_value,omitzero"`
+}
+
+// RepairInterval is the inclusive range of versions that a register's repair number Count discarded.
+type RepairInterval struct {
+	Count           int64 `json:"count"`
+	MinStuckVersion int64 `json:"min_stuck_version"`
+	// StuckVersion is 0 if the range has no upper bound.
+	StuckVersion int64 `json:"stuck_version,omitzero"`
 }
 
 // BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail.
@@ -106,6 +118,8 @@ type ChangesResponse struct {
 
 // RepairRequest applies Write, whose version must be lower, if its register has StuckVersion.
 type RepairRequest struct {
-	StuckVersion int64     `json:"stuck_version"`
-	Write        Operation `json:"write"`
+	StuckVersion int64 `json:"stuck_version"`
+	// MinStuckVersion is the lowest version that the repair may discard. 0 stands for the single write at StuckVersion.
+	MinStuckVersion int64     `json:"min_stuck_version,omitzero"`
+	Write           Operation `json:"write"`
 }

@@ -48,6 +48,9 @@ type WriteResult struct {
 	Position string `json:"position,omitempty"`
 	// ACLResult is set for a put with an ACL.
 	ACLResult string `json:"acl_result,omitempty"`
+	// LostVersion is set for a line of the feed if a write of this version may be correct, but is not in effect
+	// because of a repair. The source must send the current value again.
+	LostVersion int64 `json:"lost_version,omitzero"`
 }
 
 // AttributeUpdate replaces all attributes of a document and keeps its text. Its version is from the sequence of the document's puts.

@@ -49,6 +49,7 @@ type (
 	RollbackRequest         = api.RollbackRequest
 	Rollout                 = api.Rollout
 	Repair                  = api.Repair
+	RepairInterval          = api.RepairInterval
 	Route                   = api.Route
 	SearchRequest           = api.SearchRequest
 	SearchResponse          = api.SearchResponse

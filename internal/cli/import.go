@@ -154,7 +154,7 @@ func printImportSummary(call clientCall, summary transfer.ImportSummary, refused
 		first := summary.FirstRefusals[0]
 		refusal = &exitError{exitPartial, fmt.Errorf("line %d: %s (%d of %d records were refused; %s has each with its reason)",
 			first.Line, escapeText(first.Detail), summary.RefusedCount, summary.RecordCount, refusedPath)}
-		if summary.RefusedCount == summary.RecordCount {
+		if summary.RefusedCount-summary.LostCount == summary.RecordCount {
 			refusal = &exitError{exitRefused, refusal}
 		}
 	}

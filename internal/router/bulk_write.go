@@ -123,7 +123,7 @@ func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionI
 			operations = append(operations, operation)
 			byteCount += operation.SizeVT()
 		}
-		outcome, err := s.writeRecordWithBackoff(ctx, partition, class, operations)
+		outcome, err := s.writeRecordWithBackoff(ctx, partition, class, operations, items[0].mayBeApplied)
 		for _, item := range items[:len(operations)] {
 			item.mayBeApplied = item.mayBeApplied || outcome.hasUnknownAttempt
 		}
@@ -131,21 +131,26 @@ func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionI
 			failItems(items, err)
 			return items, err
 		}
+		if items[0].mayBeApplied {
+			correctRepeatedResults(operations, outcome.results)
+		}
 		for i, result := range outcome.results {
 			items[i].setOutcome(formatWriteResult(partition, operations[i], result))
 			items[i].operation = nil
 		}
-		items = items[len(operations):]
+		items = items[len(outcome.results):]
 	}
 	return nil, nil
 }
 
-func (s *server) writeRecordWithBackoff(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) (recordOutcome, error) {
+func (s *server) writeRecordWithBackoff(
+	ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation, mayBeApplied bool,
+) (recordOutcome, error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	deadline := time.Now().Add(overloadRetryTimeout)
 	for delay := overloadRetryDelay; ; delay *= 2 {
-		outcome, err := s.writeRecord(ctx, partition, class, operations)
+		outcome, err := s.writeRecord(ctx, partition, class, operations, mayBeApplied)
 		if !apierror.HasCode(err, apierror.Overloaded) || delay > time.Until(deadline) || !ctxtime.TrySleep(ctx, delay) {
 			return outcome, err
 		}

@@ -54,7 +54,7 @@ func (s *server) erasePartition(ctx context.Context, partition *clustermap.Parti
 	keys := keyspace.GetOrgRange(org)
 	keys.First.DocumentHash, keys.Last.DocumentHash = partition.Range.GetDocumentHashes(keys.First.OrgHash)
 	operation := &pb.Operation{Kind: kindEraseOrg, Org: org, Version: 1, Range: keys.Encode()}
-	outcome, err := s.writeRecord(ctx, partition.ID, pb.WriteClass_WRITE_CLASS_PERMISSION, []*pb.Operation{operation})
+	outcome, err := s.writeRecord(ctx, partition.ID, pb.WriteClass_WRITE_CLASS_PERMISSION, []*pb.Operation{operation}, false)
 	if err != nil {
 		return api.WriteResult{}, err
 	}

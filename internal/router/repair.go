@@ -6,13 +6,16 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 type repairJSON struct {
-	StuckVersion version   `json:"stuck_version"`
-	Write        *lineJSON `json:"write"`
+	StuckVersion    version   `json:"stuck_version"`
+	MinStuckVersion version   `json:"min_stuck_version"`
+	Write           *lineJSON `json:"write"`
 }
 
 // handleRepair applies a write in spite of its version, if its register is at the stuck version.
@@ -25,9 +28,13 @@ func (s *server) handleRepair(ctx context.Context, x *exchange) (response, error
 	if err != nil {
 		return response{}, err
 	}
-	result, err := s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_EDIT, operation)
+	class := pb.WriteClass_WRITE_CLASS_PERMISSION
+	if isEdit(operation.Kind) {
+		class = pb.WriteClass_WRITE_CLASS_EDIT
+	}
+	result, err := s.writeOperation(ctx, class, operation)
 	s.logger.Warn("repair of a register", "token_id", x.claims.Id, "org", x.org, "op", body.Write.Op, "id", operation.Id, "principal", operation.Principal,
-		"stuck_version", operation.StuckVersion, "version", operation.Version, "error", err)
+		"stuck_version", operation.StuckVersion, "min_stuck_version", operation.MinStuckVersion, "version", operation.Version, "error", err)
 	return result, err
 }
 
@@ -53,9 +60,27 @@ func (r *repairJSON) buildOperation(org string) (*pb.Operation, error) {
 		return nil, newInvalidError("write.acl is not allowed: a repair writes one register")
 	case r.Write.Version >= r.StuckVersion:
 		return nil, newInvalidError("write.version is %d, expected less than stuck_version %d", r.Write.Version, r.StuckVersion)
+	case r.MinStuckVersion != 0 && (r.MinStuckVersion < r.Write.Version || r.MinStuckVersion > r.StuckVersion):
+		return nil, newInvalidError("min_stuck_version is %d, expected from write.version %d to stuck_version %d", r.MinStuckVersion, r.Write.Version, r.StuckVersion)
 	}
-	operation.Version, operation.StuckVersion = int64(r.Write.Version), int64(r.StuckVersion)
+	operation.Version, operation.StuckVersion, operation.MinStuckVersion = int64(r.Write.Version), int64(r.StuckVersion), int64(r.MinStuckVersion)
 	return operation, nil
+}
+
+func newOutdatedRepairError(operation *pb.Operation, result *pb.WriteResult) error {
+	return apierror.New(apierror.VersionConflict, "the repair could undo another acknowledged write: from write.version upward, the register "+
+		"remembers the versions %v, and may have had others. Repair with the source's current value. If that is version %d, and every other write "+
+		"from version %d to %d is mistaken, repeat the repair with min_stuck_version %[3]d",
+		result.KnownVersions, operation.Version, result.MinStuckVersion, operation.StuckVersion)
+}
+
+func newRepairRequiredError(result *pb.WriteResult) error {
+	field := "repair"
+	if result.AclOutcome == result.Outcome {
+		field = "acl_repair"
+	}
+	return apierror.New(apierror.VersionConflict, "%s discards version %d, which this cluster has acknowledged as a direct write: "+
+		"if that is the same mistake, repair the register here too, and repeat the line", field, result.Version)
 }
 
 // getFeedTimestamp returns 0 for a write of the source system: a line without a position, or with one that is not from a feed.
@@ -92,14 +117,36 @@ func buildRepair(field string, repair *api.Repair) (*pb.Repair, error) {
 	if repair.Count < 1 || repair.MaxVersion < 0 {
 		return nil, newInvalidError("%s has count %d and max_version %d, expected at least 1 and 0", field, repair.Count, repair.MaxVersion)
 	}
-	return &pb.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion}, nil
+	if len(repair.Intervals) > document.MaxRepairIntervals {
+		return nil, newInvalidError("%s has %d intervals, the limit is %d", field, len(repair.Intervals), document.MaxRepairIntervals)
+	}
+	built := &pb.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue}
+	var maxCount int64
+	for i, interval := range repair.Intervals {
+		if interval.Count < 1 || interval.MinStuckVersion < 1 || interval.StuckVersion != 0 && interval.StuckVersion < interval.MinStuckVersion {
+			return nil, newInvalidError("%s.intervals.%d has count %d and the versions %d to %d, expected positive numbers and ascending versions",
+				field, i, interval.Count, interval.MinStuckVersion, interval.StuckVersion)
+		}
+		maxCount = max(maxCount, interval.Count)
+		built.Intervals = append(built.Intervals,
+			&pb.RepairInterval{Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion})
+	}
+	if maxCount != 0 && maxCount != repair.Count {
+		return nil, newInvalidError("%s.count is %d, expected the highest count of its intervals, %d", field, repair.Count, maxCount)
+	}
+	return built, nil
 }
 
 func formatRepair(repair *pb.Repair) *api.Repair {
 	if repair == nil {
 		return nil
 	}
-	return &api.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion}
+	formatted := &api.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue}
+	for _, interval := range repair.Intervals {
+		formatted.Intervals = append(formatted.Intervals,
+			api.RepairInterval{Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion})
+	}
+	return formatted
 }
 
 func isReset(kind pb.OperationKind) bool {

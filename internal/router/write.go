@@ -35,8 +35,9 @@ func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, 
 	case result.Outcome == pb.Outcome_OUTCOME_ORG_ERASED:
 		return api.WriteResult{}, apierror.New(apierror.OrgErased, "organization %q has been erased", operation.Org)
 	case result.Outcome == pb.Outcome_OUTCOME_REPAIR_OUTDATED:
-		return api.WriteResult{}, apierror.New(apierror.VersionConflict,
-			"the repair would undo another acknowledged write with version %d: repair with the source's current value", result.Version)
+		return api.WriteResult{}, newOutdatedRepairError(operation, result)
+	case result.Outcome == pb.Outcome_OUTCOME_REPAIR_REQUIRED:
+		return api.WriteResult{}, newRepairRequiredError(result)
 	case result.Outcome == conflict && operation.StuckVersion != 0:
 		return api.WriteResult{}, apierror.New(apierror.VersionConflict, "the register has version %d, expected stuck_version %d", result.Version, operation.StuckVersion)
 	case result.AclOutcome == conflict || result.Outcome == conflict && operation.Kind == kindSetACL:
@@ -47,6 +48,7 @@ func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, 
 	position := keyspace.Position{Timestamp: keyspace.Timestamp(result.Timestamp), Partition: cmp.Or(keyspace.PartitionID(result.AncestorId), partition)}
 	return api.WriteResult{
 		Result: outcomeNames[result.Outcome], Version: result.Version, Position: position.String(), ACLResult: outcomeNames[result.AclOutcome],
+		LostVersion: result.LostVersion,
 	}, nil
 }
 
@@ -163,7 +165,7 @@ func (s *server) writeOperation(ctx context.Context, class pb.WriteClass, operat
 	key, mayBeApplied := keyspace.GetOperationKey(operation), false
 	result, err := followSplits(ctx, s, keyspace.Range{First: key, Last: key}, func(current *clustermap.Map) (api.WriteResult, error) {
 		partition := current.FindPartition(key).ID
-		outcome, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation})
+		outcome, err := s.writeRecord(ctx, partition, class, []*pb.Operation{operation}, mayBeApplied)
 		if mayBeApplied = mayBeApplied || outcome.hasUnknownAttempt; err != nil {
 			return api.WriteResult{}, err
 		}
@@ -184,15 +186,38 @@ func convertRefusalToUnavailable(err error) error {
 }
 
 type recordOutcome struct {
-	// results has one element for each operation, unless there was an error.
+	// results covers the first operations, at least one unless there was an error. The others remain to be written.
 	results []*pb.WriteResult
 	// hasUnknownAttempt means that an attempt other than that of results may have been applied.
 	hasUnknownAttempt bool
 }
 
-// writeRecord sets hasUnknownAttempt also if it fails. After Overloaded, no operation was applied.
-func (s *server) writeRecord(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation) (recordOutcome, error) {
-	request := &pb.WriteRequest{PartitionId: uint32(partition), Class: class, Operations: operations}
+// writeRecord sets hasUnknownAttempt also if it fails. After Overloaded, no operation was applied. mayBeApplied
+// tells that an earlier call for the first operation had an unknown attempt.
+//
+// A partition fences a write whose version a repair has discarded, until the write is sent again with the timestamp of that
+// reply. Nobody reads the reply to an abandoned attempt, so that cannot undo the repair, however late it arrives.
+func (s *server) writeRecord(
+	ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, operations []*pb.Operation, mayBeApplied bool,
+) (recordOutcome, error) {
+	for fenceTimestamp := uint64(0); ; {
+		outcome, err := s.sendRecord(ctx, &pb.WriteRequest{PartitionId: uint32(partition), Class: class, Operations: operations, FenceTimestamp: fenceTimestamp})
+		fencedIndex := slices.IndexFunc(outcome.results, func(result *pb.WriteResult) bool { return result.Outcome == pb.Outcome_OUTCOME_FENCED })
+		switch {
+		case fencedIndex < 0:
+			return outcome, err
+		case fencedIndex > 0:
+			return recordOutcome{outcome.results[:fencedIndex], outcome.hasUnknownAttempt}, nil
+		case mayBeApplied || outcome.hasUnknownAttempt:
+			return recordOutcome{hasUnknownAttempt: true}, apierror.New(apierror.Unavailable,
+				"an earlier attempt's outcome is unknown, and it was not repeated because a repair has discarded its version")
+		}
+		fenceTimestamp = outcome.results[0].Timestamp
+	}
+}
+
+func (s *server) sendRecord(ctx context.Context, request *pb.WriteRequest) (recordOutcome, error) {
+	partition, operations := keyspace.PartitionID(request.PartitionId), request.Operations
 	traffic := transport.InteractiveTraffic
 	if request.SizeVT() > maxInteractiveBytes {
 		traffic = transport.BulkTraffic

@@ -41,6 +41,8 @@ type ImportSummary struct {
 	DuplicateCount  int64 `json:"duplicate_count"`
 	SupersededCount int64 `json:"superseded_count"`
 	RefusedCount    int64 `json:"refused_count"`
+	// LostCount counts the refused records that have a lost_version. Their repairs were applied.
+	LostCount int64 `json:"lost_count,omitzero"`
 	// SupersededACLCount counts the records whose ACL lost to one of a higher version, whatever became of their content.
 	SupersededACLCount int64 `json:"superseded_acl_count"`
 	// NoACLCount counts the plain documents without an ACL. Each keeps the one that it had, if any.
@@ -254,8 +256,13 @@ func (m *importer) commitBatch(next *batch) error {
 func (m *importer) countRecord(summary *ImportSummary, done *record) error {
 	summary.RecordCount++
 	switch outcome := done.outcome; {
-	case outcome.Status != http.StatusOK:
+	case outcome.Status != http.StatusOK || outcome.LostVersion != 0:
 		refusal := Refusal{Line: done.lineNumber, Code: outcome.Code, Detail: outcome.Detail}
+		if outcome.LostVersion != 0 {
+			summary.LostCount++
+			refusal.Code, refusal.Detail = "lost_version", fmt.Sprintf(
+				"version %d of the register is not in effect because of a repair; send the source's current value again", outcome.LostVersion)
+		}
 		if summary.RefusedCount++; len(summary.FirstRefusals) < maxSampleRefusals {
 			summary.FirstRefusals = append(summary.FirstRefusals, refusal)
 		}

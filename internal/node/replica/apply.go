@@ -15,7 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
-const recordFormatVersion = 2
+const recordFormatVersion = store.RecordFormatVersion
 
 // applyResult is the outcome of one record. It is a function of the log alone.
 type applyResult struct {
@@ -54,7 +54,8 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	defer r.applyMutex.Unlock()
 	batch := r.registry.store.NewBatch(r.id)
 	defer func() { err = errors.Join(err, batch.Close()) }()
-	r.stored.AppliedIndex, batch.Ancestors, batch.IsLegacyRecord = entry.Index, r.stored.Ancestors, record.FormatVersion == 0
+	r.stored.AppliedIndex, batch.Ancestors = entry.Index, r.stored.Ancestors
+	batch.RecordVersion, batch.FenceTimestamp = record.FormatVersion, record.FenceTimestamp
 	r.extendDigest(batch, xxh3.HashSeed(entry.Data, entry.Index))
 	defer func() { r.digests.addDigest(r.stored) }()
 
@@ -133,7 +134,7 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 		return err
 	}
 	for _, operation := range record.Operations {
-		next.clock += store.CountPositions(operation)
+		next.clock += batch.CountPositions(operation)
 		written, err := batch.ApplyOperation(operation, next.clock)
 		if err != nil {
 			return err

@@ -45,7 +45,7 @@ type comparison struct {
 }
 
 func (r *replica) extendDigest(batch *store.Batch, values ...uint64) {
-	if batch.IsLegacyRecord {
+	if batch.RecordVersion == 0 {
 		return
 	}
 	encoded := make([]byte, 0, 32)

@@ -56,7 +56,7 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 		if cost <= largeRecordBytes {
 			defer s.config.Pressure.StartWait().End()
 		}
-		result, err := proposeRecord(ctx, group, &pb.Record{Operations: request.Operations}, class)
+		result, err := proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, FenceTimestamp: request.FenceTimestamp}, class)
 		if err != nil {
 			return nil, err
 		}

@@ -133,17 +133,22 @@ func (r *repairWriter) sendLine(ctx context.Context, key registerKey, line clien
 }
 
 // repairRegister sends write as a repair. In half of the draws it is older than a write that the stuck version has superseded,
-// and so must not take effect: a removal takes its place, and any other write makes it a conflict.
+// and so must not take effect: a delete or an empty ACL takes its place, and any other write makes it a conflict.
 func (r *repairWriter) repairRegister(ctx context.Context, key registerKey, write client.Operation) error {
 	previous, expected := *r.registers.getRegister(key), registerModel{current: write}
 	if previous.superseded.Version != 0 && drawChance(r.random, 0.5) {
 		write.Version, expected = previous.superseded.Version-1, previous
-		if isRemoval(previous.superseded) {
+		if isRemoval(previous.superseded) && key.resetOp != client.OpResetMember {
 			expected = registerModel{current: previous.superseded}
 		}
 	}
+	var minStuckVersion int64
+	if key.resetOp == client.OpResetACL && !expected.isStuck() {
+		// A replayed put may have carried the stuck ACL, below which nothing is then known.
+		minStuckVersion = write.Version
+	}
 	return r.updateRegister(ctx, key, expected, "the repair "+formatLine(write), func(ctx context.Context, router *client.Client) error {
-		_, err := router.RepairRegister(ctx, previous.current.Version, write)
+		_, err := router.RepairVersions(ctx, minStuckVersion, previous.current.Version, write)
 		if expected.isStuck() && client.HasCode(err, client.CodeVersionConflict) {
 			return nil
 		}

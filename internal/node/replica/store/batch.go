@@ -1,17 +1,17 @@
 package store
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
-	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
+
+// RecordFormatVersion is the format version of new log records.
+const RecordFormatVersion = 2
 
 // Batch applies one log record of one partition atomically. It reads its own writes.
 type Batch struct {
@@ -22,11 +22,14 @@ type Batch struct {
 	garbage    []garbageItem
 	erasures   []*pb.Erasure
 	prefetched map[string]*pb.StoredDocument // by key
+	isFenced   bool
 
 	// Ancestors must be set to those of the partition before an operation is applied.
 	Ancestors []*pb.Ancestor
-	// IsLegacyRecord must be set for a record whose format version is 0.
-	IsLegacyRecord bool
+	// RecordVersion is the record's format version, by default RecordFormatVersion.
+	RecordVersion uint32
+	// FenceTimestamp must be set to that of the record.
+	FenceTimestamp uint64
 
 	// Updates lists the registers that the batch changed, in log order.
 	Updates []Update
@@ -47,17 +50,16 @@ type Update struct {
 // NewBatch starts a batch, which the caller must close.
 func (s *Store) NewBatch(partition keyspace.PartitionID) *Batch {
 	batch := s.db.NewIndexedBatch()
-	return &Batch{Reader: Reader{batch, s}, batch: batch, partition: partition}
+	return &Batch{Reader: Reader{batch, s}, batch: batch, partition: partition, RecordVersion: RecordFormatVersion}
 }
 
-// CountPositions returns the number of timestamps that operation may use: one for the write, and three
-// for each reset that it can cause.
-func CountPositions(operation *pb.Operation) keyspace.Timestamp {
+// CountPositions returns the number of timestamps that operation may use.
+func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {
 	switch {
-	case operation.StuckVersion != 0:
-		return 2
-	case operation.Repair != nil || operation.AclRepair != nil:
-		return 7
+	case b.RecordVersion <= maxLegacyRecordVersion:
+		return countLegacyPositions(operation)
+	case operation.StuckVersion != 0 || operation.Repair != nil || operation.AclRepair != nil || isReset(operation):
+		return repairPositionCount
 	default:
 		return 1
 	}
@@ -65,75 +67,23 @@ func CountPositions(operation *pb.Operation) keyspace.Timestamp {
 
 // ApplyOperation merges operation into its registers. It uses the CountPositions timestamps that end
 // with timestamp, which must be greater than all earlier ones of the partition.
-func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (result *pb.WriteResult, err error) {
 	switch {
+	case b.isFenced:
 	case operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
 		return b.eraseOrg(operation, timestamp)
 	case b.findErasure(operation) != nil:
 		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, nil
-	case operation.StuckVersion != 0:
-		return b.applyRepair(operation, timestamp)
-	case operation.Kind == getResetKind(operation.Kind):
-		return b.applyReset(operation, timestamp)
-	}
-	if err := b.replayRepairs(operation, timestamp-1); err != nil {
-		return nil, err
-	}
-	return b.mergeOperation(operation, timestamp, nil)
-}
-
-// mergeOperation decides a write against its register, or against replacement if that is not nil.
-func (b *Batch) mergeOperation(operation *pb.Operation, timestamp keyspace.Timestamp, replacement *register) (*pb.WriteResult, error) {
-	switch operation.Kind {
-	case pb.OperationKind_OPERATION_KIND_PUT, pb.OperationKind_OPERATION_KIND_DELETE, pb.OperationKind_OPERATION_KIND_SET_ACL:
-		return b.applyToDocument(operation, timestamp, replacement)
-	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER:
-		return b.applyToMembership(operation, timestamp, replacement)
-	case pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES:
-		return b.applyToAttributes(operation, timestamp)
+	case b.RecordVersion <= maxLegacyRecordVersion:
+		return b.applyLegacyOperation(operation, timestamp)
 	default:
-		return nil, fmt.Errorf("log record has unknown operation kind %d", operation.Kind)
+		result, err = b.updateRegisters(operation, timestamp)
+		b.isFenced = result.GetOutcome() == pb.Outcome_OUTCOME_FENCED
 	}
-}
-
-func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Timestamp, replacement *register) (*pb.WriteResult, error) {
-	document, err := b.takeDocument(operation.Org, operation.Id)
-	if err != nil {
-		return nil, err
+	if b.isFenced {
+		result = &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_FENCED, Timestamp: uint64(timestamp)}
 	}
-	content, acl := decision{history: document.ContentHistory}, decision{history: document.AclHistory}
-	isSetACL, aclRepair := operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ACL, operation.AclRepair
-	if isSetACL {
-		aclRepair = operation.Repair
-	} else {
-		incoming := operation.Content
-		content = b.decideWrite(*cmp.Or(replacement, new(document.getContentRegister())),
-			write{version: operation.Version, isRemoval: incoming == nil}, getOrigin(operation, operation.Repair),
-			bytes.Equal(document.TextDigest, incoming.GetTextDigest()) && bytes.Equal(document.Attributes, incoming.GetAttributes()))
-	}
-	if incoming := operation.Acl; incoming != nil {
-		acl = b.decideWrite(*cmp.Or(replacement, new(document.getACLRegister())), newACLWrite(incoming), getOrigin(operation, aclRepair),
-			slices.Equal(document.Acl.GetAllow(), incoming.Allow) && slices.Equal(document.Acl.GetDeny(), incoming.Deny))
-	}
-	switch {
-	case content.outcome == pb.Outcome_OUTCOME_VERSION_CONFLICT:
-		acl.outcome = pb.Outcome_OUTCOME_UNSPECIFIED
-	case acl.outcome == pb.Outcome_OUTCOME_VERSION_CONFLICT:
-		content.outcome = acl.outcome
-	case content.isApplied() || acl.isApplied():
-		document.ContentHistory, document.AclHistory = content.history, acl.history
-		err = errors.Join(b.writeDocument(document, operation, timestamp, content.isApplied(), acl.isApplied()),
-			b.setPosition(timestamp, document.encodeKey()))
-	case content.history != document.ContentHistory || acl.history != document.AclHistory:
-		document.ContentHistory, document.AclHistory = content.history, acl.history
-		err = setMessage(b.batch, document.encodeKey(), document.StoredDocument)
-	}
-	if isSetACL {
-		return &pb.WriteResult{Outcome: acl.outcome, Version: document.Acl.GetVersion(), Timestamp: document.AclTimestamp}, err
-	}
-	return &pb.WriteResult{
-		Outcome: content.outcome, AclOutcome: acl.outcome, Version: document.Version, Timestamp: document.ContentTimestamp,
-	}, err
+	return result, err
 }
 
 // getPositions returns the timestamps of the document's entries in the position index, or 0 for none. A
@@ -148,39 +98,6 @@ func (d Document) getPositions() (timestamps [3]uint64) {
 		timestamps[1] = d.AclTimestamp
 	}
 	return timestamps
-}
-
-// writeDocument updates document in place and stores it. The caller writes the position at timestamp.
-func (b *Batch) writeDocument(document Document, operation *pb.Operation, timestamp keyspace.Timestamp, setsContent, setsACL bool) error {
-	previousText, previousTextBytes, previousPositions := document.GetTextKey(), document.TextBytes, document.getPositions()
-	if setsACL {
-		document.Acl, document.AclTimestamp = operation.Acl, uint64(timestamp)
-	}
-	if setsContent {
-		content := operation.Content
-		if content == nil {
-			document.TextTimestamp = 0
-		} else if !document.IsLive() || !bytes.Equal(document.TextDigest, content.TextDigest) {
-			document.TextTimestamp = uint64(timestamp)
-			name := appendName(make([]byte, 0, 64), document.ID)
-			b.texts.addText(document.GetTextKey().encode(tableTexts), name, content.Text)
-		}
-		document.Version, document.ContentTimestamp = operation.Version, uint64(timestamp)
-		document.TextBytes, document.TextDigest, document.Attributes = content.GetTextBytes(), content.GetTextDigest(), content.GetAttributes()
-		document.supersedeAttributeUpdate()
-	}
-	err := setMessage(b.batch, document.encodeKey(), document.StoredDocument)
-	if previousText.Timestamp != 0 && previousText != document.GetTextKey() {
-		err = errors.Join(err, b.discardText(previousText, previousTextBytes))
-	}
-	positions := document.getPositions()
-	for _, previous := range previousPositions {
-		if !slices.Contains(positions[:], previous) {
-			err = errors.Join(err, b.deletePosition(previous))
-		}
-	}
-	b.addUpdate(Update{Document: document, PreviousTextTimestamp: previousText.Timestamp, Timestamp: timestamp})
-	return err
 }
 
 // addUpdate merges update into the preceding one if that is the reset of the same document or membership,
@@ -204,23 +121,6 @@ func (u *Update) getNames() [5]string {
 func (b *Batch) discardText(key TextKey, textBytes uint32) error {
 	b.garbage = append(b.garbage, garbageItem{key: key, textBytes: textBytes})
 	return b.batch.Set(key.encode(tableGarbage), nil, nil)
-}
-
-func (b *Batch) applyToMembership(operation *pb.Operation, timestamp keyspace.Timestamp, replacement *register) (*pb.WriteResult, error) {
-	membership, err := b.getMembership(operation.Org, operation.Id, operation.Principal)
-	if err != nil {
-		return nil, err
-	}
-	incoming := write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER}
-	decided := b.decideWrite(*cmp.Or(replacement, new(membership.getRegister())), incoming, getOrigin(operation, operation.Repair), true)
-	if decided.isApplied() {
-		membership.History = decided.history
-		err = errors.Join(b.writeMembership(membership, incoming, timestamp), b.setPosition(timestamp, membership.encodeKey()))
-	} else if decided.history != membership.History {
-		membership.History = decided.history
-		err = setMessage(b.batch, membership.encodeKey(), membership.StoredMembership)
-	}
-	return &pb.WriteResult{Outcome: decided.outcome, Version: membership.Version, Timestamp: membership.Timestamp}, err
 }
 
 // writeMembership updates membership in place and stores it. The caller writes the position at timestamp.

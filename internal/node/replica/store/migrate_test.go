@@ -44,7 +44,7 @@ func TestUpgradeKeepsErasuresAndRepairCounts(t *testing.T) {
 	expected := []*pb.Operation{
 		{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: "erased", Version: 1},
 		{Kind: resetMember, Org: "org", Id: "g", Principal: "user:u", Version: 1, Repair: &pb.Repair{Count: 1}},
-		{Kind: resetContent, Org: "org", Id: "d", Version: 2, Repair: &pb.Repair{Count: 2}},
+		{Kind: resetContent, Org: "org", Id: "d", Version: 2, Repair: &pb.Repair{Count: 2, HasValue: true}},
 		{Kind: pb.OperationKind_OPERATION_KIND_DELETE, Org: "org", Id: "d", Version: 3, Repair: &pb.Repair{Count: 2}},
 	}
 	if !slices.EqualFunc(feed.Changes, expected, func(c *pb.Change, o *pb.Operation) bool { return c.Operation.EqualVT(o) }) {

@@ -176,7 +176,7 @@ func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Do
 		var org, id []byte
 		*acl = pb.ACL{Allow: acl.Allow[:0], Deny: acl.Deny[:0]}
 		for i := range histories {
-			histories[i] = pb.RegisterHistory{PastWrites: histories[i].PastWrites[:0]}
+			histories[i] = pb.RegisterHistory{PastWrites: histories[i].PastWrites[:0], Writes: histories[i].Writes[:0]}
 		}
 		*stored = pb.StoredDocument{
 			TextDigest: stored.TextDigest[:0], Attributes: stored.Attributes[:0], Acl: acl, ContentHistory: &histories[0], AclHistory: &histories[1],

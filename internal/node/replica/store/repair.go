@@ -1,282 +1,92 @@
 package store
 
 import (
-	"errors"
+	"cmp"
 	"math"
 	"slices"
 
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// A repair replaces a register's value by one with a lower version, and raises its repair count. Every change
-// in the feed carries that count, and replayed changes are ordered by count and then by version, so they
-// commute. The new count is also a change of its own, a reset, for readers of the feed that only compare versions.
+// A repair replaces a register's value by one with a lower version. It discards only versions that its operator has named,
+// from min_stuck_version to stuck_version, and is refused if it could undo another acknowledged write.
 
-const (
-	resetContent = pb.OperationKind_OPERATION_KIND_RESET_CONTENT
-	resetACL     = pb.OperationKind_OPERATION_KIND_RESET_ACL
-	resetMember  = pb.OperationKind_OPERATION_KIND_RESET_MEMBER
-)
-
-// getResetKind returns the kind that resets the register of an operation.
-func getResetKind(kind pb.OperationKind) pb.OperationKind {
-	switch kind {
-	case pb.OperationKind_OPERATION_KIND_SET_ACL, resetACL:
-		return resetACL
-	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, resetMember:
-		return resetMember
-	default:
-		return resetContent
-	}
-}
-
-// registerID names a register.
-type registerID struct {
-	resetKind          pb.OperationKind
-	org, id, principal string
-}
-
-func getRegisterID(operation *pb.Operation) registerID {
-	return registerID{getResetKind(operation.Kind), operation.Org, operation.Id, operation.Principal}
-}
-
-func (r registerID) newOperation(kind pb.OperationKind, version int64) *pb.Operation {
-	return &pb.Operation{Kind: kind, Org: r.org, Id: r.id, Principal: r.principal, Version: version}
-}
-
-func (r registerID) newRemoval(version int64) *pb.Operation {
-	switch r.resetKind {
-	case resetMember:
-		return r.newOperation(pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, version)
-	case resetACL:
-		removal := r.newOperation(pb.OperationKind_OPERATION_KIND_SET_ACL, 0)
-		removal.Acl = &pb.ACL{Version: version}
-		return removal
-	default:
-		return r.newOperation(pb.OperationKind_OPERATION_KIND_DELETE, version)
-	}
-}
-
-func decodeResetKey(key []byte) (registerID, error) {
-	var org, id, principal []byte
-	err := decodeRegisterKey(key, &org, &id, &principal)
-	return registerID{pb.OperationKind(key[len(key)-1]), string(org), string(id), string(principal)}, err
-}
-
-func (r Reader) readReset(id registerID) (key []byte, stored *pb.StoredReset, err error) {
-	hash, stored := keyspace.GetOperationKey(id.newOperation(id.resetKind, 0)), &pb.StoredReset{}
-	key = append(encodeRegisterKey(tableResets, hash, id.org, id.id, id.principal), byte(id.resetKind))
-	_, err = r.readMessage(key, stored)
-	return key, stored, err
-}
-
-func (b *Batch) writeReset(id registerID, count int64, timestamp keyspace.Timestamp) error {
-	key, previous, err := b.readReset(id)
-	return errors.Join(err, b.deletePosition(previous.Timestamp),
-		b.writeRegister(key, &pb.StoredReset{Count: count, Timestamp: uint64(timestamp)}, timestamp))
-}
-
-func (r Reader) readRegister(id registerID) (register, error) {
-	if id.resetKind == resetMember {
-		membership, err := r.getMembership(id.org, id.id, id.principal)
-		return membership.getRegister(), err
-	}
-	document, err := r.readDocument(id.org, id.id)
-	if id.resetKind == resetACL {
-		return document.getACLRegister(), err
-	}
-	content := document.getContentRegister()
-	content.updates = document.getAttributeRegister().listWrites()
-	return content, err
-}
-
-// applyRepair applies a write with a stuck version. The past writes whose versions are nearer to the stuck
-// one than to the write's belong to the mistake, unless they are removals. The others still count.
-func (b *Batch) applyRepair(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	id := getRegisterID(operation)
-	current, err := b.readRegister(id)
-	version := current.version
-	for _, update := range current.updates {
-		version = max(version, update.version)
-	}
+func (r *registerState) repairRegister(operation *pb.Operation, change registerChange, fenceTimestamp uint64) *pb.WriteResult {
+	version, stuckVersion := r.getHighestVersion(), operation.StuckVersion
 	switch {
-	case err != nil:
-		return nil, err
-	case version == operation.Version:
-		// A retry. If the register holds the same write, it is a duplicate.
-		return b.mergeOperation(operation, timestamp, nil)
-	case current.isRemoval && current.history.GetRepair() != nil && operation.Version < version && version < operation.StuckVersion:
-		// A retry, after the first attempt applied a later removal in its place.
-		return b.mergeOperation(operation, timestamp, nil)
-	case version != operation.StuckVersion:
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_VERSION_CONFLICT, Version: version}, nil
+	case version == change.version,
+		change.version < version && version < stuckVersion && r.writes.getHighest().isRemoval && r.repairs.containsVersion(stuckVersion):
+		// A retry. The first attempt has applied its write, or a later removal in its place.
+		return &pb.WriteResult{Outcome: r.mergeChange(change, pb.Outcome_OUTCOME_VERSION_CONFLICT)}
+	case version != stuckVersion:
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_VERSION_CONFLICT, Version: version}
+	case r.isFenced(stuckVersion, fenceTimestamp):
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_FENCED}
 	}
-	repair := &pb.Repair{Count: 1, MaxVersion: operation.Version + (operation.StuckVersion-operation.Version)/2}
-	valid := slices.DeleteFunc(current.listWrites(), func(past write) bool {
-		return past.version == 0 || past.version >= operation.StuckVersion || past.version > repair.MaxVersion && !past.isRemoval
-	})
-	winner := operation
-	if len(valid) > 0 {
-		if latest := valid[len(valid)-1]; latest.isRemoval && latest.version >= operation.Version {
-			winner = id.newRemoval(latest.version)
-		} else if latest.version > operation.Version {
-			return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_OUTDATED, Version: latest.version}, nil
+	plan := r.planRepair(change.knownWrite, operation.MinStuckVersion)
+	if plan.isRefused {
+		return r.describeRefusal(change.knownWrite)
+	}
+	result, winner := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED}, change.knownWrite
+	if removal := plan.writes.getHighest(); compareWrites(removal, winner) > 0 {
+		removal.isReplayed = false
+		result.Outcome, winner = pb.Outcome_OUTCOME_SUPERSEDED, removal
+	}
+	r.writes, r.updates = plan.writes.addWrite(change.knownWrite).setHighest(winner), plan.updates
+	r.repairs = r.repairs.mergeRepairs(repairInterval{min(r.repairs.getCount(), math.MaxInt64-1) + 1, plan.minDiscardedVersion, stuckVersion})
+	r.hasNewValue, r.hasNewRepairs, r.precedesRepair = true, true, false
+	return result
+}
+
+// repairPlan is what remains of a register after a repair, before its write is added.
+type repairPlan struct {
+	writes, updates writeList
+	// minDiscardedVersion can be above min_stuck_version. The narrower the interval, the fewer replayed writes it voids.
+	minDiscardedVersion int64
+	isRefused           bool
+}
+
+// planRepair is for a repair of the highest version. minStuckVersion is 0 if the request has none.
+func (r *registerState) planRepair(value knownWrite, minStuckVersion int64) repairPlan {
+	stuckVersion := r.getHighestVersion()
+	plan, minVersion := repairPlan{minDiscardedVersion: stuckVersion}, cmp.Or(minStuckVersion, stuckVersion)
+	// The removal of a member can lift a denial, so only the other removals are safe to apply in place of value.
+	isSafeRemoval := func(known knownWrite) bool { return known.isRemoval && r.id.resetKind != resetMember }
+	var hasStuckRemoval, hasOtherStuckWrite bool
+	listRemaining := func(writes writeList) (remaining writeList) {
+		for _, known := range writes {
+			if known.version == stuckVersion {
+				hasStuckRemoval, hasOtherStuckWrite = hasStuckRemoval || known.isRemoval, hasOtherStuckWrite || !known.isRemoval
+			} else if known.version < minVersion || isSafeRemoval(known) {
+				remaining = remaining.addWrite(known)
+				continue
+			}
+			plan.minDiscardedVersion = min(plan.minDiscardedVersion, max(known.minVersion, minVersion))
+			if known.minVersion < minVersion {
+				// Unknown writes remain below the interval.
+				plan.isRefused = plan.isRefused || minVersion > value.version
+				remaining = remaining.addWrite(knownWrite{write: value.write, minVersion: known.minVersion})
+			}
+		}
+		return remaining
+	}
+	plan.writes, plan.updates = listRemaining(r.writes), listRemaining(r.updates)
+	highest := plan.writes.getHighest()
+	plan.isRefused = plan.isRefused || minStuckVersion == 0 && hasStuckRemoval && hasOtherStuckWrite ||
+		compareWrites(highest, value) > 0 && !isSafeRemoval(highest) || plan.updates.getHighest().version > max(highest.version, value.version)
+	return plan
+}
+
+func (r *registerState) describeRefusal(value knownWrite) *pb.WriteResult {
+	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_OUTDATED, Version: r.getHighestVersion(), MinStuckVersion: value.version}
+	for _, known := range slices.Concat(r.writes, r.updates) {
+		if known.version >= value.version {
+			result.KnownVersions = append(result.KnownVersions, known.version)
+		}
+		if known.minVersion > result.MinStuckVersion && !r.planRepair(value, known.minVersion).isRefused {
+			result.MinStuckVersion = known.minVersion
 		}
 	}
-	for _, update := range slices.Backward(current.updates) {
-		if winner.Content != nil && update.version > operation.Version && update.version <= repair.MaxVersion {
-			return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_OUTDATED, Version: update.version}, nil
-		}
-	}
-	if previous := current.history.GetRepair(); previous != nil {
-		repair.Count, repair.MaxVersion = min(previous.Count, math.MaxInt64-1)+1, min(repair.MaxVersion, previous.MaxVersion)
-	}
-	history := &pb.RegisterHistory{PastWrites: encodePastWrites(valid), Repair: repair, MinFeedTimestamp: math.MaxUint64}
-	if b.IsLegacyRecord {
-		history = newLegacyHistory(repair.Count, uint64(timestamp-1))
-	}
-	_, err = b.removeAttributeUpdate(id)
-	if err = errors.Join(err, b.writeReset(id, repair.Count, timestamp-1)); err != nil {
-		return nil, err
-	}
-	result, err := b.mergeOperation(winner, timestamp, &register{history: history})
-	if err == nil && (result.Version != operation.Version || winner.Kind != operation.Kind || !winner.Acl.EqualVT(operation.Acl)) {
-		result.Outcome = pb.Outcome_OUTCOME_SUPERSEDED
-	}
-	return result, err
-}
-
-// newLegacyHistory is for a repair of release 0.1.0, whose later changes carry no repair count. Only their
-// positions tell them from the earlier ones. feedTimestamp is that of the reset in the same feed.
-func newLegacyHistory(count int64, feedTimestamp uint64) *pb.RegisterHistory {
-	return &pb.RegisterHistory{Repair: &pb.Repair{Count: count}, MinFeedTimestamp: feedTimestamp}
-}
-
-func newRepairedHistory(repair *pb.Repair) *pb.RegisterHistory {
-	return &pb.RegisterHistory{Repair: repair, MinFeedTimestamp: math.MaxUint64}
-}
-
-// applyReset applies a reset from a feed, whose version is a repair count.
-func (b *Batch) applyReset(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	history := newLegacyHistory(operation.Version, operation.FeedTimestamp)
-	if operation.Repair != nil {
-		history = newRepairedHistory(operation.Repair)
-	} else if b.IsLegacyRecord {
-		history.MinFeedTimestamp = uint64(timestamp)
-	} else if operation.FeedTimestamp == 0 {
-		history = newRepairedHistory(history.Repair)
-	}
-	return b.raiseRepairCount(getRegisterID(operation), history, timestamp)
-}
-
-// replayRepairs applies the resets that a replayed write implies, at the six timestamps that end with timestamp.
-func (b *Batch) replayRepairs(operation *pb.Operation, timestamp keyspace.Timestamp) (err error) {
-	if operation.Repair != nil {
-		_, err = b.raiseRepairCount(getRegisterID(operation), newRepairedHistory(operation.Repair), timestamp-3)
-	}
-	if operation.AclRepair != nil && err == nil {
-		_, err = b.raiseRepairCount(registerID{resetACL, operation.Org, operation.Id, ""}, newRepairedHistory(operation.AclRepair), timestamp)
-	}
-	return err
-}
-
-// raiseRepairCount gives a register history, if that has a higher repair count. It discards the replayed
-// writes, which the repair has accounted for, and those above the repair's MaxVersion. The reset and each write that
-// remains take one of the three timestamps that end with timestamp.
-func (b *Batch) raiseRepairCount(id registerID, history *pb.RegisterHistory, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
-	current, err := b.readRegister(id)
-	if err != nil {
-		return nil, err
-	}
-	count := history.Repair.Count
-	if previous := current.history.GetRepair().GetCount(); count <= previous {
-		_, reset, err := b.readReset(id)
-		outcome := register{write: write{version: previous}}.resolveWrite(write{version: count}, true)
-		return &pb.WriteResult{Outcome: outcome, Version: previous, Timestamp: reset.Timestamp}, err
-	}
-	valid := slices.DeleteFunc(current.listWrites(), func(past write) bool {
-		return past.isReplayed || past.version == 0 || past.version > history.Repair.MaxVersion
-	})
-	update, err := b.removeAttributeUpdate(id)
-	if err != nil {
-		return nil, err
-	}
-	keepsUpdate := update != nil && update.Version <= history.Repair.MaxVersion
-	if keepsUpdate {
-		timestamp--
-	}
-	survivor, resetTimestamp := write{isRemoval: true}, timestamp
-	if last := len(valid) - 1; last >= 0 {
-		if survivor = valid[last]; survivor == current.write || survivor.isRemoval {
-			valid = valid[:last]
-		} else {
-			// Its payload was never stored. This removal supersedes every older write, and yields to a retry of that one.
-			survivor = write{version: survivor.version - 1, isRemoval: true}
-		}
-	}
-	if history.PastWrites = encodePastWrites(valid); survivor.version != 0 {
-		history.PrecedesRepair, resetTimestamp = !survivor.isRemoval, timestamp-1
-	}
-	err = errors.Join(b.writeReset(id, count, resetTimestamp), b.rewriteRegister(id, survivor, history, timestamp))
-	if err == nil && keepsUpdate {
-		_, err = b.applyToAttributes(update, timestamp+1)
-	}
-	b.Updates[len(b.Updates)-1].isReset = true
-	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: count, Timestamp: uint64(resetTimestamp)}, err
-}
-
-// rewriteRegister moves a register to timestamp with value, which is its current write or a removal.
-func (b *Batch) rewriteRegister(id registerID, value write, history *pb.RegisterHistory, timestamp keyspace.Timestamp) (err error) {
-	var key []byte
-	if id.resetKind == resetMember {
-		var membership Membership
-		membership, err = b.getMembership(id.org, id.id, id.principal)
-		membership.History = history
-		key, err = membership.encodeKey(), errors.Join(err, b.writeMembership(membership, value, timestamp))
-	} else {
-		var document Document
-		document, err = b.takeDocument(id.org, id.id)
-		operation, isACL := id.newRemoval(value.version), id.resetKind == resetACL
-		if !value.isRemoval {
-			operation = document.describePut()
-		}
-		if isACL {
-			document.AclHistory = history
-		} else {
-			document.ContentHistory = history
-		}
-		key, err = document.encodeKey(), errors.Join(err, b.writeDocument(document, operation, timestamp, !isACL, isACL))
-	}
-	if value.version == 0 {
-		return err
-	}
-	return errors.Join(err, b.setPosition(timestamp, key))
-}
-
-// buildReset returns the operation that reproduces the reset at key.
-func (r Reader) buildReset(key []byte) (*pb.Operation, error) {
-	id, err := decodeResetKey(key)
-	if err != nil {
-		return nil, err
-	}
-	current, err := r.readRegister(id)
-	reset := id.newOperation(id.resetKind, current.history.GetRepair().GetCount())
-	reset.Repair = current.history.GetRepair()
-	return reset, err
-}
-
-// buildPutChange is BuildPut with the repairs. It omits an ACL whose reset comes later in the feed: until then, a reader
-// that only compares versions may hold another ACL of the same version.
-func (r Reader) buildPutChange(document Document) (*pb.Operation, error) {
-	put, err := r.BuildPut(document)
-	put.Repair, put.AclRepair = document.ContentHistory.GetRepair(), document.AclHistory.GetRepair()
-	if err != nil || put.AclRepair == nil {
-		return put, err
-	}
-	_, reset, err := r.readReset(registerID{resetACL, document.Org, document.ID, ""})
-	if reset.Timestamp > document.ContentTimestamp || put.Acl.GetVersion() == 0 {
-		put.Acl, put.AclRepair = nil, nil
-	}
-	return put, err
+	slices.Sort(result.KnownVersions)
+	return result
 }

@@ -48,6 +48,12 @@ func (r testRegister) newRepair(version, stuckVersion int64) *pb.Operation {
 	return repair
 }
 
+func (r testRegister) newIntervalRepair(version, minStuckVersion, stuckVersion int64) *pb.Operation {
+	repair := r.newRepair(version, stuckVersion)
+	repair.MinStuckVersion = minStuckVersion
+	return repair
+}
+
 // exportChanges returns the whole feed, as the router passes it to a copy.
 func exportChanges(t *testing.T, writer *storetest.Writer) (operations []*pb.Operation) {
 	for _, change := range readPartitionChanges(t, writer.Store, storetest.Partition) {
@@ -120,7 +126,7 @@ func TestReplayInAnyOrderUndoesNoRepairOrErasure(t *testing.T) {
 }
 
 // Correct and mistaken writes arrive in any order, and the repair has a random, often outdated, version. It is
-// applied either directly, or to another cluster whose feed is then replayed.
+// applied either directly, or to another cluster, whose mistaken writes and feed are replayed.
 func TestRepairRevivesNothingThatALaterWriteRemoved(t *testing.T) {
 	runSeeds(t, 10, func(t *testing.T, random *rand.Rand) {
 		writer, other := storetest.OpenWriter(t, vfs.NewMem()), storetest.OpenWriter(t, vfs.NewMem())
@@ -128,6 +134,7 @@ func TestRepairRevivesNothingThatALaterWriteRemoved(t *testing.T) {
 		for index := range 100 {
 			target := testRegister{random.IntN(3), "org", fmt.Sprint(index)}
 			var stuckVersion, latest int64
+			isReplayed := random.IntN(2) == 0
 			for stuckVersion == 0 || random.IntN(8) > 0 {
 				version := 1 + random.Int64N(30)
 				if random.IntN(3) == 0 {
@@ -137,18 +144,23 @@ func TestRepairRevivesNothingThatALaterWriteRemoved(t *testing.T) {
 				} else {
 					latest = max(latest, version)
 				}
-				writer.ApplyOperation(target.newWrite(version))
+				write := target.newWrite(version)
+				if isReplayed && version >= firstMistakenVersion {
+					other.ApplyOperation(write)
+					write.FeedTimestamp = other.State.Clock
+				}
+				writer.ApplyOperation(write)
 			}
 			repair := target.newRepair(1+random.Int64N(40), stuckVersion)
 			latestVersions[target.id] = max(latest, repair.Version)
-			if random.IntN(2) == 0 {
-				other.ApplyOperation(target.newWrite(stuckVersion))
+			if repair.MinStuckVersion = firstMistakenVersion; isReplayed {
 				other.ApplyOperation(repair)
 				continue
 			}
 			result, _ := writer.ApplyOperation(repair)
 			if result.Outcome == pb.Outcome_OUTCOME_REPAIR_OUTDATED {
-				result, _ = writer.ApplyOperation(target.newRepair(result.Version, stuckVersion))
+				require.Contains(t, result.KnownVersions, latest)
+				result, _ = writer.ApplyOperation(target.newIntervalRepair(latest, firstMistakenVersion, stuckVersion))
 			}
 			if result.Version != latestVersions[target.id] {
 				t.Fatalf("%v has the result %v, expected version %d", repair, result, latestVersions[target.id])
@@ -197,7 +209,7 @@ func TestReplayDoesNotUndoResetWithoutPosition(t *testing.T) {
 }
 
 func TestRetriedRepairThatAppliedARemovalIsSuperseded(t *testing.T) {
-	for kind := range 3 {
+	for kind := range 2 {
 		writer, target := storetest.OpenWriter(t, vfs.NewMem()), testRegister{kind, "org", "d"}
 		writer.ApplyOperation(target.newWrite(firstMistakenVersion))
 		writer.ApplyOperation(target.newWrite(9))

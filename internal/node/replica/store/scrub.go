@@ -93,9 +93,8 @@ func (b *Batch) purgeRegister(key, value []byte) (err error) {
 		positions[0] = stored.Timestamp
 	default:
 		document := Document{Key: decodeKeyPrefix(key), StoredDocument: &pb.StoredDocument{}}
-		if err = decodeMessage(value, document.StoredDocument); document.IsLive() {
-			err = errors.Join(err, b.discardText(document.GetTextKey(), document.TextBytes))
-		}
+		err = decodeMessage(value, document.StoredDocument)
+		err = errors.Join(err, b.discardTexts(document.Key, document.listTexts(), [2]storedText{}))
 		positions = document.getPositions()
 	}
 	for _, position := range positions {

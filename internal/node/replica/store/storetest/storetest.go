@@ -26,7 +26,9 @@ const TextFileBytes = 4 << 10
 type Writer struct {
 	*store.Store
 	State *pb.StoredPartition
-	t     testing.TB
+	// RecordVersion is the format version of the next records.
+	RecordVersion uint32
+	t             testing.TB
 }
 
 // OpenWriter opens the store on filesystem until the end of the test.
@@ -57,7 +59,7 @@ func openWriter(t testing.TB, filesystem vfs.FS, directory string, textFileBytes
 	state, _, err := opened.GetPartition(Partition)
 	require.NoError(t, err)
 	state.Range, state.Clock = keyspace.FullRange.Encode(), max(state.Clock, 1000)
-	return &Writer{opened, state, t}
+	return &Writer{opened, state, store.RecordFormatVersion, t}
 }
 
 // ApplyOperation commits one operation.
@@ -65,7 +67,8 @@ func (w *Writer) ApplyOperation(operation *pb.Operation) (*pb.WriteResult, []sto
 	w.t.Helper()
 	batch := w.NewBatch(Partition)
 	w.State.AppliedIndex++
-	w.State.Clock += uint64(store.CountPositions(operation))
+	batch.RecordVersion, batch.FenceTimestamp = w.RecordVersion, w.State.Clock
+	w.State.Clock += uint64(batch.CountPositions(operation))
 	result, err := batch.ApplyOperation(operation, keyspace.Timestamp(w.State.Clock))
 	require.NoError(w.t, err)
 	require.NoError(w.t, batch.Commit(w.State))

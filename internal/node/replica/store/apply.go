@@ -1,0 +1,156 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// An operation that can change a register's repairs has repairPositionCount timestamps. Its own write takes
+// the last, and these are the distances of the others from it.
+const (
+	updateOffset = iota + 1
+	contentOffset
+	aclResetOffset
+	resetOffset
+	repairPositionCount
+)
+
+func newUnknownKindError(operation *pb.Operation) error {
+	return fmt.Errorf("log record has unknown operation kind %d", operation.Kind)
+}
+
+func isRefusal(outcome pb.Outcome) bool {
+	return outcome != pb.Outcome_OUTCOME_APPLIED && outcome != pb.Outcome_OUTCOME_DUPLICATE && outcome != pb.Outcome_OUTCOME_SUPERSEDED
+}
+
+// needsWrite reports whether an operation with result can have changed a register or its history.
+func needsWrite(operation *pb.Operation, result *pb.WriteResult) bool {
+	return result.Outcome == pb.Outcome_OUTCOME_APPLIED || !isRefusal(result.Outcome) && !isReset(operation)
+}
+
+func (b *Batch) updateRegisters(operation *pb.Operation, timestamp keyspace.Timestamp) (result *pb.WriteResult, err error) {
+	switch operation.Kind {
+	case pb.OperationKind_OPERATION_KIND_PUT, pb.OperationKind_OPERATION_KIND_DELETE, pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, resetContent:
+		result, err = b.updateContent(operation, timestamp)
+	case pb.OperationKind_OPERATION_KIND_SET_ACL, resetACL:
+		result, err = b.updateACL(operation, timestamp)
+	case pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER, resetMember:
+		result, err = b.updateMembership(operation, timestamp)
+	default:
+		err = newUnknownKindError(operation)
+	}
+	if err != nil || !isReset(operation) {
+		return result, err
+	}
+	_, reset, err := b.readReset(getRegisterID(operation))
+	result.Timestamp = cmp.Or(reset.Timestamp, uint64(timestamp))
+	return result, err
+}
+
+// decideChange is registerState.decideChange. A change with one of the register's own positions tells of no unknown writes.
+func (b *Batch) decideChange(state *registerState, operation *pb.Operation, change registerChange, positions [3]uint64) *pb.WriteResult {
+	if change.feedTimestamp != 0 && slices.Contains(positions[:], change.feedTimestamp) {
+		change.minVersion = change.version
+	}
+	return state.decideChange(operation, change, b.FenceTimestamp)
+}
+
+func (b *Batch) updateContent(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	document, err := b.takeDocument(operation.Org, operation.Id)
+	if err != nil {
+		return nil, err
+	}
+	content, err := b.loadContent(document)
+	if err != nil {
+		return nil, err
+	}
+	change := newChange(operation, write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE},
+		operation.Repair, &pb.RegisterValue{Version: operation.Version, Content: operation.Content})
+	change.isUpdate = operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+	result := b.decideChange(content, operation, change, document.getPositions())
+	var acl *registerState
+	if operation.Acl != nil && !isRefusal(result.Outcome) {
+		var aclResult *pb.WriteResult
+		if acl, aclResult, err = b.decideACL(document, operation, operation.AclRepair); err != nil {
+			return nil, err
+		}
+		if isRefusal(aclResult.Outcome) {
+			result = aclResult
+		}
+		result.AclOutcome, result.LostVersion = aclResult.Outcome, max(result.LostVersion, aclResult.LostVersion)
+	}
+	if needsWrite(operation, result) {
+		err = b.storeDocument(document, content, acl, change.isUpdate, timestamp)
+	}
+	if change.isUpdate {
+		result.Version = cmp.Or(result.Version, document.GetVisibleVersion())
+		result.Timestamp = max(document.ContentTimestamp, document.AttributeUpdate.GetTimestamp())
+	} else {
+		result.Version, result.Timestamp = cmp.Or(result.Version, document.Version), document.ContentTimestamp
+	}
+	return result, err
+}
+
+func (b *Batch) updateACL(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	document, err := b.takeDocument(operation.Org, operation.Id)
+	if err != nil {
+		return nil, err
+	}
+	acl, result, err := b.decideACL(document, operation, operation.Repair)
+	if err != nil {
+		return nil, err
+	}
+	if needsWrite(operation, result) {
+		err = b.storeDocument(document, nil, acl, false, timestamp)
+	}
+	result.Version, result.Timestamp = cmp.Or(result.Version, document.Acl.GetVersion()), document.AclTimestamp
+	return result, err
+}
+
+func (b *Batch) decideACL(document Document, operation *pb.Operation, repair *pb.Repair) (*registerState, *pb.WriteResult, error) {
+	acl, err := b.loadACL(document)
+	if err != nil {
+		return nil, nil, err
+	}
+	change := newChange(operation, newACLWrite(operation.Acl), repair, newACLValue(operation.Acl))
+	return acl, b.decideChange(acl, operation, change, document.getPositions()), nil
+}
+
+func (b *Batch) updateMembership(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	membership, err := b.getMembership(operation.Org, operation.Id, operation.Principal)
+	if err != nil {
+		return nil, err
+	}
+	state, err := b.loadRegister(getRegisterID(operation), membership.getRegister(), nil)
+	if err != nil {
+		return nil, err
+	}
+	summary := write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER}
+	result := b.decideChange(state, operation, newChange(operation, summary, operation.Repair, nil), [3]uint64{membership.Timestamp})
+	if needsWrite(operation, result) {
+		previous, current := membership.History, state.writes.getHighest()
+		// A legacy record may have stored a placeholder for the highest write.
+		if membership.History = state.buildHistory(); state.hasNewValue || current.version != membership.Version {
+			err = errors.Join(b.storeReset(state, timestamp-resetOffset), b.writeMembership(membership, current.write, timestamp))
+			if b.Updates[len(b.Updates)-1].isReset = state.hasNewRepairs; current.version != 0 {
+				err = errors.Join(err, b.setPosition(timestamp, membership.encodeKey()))
+			}
+		} else if !previous.EqualVT(membership.History) {
+			err = setMessage(b.batch, membership.encodeKey(), membership.StoredMembership)
+		}
+	}
+	result.Version, result.Timestamp = cmp.Or(result.Version, membership.Version), membership.Timestamp
+	return result, err
+}
+
+func (b *Batch) storeReset(state *registerState, timestamp keyspace.Timestamp) error {
+	if !state.hasNewRepairs {
+		return nil
+	}
+	return b.writeReset(state.id, state.repairs.getCount(), timestamp)
+}

@@ -1,0 +1,123 @@
+package store
+
+import (
+	"math"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// Every change in the feed carries the repairs of its register. A replayed write is void if its version is in the interval
+// of a repair that it lacks, and all others compete by version, so the changes of one history commute. A replayed repair
+// discards no direct write: its author has never seen those.
+
+func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
+	repairs := decodeRepairs(change.repair)
+	if change.repair == nil && r.minFeedTimestamp != 0 && change.feedTimestamp >= r.minFeedTimestamp {
+		// The changes of release 0.1.0 carry no repairs, so only their positions tell whether they follow a reset.
+		repairs = slices.DeleteFunc(slices.Clone(r.repairs), func(repair repairInterval) bool { return !repair.isReset() })
+	}
+	added, lacked := repairs.subtractRepairs(r.repairs), r.repairs.subtractRepairs(repairs)
+	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_SUPERSEDED}
+	if len(added) > 0 {
+		for _, current := range [...]knownWrite{r.writes.getHighest(), r.updates.getHighest()} {
+			if change.feedTimestamp != 0 && !current.isReplayed && current.version > change.version && added.hasStuckVersion(current.version) {
+				return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_REQUIRED, Version: current.version}
+			}
+		}
+		result.LostVersion = r.addRepairs(repairs, change.feedTimestamp, math.MaxUint64)
+	}
+	// A repair may use a version again, so between different payloads of one version the later repair wins.
+	switch {
+	case lacked.containsVersion(change.version):
+		if mayBeCorrect(change.knownWrite, lacked, r.resetTimestamp) {
+			result.LostVersion = max(result.LostVersion, change.version)
+		}
+	case len(added) > 0 || len(lacked) == 0 && r.precedesRepair:
+		result.Outcome = r.mergeChange(change, pb.Outcome_OUTCOME_APPLIED)
+	case len(lacked) > 0:
+		result.Outcome = r.mergeChange(change, pb.Outcome_OUTCOME_SUPERSEDED)
+	default:
+		result.Outcome = r.mergeChange(change, pb.Outcome_OUTCOME_VERSION_CONFLICT)
+	}
+	if !change.isUpdate && result.Outcome != pb.Outcome_OUTCOME_SUPERSEDED {
+		r.precedesRepair = len(lacked) > 0 && (r.precedesRepair || result.Outcome == pb.Outcome_OUTCOME_APPLIED)
+	}
+	if result.LostVersion <= r.getHighestVersion() {
+		result.LostVersion = 0
+	}
+	// An attribute update, or a change from before a repair, can precede the value that replaces a lost write of the same feed.
+	if lost := r.getLostWrite(); !lost.isReplayed || !change.isUpdate && (len(lacked) == 0 || len(added) > 0) {
+		result.LostVersion = max(result.LostVersion, lost.version)
+	}
+	return result
+}
+
+// mayBeCorrect reports whether a write that repairs have voided may belong to another history instead of the
+// mistake: it was made after repairTimestamp, and no repair has its very version.
+func mayBeCorrect(voided knownWrite, repairs repairSet, repairTimestamp uint64) bool {
+	return voided.feedTimestamp > repairTimestamp && !repairs.hasStuckVersion(voided.version)
+}
+
+// getLostWrite returns a write that would be visible if its payload were stored, or the zero value.
+func (r *registerState) getLostWrite() write {
+	current, update := r.writes.getHighest(), r.updates.getHighest()
+	switch {
+	case update.version > current.version && update.value == nil:
+		return update.write
+	case r.hasLostValue():
+		return current.write
+	default:
+		return write{}
+	}
+}
+
+// replayReset applies a reset, whose version is a repair count.
+func (r *registerState) replayReset(operation *pb.Operation) *pb.WriteResult {
+	repairs, count := decodeRepairs(operation.Repair), r.repairs.getCount()
+	if operation.Repair == nil {
+		repairs = repairSet{newReset(operation.Version)}
+	}
+	// The change of a register's value applies the repairs atomically. A repair that spares some versions always leaves a value.
+	hasValue := operation.Repair.GetHasValue() || operation.Repair.GetMaxVersion() > 0
+	isDirect := operation.Repair == nil && operation.FeedTimestamp == 0
+	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: max(count, operation.Version)}
+	switch {
+	case hasValue || isDirect && operation.Version <= count || len(repairs.subtractRepairs(r.repairs)) == 0:
+		if result.Outcome = pb.Outcome_OUTCOME_DUPLICATE; operation.Version < count {
+			result.Outcome = pb.Outcome_OUTCOME_SUPERSEDED
+		}
+		return result
+	case operation.Repair == nil && !isDirect:
+		// A reset of release 0.1.0.
+		r.addRepairs(repairs, operation.FeedTimestamp, operation.FeedTimestamp)
+		r.minFeedTimestamp = operation.FeedTimestamp
+	default:
+		result.LostVersion = r.addRepairs(repairs, operation.FeedTimestamp, math.MaxUint64)
+	}
+	result.LostVersion = max(result.LostVersion, r.getLostWrite().version)
+	return result
+}
+
+// addRepairs adds the repairs of a change whose position has feedTimestamp. In the intervals of the new ones, it discards the
+// writes that were replayed with a position up to maxFeedTimestamp. A relay that drops positions has turned the mistake into a direct
+// write, so a feedTimestamp of 0 discards those too. The result is the highest discarded version that mayBeCorrect.
+func (r *registerState) addRepairs(repairs repairSet, feedTimestamp, maxFeedTimestamp uint64) (lostVersion int64) {
+	added := repairs.subtractRepairs(r.repairs)
+	isVoid := func(known knownWrite) bool {
+		if !added.containsVersion(known.version) || feedTimestamp != 0 && (!known.isReplayed || known.feedTimestamp > maxFeedTimestamp) {
+			return false
+		}
+		if feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {
+			lostVersion = max(lostVersion, known.version)
+		}
+		return true
+	}
+	r.writes, r.updates = slices.DeleteFunc(r.writes, isVoid), slices.DeleteFunc(r.updates, isVoid)
+	if r.repairs = r.repairs.mergeRepairs(repairs...); slices.ContainsFunc(added, repairInterval.isReset) {
+		r.minFeedTimestamp = 0
+	}
+	// What remains moves behind the reset in the feed.
+	r.hasNewValue, r.hasNewUpdate, r.hasNewRepairs, r.precedesRepair = true, true, true, true
+	return lostVersion
+}

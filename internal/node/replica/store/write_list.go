@@ -1,0 +1,148 @@
+package store
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	maxPastWrites = 3
+	removalFlag   = 1
+	replayedFlag  = 2
+)
+
+// knownWrite is an acknowledged write that a register remembers.
+type knownWrite struct {
+	write
+	// The register may have had other writes, of which nothing is known, from minVersion to version.
+	minVersion int64
+	// feedTimestamp is that of the latest position with which the write was replayed.
+	feedTimestamp uint64
+	// value is nil for a removal, a membership, and a payload that is no longer stored.
+	value *pb.RegisterValue
+}
+
+// compareWrites orders by version, and a removal after another write.
+func compareWrites(a, b knownWrite) int {
+	return cmp.Or(cmp.Compare(a.version, b.version), cmp.Compare(a.encodeFlags()&removalFlag, b.encodeFlags()&removalFlag))
+}
+
+func (w write) encodeFlags() (flags byte) {
+	if w.isRemoval {
+		flags |= removalFlag
+	}
+	if w.isReplayed {
+		flags |= replayedFlag
+	}
+	return flags
+}
+
+// writeList is the writes of a register in the order of compareWrites.
+type writeList []knownWrite
+
+// getHighest returns a removal of version 0 for an unwritten register.
+func (l writeList) getHighest() knownWrite {
+	if len(l) == 0 {
+		return knownWrite{write: write{isRemoval: true}}
+	}
+	return l[len(l)-1]
+}
+
+// getHighestDirect returns the zero value if all writes are replayed.
+func (l writeList) getHighestDirect() knownWrite {
+	for _, known := range slices.Backward(l) {
+		if !known.isReplayed {
+			return known
+		}
+	}
+	return knownWrite{}
+}
+
+// addWrite modifies l. An equal write keeps its value, if it has one.
+func (l writeList) addWrite(added knownWrite) writeList {
+	index, found := slices.BinarySearchFunc(l, added, compareWrites)
+	if !found {
+		return slices.Insert(l, index, added)
+	}
+	known := &l[index]
+	known.isReplayed, known.value = known.isReplayed && added.isReplayed, cmp.Or(known.value, added.value)
+	known.minVersion, known.feedTimestamp = min(known.minVersion, added.minVersion), max(known.feedTimestamp, added.feedTimestamp)
+	return l
+}
+
+// setHighest is addWrite for a write that becomes the register's value.
+func (l writeList) setHighest(added knownWrite) writeList {
+	l = slices.DeleteFunc(l, func(known knownWrite) bool { return compareWrites(known, added) > 0 }).addWrite(added)
+	l[len(l)-1].value = added.value
+	return l
+}
+
+// canMergeInto reports whether the range of upper may stand for w. A replayed repair discards only replayed writes, and
+// a repair can apply only a removal that it knows.
+func (w knownWrite) canMergeInto(upper knownWrite) bool {
+	return w.isReplayed == upper.isReplayed && (!w.isRemoval || upper.isRemoval)
+}
+
+// compactWrites modifies l to have maxPastWrites besides the highest write, by merging the nearest two into a range.
+// One more remains if no two can merge.
+func (l writeList) compactWrites() writeList {
+	for len(l) > maxPastWrites+1 {
+		var lower, upper int
+		for j := range len(l) - 1 {
+			for i := j - 1; i >= 0; i-- {
+				if l[i].canMergeInto(l[j]) && (upper == 0 || l[j].version-l[i].version < l[upper].version-l[lower].version) {
+					lower, upper = i, j
+				}
+			}
+		}
+		if upper == 0 {
+			break
+		}
+		l[upper].minVersion = min(l[upper].minVersion, l[lower].minVersion)
+		l = slices.Delete(l, lower, lower+1)
+	}
+	return l
+}
+
+func (l writeList) encodeWrites() []byte {
+	encoded := make([]byte, 0, 24*len(l))
+	for _, known := range l {
+		for _, field := range [...]uint64{uint64(known.version), uint64(known.version - known.minVersion), uint64(known.encodeFlags()), known.feedTimestamp} {
+			encoded = binary.AppendUvarint(encoded, field)
+		}
+	}
+	return encoded
+}
+
+func decodeWrites(encoded []byte) (writeList, error) {
+	writes := make(writeList, 0, maxPastWrites+2)
+	for len(encoded) > 0 {
+		var version, width, flags, feedTimestamp uint64
+		for _, field := range [...]*uint64{&version, &width, &flags, &feedTimestamp} {
+			var byteCount int
+			if *field, byteCount = binary.Uvarint(encoded); byteCount <= 0 {
+				return nil, fmt.Errorf("%w: truncated list of a register's writes", ErrCorrupt)
+			}
+			encoded = encoded[byteCount:]
+		}
+		writes = append(writes, knownWrite{
+			write: write{int64(version), flags&removalFlag != 0, flags&replayedFlag != 0}, minVersion: int64(version - width), feedTimestamp: feedTimestamp,
+		})
+	}
+	return writes, nil
+}
+
+// convertLegacyWrites is for a register that only legacy records have written. Those forgot writes, of any version.
+func convertLegacyWrites(stored register) (writes writeList) {
+	for _, past := range decodePastWrites(nil, stored.history.GetPastWrites()) {
+		writes = append(writes, knownWrite{write: past, minVersion: 1})
+	}
+	if isPlaceholder := stored.version < writes.getHighest().version; stored.version == 0 || isPlaceholder {
+		return writes
+	}
+	return writes.setHighest(knownWrite{write: stored.write, minVersion: 1})
+}

@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"bytes"
+	"encoding/json"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/cli/localcluster"
+	"github.com/genswitch/genswitch/internal/cli/transfer"
+)
+
+// A copy that the source system also writes imports two mistaken writes of each document, and then their repair.
+func TestImportedRepairRestoresOrReportsTheNewerWriteOfACopy(t *testing.T) {
+	const stuckVersion = 1767225600000
+	source := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	destination := startFixture(t, localcluster.Config{PartitionCount: 1})
+	org, copied := source.newOrganization("acme"), destination.newOrganization("acme")
+	var next string
+	importFeed := func() transfer.ImportSummary {
+		var changes []client.Operation
+		var lines bytes.Buffer
+		changes, next = followFeed(source, "", next)
+		for _, change := range changes {
+			require.NoError(t, json.NewEncoder(&lines).Encode(change))
+		}
+		path := filepath.Join(t.TempDir(), "feed.ndjson")
+		options := transfer.ImportOptions{Concurrency: 1, CheckpointPath: path + ".checkpoint", RefusedPath: path + ".refused"}
+		options.Format, options.Compression = transfer.ParseExtensions(path)
+		summary, err := transfer.Import(destination.ctx, destination.api, &lines, options)
+		require.NoError(t, err)
+		return summary
+	}
+	repairs := []client.Operation{copied.newPut("overwritten"), copied.newPut("deleted")}
+	newer := []client.Operation{copied.newPut("overwritten"), copied.newPut("deleted")}
+	newer[0].Body += " newest"
+	copied.writeOperations(newer...)
+	for _, version := range []int64{stuckVersion - 1, stuckVersion} {
+		org.writeOperations(client.Operation{Op: client.OpPut, Org: org.name, ID: "overwritten", Version: version, Body: "mistake"},
+			client.Operation{Op: client.OpDelete, Org: org.name, ID: "deleted", Version: stuckVersion})
+		require.Zero(t, importFeed().RefusedCount)
+	}
+	sendRepair := func(minStuckVersion int64, write client.Operation) error {
+		write.ACL = nil
+		_, err := callUntilAnswered(source.ctx, func() (*client.WriteResult, error) {
+			return source.api.RepairVersions(source.ctx, minStuckVersion, stuckVersion, write)
+		})
+		return err
+	}
+	require.ErrorContains(t, sendRepair(0, repairs[0]), "min_stuck_version 1767225599999")
+	for _, repair := range repairs {
+		require.NoError(t, sendRepair(stuckVersion-1, repair))
+	}
+	// The feed can repeat a change.
+	refusals := importFeed().FirstRefusals
+	require.NotEmpty(t, refusals)
+	for _, refusal := range refusals {
+		require.Regexp(t, "version "+strconv.FormatInt(newer[1].Version, 10)+" .* not in effect", refusal.Detail)
+	}
+	copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: "newest"}, "overwritten")
+	copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm}, "overwritten")
+	copied.writeOperations(newer[1])
+	copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm}, "deleted", "overwritten")
+}
