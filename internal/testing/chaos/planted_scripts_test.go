@@ -124,10 +124,13 @@ func (s *defectScript) commitWithCopy(copyDisk diskCopier) error {
 
 // revokeBetweenSearches uses enough documents to reach both partitions of their organization.
 func revokeBetweenSearches(s *defectScript) error {
+	// A user with a membership gets a new read barrier in the scoring round, which bypasses the defect.
+	search := s.newSearchStep(func(search *history.Search) { search.User = "visitor" })
 	err := s.plantBugs()
 	for offset := 0; offset < 16 && err == nil; offset++ {
 		s.document = s.workload.SelectDocument(largestOrgIndex, offset)
-		err = runInOrder(s.newSearchStep(nil), s.newWriteStep(s.document.NewRevocation()), s.newSearchStep(nil))
+		// The put makes the grant a part of the last indexing round's view.
+		err = runInOrder(s.newWriteStep(s.document.NewACL("everyone")), s.newWriteStep(s.document.NewPut()), search, s.newWriteStep(s.document.NewACL()), search)
 	}
 	return err
 }

@@ -39,11 +39,11 @@ func (d ScriptedDocument) NewDelete() ScriptedWrite {
 	return ScriptedWrite{d.workload, d.workload.events.advanceContent(d.org, d.index, true)}
 }
 
-// NewRevocation returns an ACL that allows nobody.
-func (d ScriptedDocument) NewRevocation() ScriptedWrite {
+// NewACL returns an ACL at the next version.
+func (d ScriptedDocument) NewACL(allow ...string) ScriptedWrite {
 	state := d.workload.events.ensureState(d.index)
 	state.aclChangeCount++
-	change := history.Change{Op: client.OpSetACL, Document: d.index, ACL: &history.ACL{Version: state.getACLVersion()}}
+	change := history.Change{Op: client.OpSetACL, Document: d.index, ACL: &history.ACL{Version: state.getACLVersion(), Allow: allow}}
 	return ScriptedWrite{d.workload, event{org: d.org, change: change}}
 }
 
