@@ -15,3 +15,7 @@ are the same. Any failure of the run fails the test, and each script also runs w
 **Cost.** The test no longer shows that the random traffic reaches each defect.
 
 **Failed attempts.** Six earlier commits gave the defects more occasions, which only changed the odds.
+The first script for `score-indexed-view` searched as a user with a membership, and stopped reaching the defect once such searches always took a new barrier.
+
+Repeated runs also showed a file that appeared in a stopped cluster's directory. Build workers inherited their node's fault plan and wrote its acknowledgement, which could also
+let a test go on before the node had the plan. They no longer get it.

@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/frame"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -80,7 +81,8 @@ func StartWorker(priority Priority) (*Worker, error) {
 	}
 	process := exec.Command(getExecutable())
 	process.Args = []string{"genswitch-build-worker"}
-	process.Env = append(os.Environ(), workerVariable+"="+string(priority), "GOMAXPROCS=1")
+	// With the node's fault plan, a worker could acknowledge it before the node has loaded it.
+	process.Env = append(os.Environ(), workerVariable+"="+string(priority), "GOMAXPROCS=1", fault.PlanFileVariable+"=")
 	process.Stderr = os.Stderr
 	input, inputErr := process.StdinPipe()
 	output, outputErr := process.StdoutPipe()
