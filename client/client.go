@@ -3,6 +3,7 @@
 // A Client spreads requests over its routers. Every request of the API is safe to repeat, so by
 // default it retries on the next router after a connection failure, a 429 or a 503. It also leaves a router
 // that is paused or cut off, after about 3 s, and avoids it until it is ready again.
+// A repeated CreateToken can leave a further token, whose secret nobody received.
 package client
 
 import (

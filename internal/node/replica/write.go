@@ -106,6 +106,12 @@ func proposeRecord(ctx context.Context, group *changelog.Group, record *pb.Recor
 
 // submitRecord completes and encodes record, and returns the result of applying it through propose.
 func submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*applyResult, error) {
+	// A record that cannot be applied would stop every replica, also after a restart.
+	for _, operation := range record.Operations {
+		if _, isKnown := pb.OperationKind_name[int32(operation.Kind)]; !isKnown || operation.Kind == pb.OperationKind_OPERATION_KIND_UNSPECIFIED {
+			return nil, apierror.New(apierror.InvalidRequest, "operation kind %d is unknown to this version", operation.Kind)
+		}
+	}
 	record.Timestamp = max(record.Timestamp, uint64(max(fault.GetWallTime().UnixNano(), 1)))
 	record.FormatVersion = recordFormatVersion
 	data, err := record.MarshalVT()
