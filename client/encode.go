@@ -16,7 +16,13 @@ var encodeOptions = jsonv2.JoinOptions(
 	jsonv1.ReportErrorsWithLegacySemantics(false),
 	jsontext.AllowInvalidUTF8(false),
 	jsontext.EscapeForHTML(false),
-	jsonv2.WithMarshalers(jsonv2.MarshalFunc(func(number json.Number) ([]byte, error) { return json.Marshal(number) })),
+	jsonv2.WithMarshalers(jsonv2.JoinMarshalers(
+		jsonv2.MarshalFunc(func(number json.Number) ([]byte, error) { return json.Marshal(number) }),
+		// Raw JSON is sent unaltered, and the router decides which fields may hold half of a surrogate pair.
+		jsonv2.MarshalToFunc(func(encoder *jsontext.Encoder, raw json.RawMessage) error {
+			return jsonv2.MarshalEncode(encoder, jsontext.Value(raw), jsontext.AllowInvalidUTF8(true))
+		}),
+	)),
 )
 
 // encodeLine returns value as one line of JSON. Its error has CodeInvalidRequest, as a router's would.

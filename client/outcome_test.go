@@ -113,6 +113,15 @@ func TestValuesWithoutAJSONEncodingAreRefused(t *testing.T) {
 	require.True(t, HasCode(err, CodeInvalidRequest), err)
 }
 
+func TestRawJSONIsSentUnaltered(t *testing.T) {
+	const raw = `["\ud83d","` + "\xfc" + `"]`
+	line, err := encodeLine(Attributes{"a": json.RawMessage(raw)})
+	require.NoError(t, err)
+	require.Equal(t, `{"a":`+raw+"}\n", string(line))
+	_, err = encodeLine(Attributes{"a": json.RawMessage(raw), "b": "\xfc"})
+	require.Error(t, err)
+}
+
 func TestBulkRefusesOnlyTheOperationWithInvalidUTF8(t *testing.T) {
 	url, requests := startScriptedRouter(t, `200 {"items":[{"line":1,"status":200}]}`)
 	valid := Operation{Op: OpPut, Org: "müller", Attributes: Attributes{"b": "<\ufffd>", "a": json.Number("9007199254740993"), "c": []string(nil)}}
