@@ -43,8 +43,11 @@ func getExitCode(err error) int {
 	return exitFailure
 }
 
-// classifyClientError attaches the exit code for an error of the HTTP client.
+// classifyClientError attaches the exit code for an error of the HTTP client, unless err has one.
 func classifyClientError(err error) error {
+	if _, hasCode := errors.AsType[*exitError](err); hasCode {
+		return err
+	}
 	if response, ok := errors.AsType[*client.Error](err); ok {
 		if response.Code == client.CodeUnknownDescendants {
 			return &exitError{exitPartial, err}

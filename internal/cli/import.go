@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/text/encoding/htmlindex"
 
+	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
@@ -50,7 +51,11 @@ func newImportCommand() *cobra.Command {
 		if err := f.completeOptions(call.arguments[0]); err != nil {
 			return err
 		}
-		return runImport(ctx, call, f.options)
+		err := runImport(ctx, call, f.options, "")
+		if errors.Is(err, transfer.ErrStateInUse) && !f.options.Resume {
+			err = runImport(ctx, call, f.options, fmt.Sprint(".", os.Getpid()))
+		}
+		return err
 	})
 }
 
@@ -77,6 +82,12 @@ func (f *importFlags) completeOptions(path string) (err error) {
 	} else if delimiter != "" {
 		options.Delimiter, _ = utf8.DecodeRuneInString(delimiter)
 	}
+	for index, principal := range options.Allow {
+		options.Allow[index] = strings.TrimSpace(principal)
+		if err := transfer.CheckPrincipal(options.Allow[index]); err != nil {
+			return newUsageError("--allow: %w", err)
+		}
+	}
 	options.Columns = map[string]string{}
 	for _, column := range f.columns {
 		index := strings.LastIndexByte(column, '=')
@@ -85,9 +96,14 @@ func (f *importFlags) completeOptions(path string) (err error) {
 		}
 		options.Columns[column[:index]] = strings.TrimSpace(column[index+1:])
 	}
-	name := filepath.Base(path)
+	return nil
+}
+
+// completeStatePaths derives the default paths from the input's path and suffix.
+func completeStatePaths(options *transfer.ImportOptions, path, suffix string) error {
+	name := filepath.Base(path) + suffix
 	if path == standardStreamPath {
-		name = "stdin"
+		name = "stdin" + suffix
 	}
 	options.CheckpointPath, options.RefusedPath = cmp.Or(options.CheckpointPath, name+".checkpoint"), cmp.Or(options.RefusedPath, name+".refused.ndjson")
 	if isSameFile(path, options.CheckpointPath) || isSameFile(path, options.RefusedPath) || options.CheckpointPath == options.RefusedPath {
@@ -102,7 +118,10 @@ func isSameFile(firstPath, secondPath string) bool {
 	return firstErr == nil && secondErr == nil && os.SameFile(first, second)
 }
 
-func runImport(ctx context.Context, call clientCall, options transfer.ImportOptions) error {
+func runImport(ctx context.Context, call clientCall, options transfer.ImportOptions, stateSuffix string) error {
+	if err := completeStatePaths(&options, call.arguments[0], stateSuffix); err != nil {
+		return err
+	}
 	input, inputSize := call.command.InOrStdin(), int64(0)
 	if path := call.arguments[0]; path != standardStreamPath {
 		file, err := os.Open(path)
@@ -119,16 +138,39 @@ func runImport(ctx context.Context, call clientCall, options transfer.ImportOpti
 	options.OnProgress = func(summary transfer.ImportSummary, inputBytes int64) {
 		display.showProgress(fmt.Sprintf("%d records, %d refused", summary.RecordCount, summary.RefusedCount), inputBytes, inputSize)
 	}
+	options.OnTitle = func(lineNumber int64, text string) {
+		call.command.PrintErrf("Warning: line %d is above the header, and is skipped as a title: %.80q\n", lineNumber, text)
+	}
 	summary, err := transfer.Import(ctx, call.client, input, options)
 	display.endLine()
 	if err != nil && summary.RecordCount > 0 {
-		return fmt.Errorf("%w\n%d records are done, %d of them refused; the same command with --resume continues after them", err, summary.RecordCount, summary.RefusedCount)
-	} else if err != nil {
-		return err
+		resumeFlags := "--resume"
+		if stateSuffix != "" {
+			resumeFlags += fmt.Sprintf(" --checkpoint %q --refused %q", options.CheckpointPath, options.RefusedPath)
+		}
+		err = fmt.Errorf("%w\n%d records are done, %d of them refused; the same command with %s continues after them", err, summary.RecordCount, summary.RefusedCount, resumeFlags)
+	}
+	printImportWarnings(call, summary)
+	if err != nil {
+		return classifyImportError(err, summary)
 	}
 	if summary.RecordCount == 0 {
 		call.command.PrintErrln("Warning: the input has no records.")
 	}
+	return printImportSummary(call, summary, options.RefusedPath)
+}
+
+// classifyImportError keeps exitRefused for a permanent refusal of an import that has changed nothing.
+func classifyImportError(err error, summary transfer.ImportSummary) error {
+	if _, isResponse := errors.AsType[*client.Error](err); isResponse && client.IsTransient(err) {
+		return &exitError{exitIncomplete, err}
+	} else if isResponse && summary.MayHaveWritten {
+		return &exitError{exitFailure, err}
+	}
+	return err
+}
+
+func printImportWarnings(call clientCall, summary transfer.ImportSummary) {
 	if summary.NoReadersCount > 0 {
 		call.command.PrintErrf("Warning: %d documents have an empty allow list, so nobody finds them.\n", summary.NoReadersCount)
 	}
@@ -140,7 +182,6 @@ func runImport(ctx context.Context, call clientCall, options transfer.ImportOpti
 		call.command.PrintErrf("Warning: %d ACLs were not applied, because the cluster has a higher version. "+
 			"Those documents keep their readers.\n", summary.SupersededACLCount)
 	}
-	return printImportSummary(call, summary, options.RefusedPath)
 }
 
 func printImportSummary(call clientCall, summary transfer.ImportSummary, refusedPath string) error {
@@ -154,7 +195,7 @@ func printImportSummary(call clientCall, summary transfer.ImportSummary, refused
 		first := summary.FirstRefusals[0]
 		refusal = &exitError{exitPartial, fmt.Errorf("line %d: %s (%d of %d records were refused; %s has each with its reason)",
 			first.Line, escapeText(first.Detail), summary.RefusedCount, summary.RecordCount, refusedPath)}
-		if summary.RefusedCount-summary.LostCount == summary.RecordCount {
+		if !summary.MayHaveWritten {
 			refusal = &exitError{exitRefused, refusal}
 		}
 	}

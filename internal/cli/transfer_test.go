@@ -22,6 +22,7 @@ func TestImportExitCodes(t *testing.T) {
 		{"import - --org a --json", "{\"id\": 1}\n{", exitPartial, `"refused_path": "stdin.refused.ndjson"`},
 		{"import -", `{"id": 1}`, exitRefused, "line 1: org is missing"},
 		{"import -", `{"genswitch_backup":1}`, exitFailure, "truncated"},
+		{"import - --org a --format csv --json", "id\n1\n\"", exitFailure, `\n1 records are done`},
 		{"import - --encoding klingon", "", exitUsage, "--encoding"},
 		{"import missing.csv", "", exitUsage, "missing.csv"},
 		{"export backup.csv", "", exitUsage, "a backup is NDJSON"},

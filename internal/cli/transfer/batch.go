@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"time"
 
 	"github.com/genswitch/genswitch/client"
 )
@@ -14,7 +15,15 @@ const (
 	maxBatchRecords = 2000
 )
 
-// batch is consecutive records that one bulk request writes.
+// A router limits the duration of an upload, so a batch is sent in smaller requests after one has failed.
+const (
+	requestSizeDivisor = 8
+	minRequestBytes    = 32 << 10
+	// divisibleRequestTimeout applies to a request that a smaller one can replace.
+	divisibleRequestTimeout = 20 * time.Second
+)
+
+// batch is consecutive records, which normally take one bulk request.
 type batch struct {
 	records   []record
 	byteCount int
@@ -22,6 +31,8 @@ type batch struct {
 	checksum string
 	// isOrdered means that no other batch is in flight with this one, which has one record.
 	isOrdered bool
+	// mayBeWritten is set once a request has, or may have, applied a record.
+	mayBeWritten bool
 	// written receives the result of writeRecords, and committed is closed once it is counted.
 	written   chan error
 	committed chan struct{}
@@ -30,38 +41,79 @@ type batch struct {
 func newBatch() *batch { return &batch{written: make(chan error, 1), committed: make(chan struct{})} }
 
 func (b *batch) canAppend(next *record) bool {
-	return len(b.records) == 0 || !b.isOrdered && !next.isOrdered && len(b.records) < maxBatchRecords && b.byteCount+len(next.text) <= maxBatchBytes
+	return len(b.records) == 0 || !b.isOrdered && !next.isOrdered && len(b.records) < maxBatchRecords && b.byteCount+next.getSize() <= maxBatchBytes
+}
+
+func (r *record) getSize() int { return max(len(r.text), len(r.line)+1) }
+
+func (b *batch) appendRecord(next record) {
+	b.records, b.isOrdered, b.byteCount = append(b.records, next), next.isOrdered, b.byteCount+next.getSize()
+}
+
+// refuseLastRecord returns false if the batch is empty.
+func (b *batch) refuseLastRecord(err error) bool {
+	if len(b.records) > 0 && b.records[len(b.records)-1].outcome.Status == 0 {
+		b.records[len(b.records)-1].setInvalid(err)
+	}
+	return len(b.records) > 0
+}
+
+// buildRequest returns the first records without an outcome, and their lines. Only a single line exceeds maxBytes.
+func (b *batch) buildRequest(maxBytes int) (pending []*record, body []byte) {
+	for i := range b.records {
+		if next := &b.records[i]; next.outcome.Status == 0 {
+			if pending == nil {
+				body = make([]byte, 0, min(b.byteCount, maxBytes))
+			} else if len(body)+len(next.line) >= maxBytes {
+				break
+			}
+			pending, body = append(pending, next), append(append(body, next.line...), '\n')
+		}
+	}
+	return pending, body
 }
 
 // writeRecords sets the outcome of every record. It repeats only the lines that failed transiently.
-func (b *batch) writeRecords(ctx context.Context, api *client.Client) error {
-	return retryTransientErrors(ctx, func() error {
-		var pending []*record
-		body := make([]byte, 0, b.byteCount+b.byteCount/8)
-		for i := range b.records {
-			if next := &b.records[i]; next.outcome.Status == 0 {
-				pending, body = append(pending, next), append(append(body, next.line...), '\n')
+func (b *batch) writeRecords(ctx context.Context, api *client.Client) (err error) {
+	for maxBytes, isDone := maxBatchBytes, false; err == nil && !isDone; {
+		err = retryTransientErrors(ctx, func(ctx context.Context) error {
+			pending, body := b.buildRequest(maxBytes)
+			if isDone = len(pending) == 0; isDone {
+				return nil
 			}
-		}
-		if len(pending) == 0 {
-			return nil
-		}
-		response, err := api.WriteBulkLines(ctx, body)
-		if len(pending) == 1 && client.HasCode(err, client.CodeTooLarge) {
-			pending[0].outcome = client.BulkItem{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}
-			return nil
-		} else if err != nil {
-			return err
-		} else if len(response.Items) != len(pending) {
-			return fmt.Errorf("the bulk response has %d items, expected %d", len(response.Items), len(pending))
-		}
-		for i, item := range response.Items {
-			if itemErr := item.GetError(); isTransient(itemErr) {
-				err = newLineError(pending[i].lineNumber, itemErr)
-			} else {
-				pending[i].outcome = item
+			if len(pending) > 1 && len(body) > minRequestBytes {
+				var cancel context.CancelFunc
+				ctx, cancel = context.WithTimeout(ctx, divisibleRequestTimeout)
+				defer cancel()
 			}
+			response, err := api.WriteBulkLines(ctx, body)
+			if len(pending) == 1 && client.HasCode(err, client.CodeTooLarge) {
+				pending[0].outcome = client.BulkItem{Status: http.StatusRequestEntityTooLarge, Code: client.CodeTooLarge, Detail: err.Error()}
+				return nil
+			} else if err != nil {
+				b.mayBeWritten, maxBytes = b.mayBeWritten || client.IsOutcomeUnknown(err), max(len(body)/requestSizeDivisor, minRequestBytes)
+				return err
+			}
+			return b.setOutcomes(pending, response.Items)
+		})
+	}
+	return err
+}
+
+// setOutcomes returns the error of the last line that failed transiently, if any did.
+func (b *batch) setOutcomes(pending []*record, items []client.BulkItem) (err error) {
+	if len(items) != len(pending) {
+		b.mayBeWritten = true
+		return fmt.Errorf("the bulk response has %d items, expected %d", len(items), len(pending))
+	}
+	for i, item := range items {
+		itemErr := item.GetError()
+		b.mayBeWritten = b.mayBeWritten || itemErr == nil || client.IsOutcomeUnknown(itemErr)
+		if client.IsTransient(itemErr) {
+			err = newLineError(pending[i].lineNumber, itemErr)
+		} else {
+			pending[i].outcome = item
 		}
-		return err
-	})
+	}
+	return err
 }

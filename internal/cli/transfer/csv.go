@@ -3,9 +3,11 @@ package transfer
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -14,18 +16,29 @@ import (
 // maxHeaderLine is the last line on which the header is looked for. Reports have titles above it.
 const maxHeaderLine = 20
 
-var usualDelimiters = []rune{',', ';', '\t', '|'}
+// endOfFileMark is the Ctrl-Z that the copy command of Windows appends.
+const endOfFileMark = "\x1a"
+
+var (
+	usualDelimiters = []rune{',', ';', '\t', '|'}
+	// rowCountLine matches the last line of psql's output.
+	rowCountLine = regexp.MustCompile(`^\(\d+ rows?\)$`)
+)
 
 type csvSource struct {
-	rows   rowReader
-	layout *rowLayout
-	// titleLines are the lines above the header, which concatenated exports repeat.
-	titleLines []string
+	rows    rowReader
+	layout  *rowLayout
+	titles  titleLines
+	escapes escapeDetector
+	// misplaced holds the refused rows above the header that have not been returned yet.
+	misplaced []record
+	// previous is the last row that was returned, until a header follows it.
+	previous row
 }
 
 // newCSVSource reads up to the header: the first line with an id column.
 func newCSVSource(input *bufio.Reader, options *SourceOptions) (*csvSource, error) {
-	var titleLines []string
+	var linesAbove [][]byte
 	for lineNumber := int64(1); lineNumber <= maxHeaderLine; lineNumber++ {
 		line, err := input.ReadSlice('\n')
 		if err != nil && err != io.EOF && !errors.Is(err, bufio.ErrBufferFull) {
@@ -36,25 +49,26 @@ func newCSVSource(input *bufio.Reader, options *SourceOptions) (*csvSource, erro
 		}
 		header, delimiter := parseHeader(line, options)
 		if header == nil {
-			titleLines = append(titleLines, string(bytes.TrimSpace(line)))
+			linesAbove = append(linesAbove, bytes.Clone(bytes.TrimRight(line, "\r\n")))
 			continue
 		}
-		layout, err := newRowLayout(header, delimiter, options)
-		if err != nil {
-			return nil, newLineError(lineNumber, err)
-		}
-		source := &csvSource{layout: layout, titleLines: titleLines, rows: rowReader{
-			input: input, delimiter: delimiter, columnCount: len(header), isUnquoted: options.Unquoted, lineCount: lineNumber,
+		source := &csvSource{rows: rowReader{
+			input: input, delimiter: delimiter, isUnquoted: options.Unquoted, lineCount: lineNumber,
 			// If the header has a space after a delimiter, that space is not a part of any field.
 			trimLeadingSpace: !unicode.IsSpace(delimiter) && bytes.Contains(line, []byte(string(delimiter)+" ")),
 		}}
-		mayBeUnquoted := (delimiter == '\t' || delimiter == '|') && !source.rows.trimLeadingSpace && !bytes.ContainsRune(line, '"')
-		if !mayBeUnquoted && !options.Unquoted {
+		if err := source.setHeader(header, options); err != nil {
+			return nil, newLineError(lineNumber, err)
+		}
+		source.rows.mayBeUnquoted = (delimiter == '\t' || delimiter == '|') && !source.rows.trimLeadingSpace && !bytes.ContainsRune(line, '"')
+		if !source.rows.mayBeUnquoted && !options.Unquoted {
 			source.rows.startQuoting(nil)
 		}
+		source.escapes = escapeDetector{delimiter: delimiter, isVerbatim: options.Unquoted || !source.rows.mayBeUnquoted}
+		source.titles, source.misplaced = source.layout.classifyLinesAbove(linesAbove)
 		return source, nil
 	}
-	return nil, newLineError(1, fmt.Errorf("%.80q is not a header with an id column, nor is any line up to %d; add one, or pass --column NAME=id, --delimiter or --encoding", titleLines[0], maxHeaderLine))
+	return nil, newLineError(1, fmt.Errorf("%.80q is not a header with an id column, nor is any line up to %d; add one, or pass --column NAME=id, --delimiter or --encoding", linesAbove[0], maxHeaderLine))
 }
 
 // parseHeader returns nil unless some delimiter gives line an id column.
@@ -72,39 +86,81 @@ func parseHeader(line []byte, options *SourceOptions) (header []string, delimite
 	return nil, 0
 }
 
+func (s *csvSource) setHeader(header []string, options *SourceOptions) (err error) {
+	s.rows.columnCount, s.rows.idIndex = len(header), slices.IndexFunc(header, options.isIDColumn)
+	s.layout, err = newRowLayout(header, s.rows.delimiter, options)
+	return err
+}
+
 func (s *csvSource) readRecord() (record, error) {
+	if len(s.misplaced) > 0 {
+		next := s.misplaced[0]
+		s.misplaced = s.misplaced[1:]
+		return next, nil
+	}
 	options := s.layout.options
+	var result record
 	for {
 		next, err := s.rows.readRow()
 		if err != nil {
-			return record{}, err
+			return result, err
 		}
-		switch cells := next.cells; {
-		case areBlank(cells) || len(s.titleLines) > 0 && slices.Contains(s.titleLines, string(bytes.TrimSpace(next.text))):
-			continue
-		case slices.ContainsFunc(cells, options.isIDColumn) && options.areMostlyColumnNames(cells):
-			// The header of a further export can order its columns differently.
-			if s.layout, err = newRowLayout(cells, s.rows.delimiter, options); err != nil {
-				return record{}, newLineError(next.lineNumber, err)
+		cells := next.cells
+		isHeader := slices.ContainsFunc(cells, options.isIDColumn) && options.areMostlyColumnNames(cells)
+		switch titleIndex := slices.Index(s.titles, string(bytes.TrimSpace(next.text))); {
+		case areBlank(cells) || string(next.text) == endOfFileMark:
+		case isHeader || titleIndex >= 0:
+			if titleIndex != 0 && len(s.previous.cells) >= s.layout.columnCount && s.titles.isAppendedTo(s.previous.cells[s.layout.columnCount-1]) {
+				result.previousErr = errors.New("the row ends with the title of the next file; add a line break between the concatenated files")
 			}
-			s.rows.columnCount = len(cells)
-			continue
+			// The header of a further export can order its columns differently.
+			if s.previous = (row{}); isHeader {
+				if err := s.setHeader(cells, options); err != nil {
+					return result, newLineError(next.lineNumber, err)
+				}
+			}
 		case len(cells) > s.rows.columnCount && options.areMostlyColumnNames(cells[s.rows.columnCount:]):
-			return record{}, newLineError(next.lineNumber, errors.New("the row ends with a header; add a line break between the concatenated files"))
-		case s.rows.delimiter == '\t' && !options.Unquoted && slices.Contains(cells, `\N`):
-			return record{}, newLineError(next.lineNumber, errors.New(`a field is \N, as in a database dump with backslash escapes; `+
-				`export it as CSV, or pass --unquoted to read every field verbatim`))
+			return result, newLineError(next.lineNumber, errors.New("the row ends with a header; add a line break between the concatenated files"))
+		case !options.Unquoted && slices.Contains(cells, `\N`) && !bytes.Contains(next.text, []byte(`"\N"`)):
+			return result, newLineError(next.lineNumber, newBackslashError(`\N`))
+		default:
+			s.convertRow(next, &result)
+			return result, nil
 		}
-		result := record{lineNumber: next.lineNumber, text: next.text}
-		if err := validateText(result.text); err != nil {
-			result.setInvalid(err)
-		} else if err := s.layout.convertRow(next.cells, &result); err != nil {
-			result.setInvalid(err)
-		}
-		return result, nil
 	}
 }
 
+// isFragment reports whether a row has too few fields, and so may be a part of a neighbor with an unquoted line break.
+func (s *csvSource) isFragment(candidate row) bool {
+	return len(candidate.cells) > 0 && len(candidate.cells) < s.layout.columnCount &&
+		!rowCountLine.Match(candidate.text) && !totalLabel.MatchString(candidate.cells[0])
+}
+
+func (s *csvSource) convertRow(next row, result *record) {
+	previous, isQuoted := s.previous, s.rows.quoted != nil
+	s.previous, result.lineNumber, result.text = next, next.lineNumber, next.text
+	if s.isFragment(next) && len(previous.cells) == s.layout.columnCount && s.layout.mayHoldLineBreak(s.layout.columnCount-1) &&
+		(!isQuoted || !bytes.HasSuffix(previous.text, []byte(`"`))) {
+		result.previousErr = newFragmentError("last", next)
+	}
+	err := cmp.Or(s.layout.options.validateText(next.text), s.escapes.checkRow(next.text))
+	if err == nil {
+		err = s.layout.convertRow(next.cells, result)
+	}
+	if err == nil && s.isFragment(previous) && s.layout.mayHoldLineBreak(0) && (!isQuoted || next.text[0] != '"') {
+		err = newFragmentError("first", previous)
+	}
+	if err != nil {
+		result.setInvalid(err)
+	}
+}
+
+func newFragmentError(fieldPosition string, fragment row) error {
+	return fmt.Errorf("line %d has too few fields, and may be a part of this row's %s field; correct it, and quote fields that hold line breaks", fragment.lineNumber, fieldPosition)
+}
+
+func isBlank(cell string) bool { return strings.TrimSpace(cell) == "" }
+
 func areBlank(cells []string) bool {
-	return !slices.ContainsFunc(cells, func(cell string) bool { return strings.TrimSpace(cell) != "" })
+	return !slices.ContainsFunc(cells, func(cell string) bool { return !isBlank(cell) })
 }

@@ -31,12 +31,12 @@ const (
 
 var (
 	fieldColumns = []string{columnID, columnOrg, columnVersion, columnTitle, columnBody, columnAllow, columnDeny, columnACLVersion, columnAttributes}
-	// groupedNumber matches numbers such as 1.234, in which the point may separate thousands.
-	groupedNumber = regexp.MustCompile(`^-?[1-9]\d{0,2}\.\d{3}$`)
+	// groupedNumber matches numbers such as 1.234, in which the point or comma may separate thousands.
+	groupedNumber = regexp.MustCompile(`^[-+]?[1-9]\d{0,2}([.,]\d{3})+$`)
+	// decimalNumber captures the decimal separator of any other number.
+	decimalNumber = regexp.MustCompile(`^[-+]?[\d.,]+([.,])\d+$`)
 	// totalLabel matches the first cell of a row of sums.
 	totalLabel = regexp.MustCompile(`(?i)^((grand |sub)?totals?|sum):?$`)
-	// roundedID matches what a spreadsheet leaves of a long number.
-	roundedID = regexp.MustCompile(`^\d[.,]\d+E\+\d+$`)
 )
 
 type attributeColumn struct {
@@ -54,6 +54,8 @@ type rowLayout struct {
 	unnamedIndexes []int
 	// columnCount excludes unnamed columns at the end.
 	columnCount int
+	// decimalSeparator is that of the numbers so far, or empty. A comma is final.
+	decimalSeparator string
 }
 
 func (o *SourceOptions) renameColumn(name string) string {
@@ -136,12 +138,20 @@ func (l *rowLayout) getTrimmedCell(cells []string, field string) string {
 	return strings.TrimSpace(l.getCell(cells, field))
 }
 
+// mayHoldLineBreak reports whether the column at index is for text or a list.
+func (l *rowLayout) mayHoldLineBreak(index int) bool {
+	return !slices.ContainsFunc([]string{columnID, columnOrg, columnVersion, columnACLVersion}, func(field string) bool {
+		return slices.Contains(l.indexesByField[field], index)
+	})
+}
+
 func (l *rowLayout) checkShape(cells []string) error {
 	if len(cells) < l.columnCount {
 		return fmt.Errorf("the row has %d fields, expected %d; write a delimiter for each empty field, and quote fields that hold line breaks", len(cells), l.columnCount)
 	}
 	for index, cell := range cells {
-		if (index >= l.columnCount || slices.Contains(l.unnamedIndexes, index)) && strings.TrimSpace(cell) != "" {
+		// Even an empty field beyond the header's can result from a delimiter in an earlier field.
+		if isUnnamed := slices.Contains(l.unnamedIndexes, index); isUnnamed && !isBlank(cell) || !isUnnamed && index >= l.columnCount {
 			return fmt.Errorf("field %d is %.40q but has no column name; name the column, or quote fields that hold %q", index+1, cell, l.delimiter)
 		}
 	}
@@ -153,8 +163,10 @@ func (l *rowLayout) convertRow(cells []string, result *record) error {
 		return err
 	}
 	put := client.Operation{Op: client.OpPut, ID: l.getTrimmedCell(cells, columnID), Title: l.getCell(cells, columnTitle), Body: l.getCell(cells, columnBody)}
-	if roundedID.MatchString(put.ID) {
-		return fmt.Errorf("id %q is a number that a spreadsheet rounded; format the column as text and save the file again", put.ID)
+	for _, field := range []string{columnID, columnOrg} {
+		if err := checkIdentifier(l.getTrimmedCell(cells, field)); err != nil {
+			return fmt.Errorf("%s: %w, or import NDJSON", field, err)
+		}
 	}
 	if totalLabel.MatchString(put.ID) && areBlank([]string{put.Title, put.Body}) {
 		return fmt.Errorf("id is %q and there is no title or body, as in a row of sums; delete the row, or give it a title", put.ID)
@@ -252,16 +264,25 @@ func (l *rowLayout) parseAttribute(cells []string, field, valueType string) (any
 		}
 		return value, nil
 	case "number":
-		value := jsontext.Value(strings.TrimPrefix(cell, "+"))
-		if value.Kind() != '0' || !value.IsValid() {
-			return nil, fmt.Errorf("%s is %.40q, expected a number such as -1234.5, with a decimal point and no thousands separator or unit", field, cell)
-		}
-		// Spreadsheets write semicolons where the comma is the decimal separator.
-		if l.delimiter == ';' && groupedNumber.MatchString(cell) {
-			return nil, fmt.Errorf("%s is %q, which is ambiguous in a file with semicolons; remove the point if it separates thousands, or else append a 0", field, cell)
-		}
-		return value, nil
+		return l.parseNumber(field, cell)
 	default:
 		return cell, nil
 	}
+}
+
+func (l *rowLayout) parseNumber(field, cell string) (jsontext.Value, error) {
+	isGrouped := groupedNumber.MatchString(cell)
+	if match := decimalNumber.FindStringSubmatch(cell); match != nil && !isGrouped && l.decimalSeparator != "," {
+		l.decimalSeparator = match[1]
+	}
+	value := jsontext.Value(strings.TrimPrefix(cell, "+"))
+	if value.Kind() != '0' || !value.IsValid() {
+		return nil, fmt.Errorf("%s is %.40q, expected a number such as -1234.5, with a decimal point and no thousands separator or unit", field, cell)
+	}
+	// Spreadsheets write semicolons where the comma is the decimal separator, and tabs in every locale.
+	mayUseComma := l.delimiter == ';' || l.decimalSeparator == "," || l.delimiter == '\t' && l.decimalSeparator == "" && !l.options.Unquoted
+	if isGrouped && mayUseComma {
+		return nil, fmt.Errorf("%s is %q, which is ambiguous in a file that may have decimal commas; remove the point if it separates thousands, or else append a 0", field, cell)
+	}
+	return value, nil
 }

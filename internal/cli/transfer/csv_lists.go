@@ -3,24 +3,24 @@ package transfer
 import (
 	"fmt"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
 )
 
 var (
-	// joinedPrincipals matches two principals with an unsupported separator. Read as one, they would deny nobody.
-	joinedPrincipals = regexp.MustCompile(`[\s/+&](user:|group:|everyone$)`)
 	// arrayElement matches a quoted or bare element of a one-dimensional PostgreSQL array, and the comma or brace after it.
 	arrayElement    = regexp.MustCompile(`(?s)^\s*(?:"((?:[^"\\]|\\.)*)"|([^\s"\\{},][^"\\{},]*?))\s*(?:,|\}$)`)
 	backslashEscape = regexp.MustCompile(`(?s)\\(.)`)
 )
 
+// parsePrincipals takes only a JSON array verbatim.
 func parsePrincipals(field, cell string) ([]string, error) {
 	principals, err := parseList(field, cell)
-	if index := slices.IndexFunc(principals, joinedPrincipals.MatchString); index >= 0 && cell[0] != '[' {
-		return nil, fmt.Errorf("%s has %.80q, which may be several principals; separate them with commas, or write a JSON array", field, principals[index])
+	for _, principal := range principals {
+		if err := CheckPrincipal(principal); err != nil && cell[0] != '[' {
+			return nil, fmt.Errorf("%s: %w, or write a JSON array", field, err)
+		}
 	}
 	return principals, err
 }

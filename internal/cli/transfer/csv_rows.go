@@ -24,7 +24,10 @@ type rowReader struct {
 	input            *bufio.Reader
 	delimiter        rune
 	columnCount      int
+	idIndex          int
 	trimLeadingSpace bool
+	// mayBeUnquoted means that the header does not show whether fields are quoted.
+	mayBeUnquoted bool
 	// isUnquoted means that quotes are ordinary characters.
 	isUnquoted bool
 	// quoted is nil until the file is known to have quoted fields. It reads from recorder.
@@ -89,15 +92,31 @@ func (r *rowReader) detectQuoting(sample string, isComplete bool) bool {
 	}
 	reader := newCSVReader(strings.NewReader(sample), r.delimiter, r.trimLeadingSpace)
 	for {
+		startOffset := reader.InputOffset()
 		cells, err := reader.Read()
 		if err != nil {
 			// A quoted field can continue past the end of an incomplete sample.
 			return err == io.EOF || !isComplete && errors.Is(err, csv.ErrQuote) && reader.InputOffset() == int64(len(sample))
 		}
-		if len(cells) == r.columnCount && strings.Contains(strings.Join(cells, ""), "\n") {
+		if len(cells) == r.columnCount && strings.Contains(strings.Join(cells, ""), "\n") && !r.mayBeSeveralRows(sample[startOffset:reader.InputOffset()]) {
 			return true
 		}
 	}
+}
+
+// mayBeSeveralRows reports whether the first line of a CSV record and a later one are both complete rows without quoting.
+func (r *rowReader) mayBeSeveralRows(text string) bool {
+	isRow := func(line string) bool {
+		cells := strings.Split(line, string(r.delimiter))
+		return len(cells) >= r.columnCount && !isBlank(cells[r.idIndex])
+	}
+	firstLine, rest, _ := strings.Cut(strings.TrimLeft(text, "\r\n"), "\n")
+	for line := range strings.Lines(rest) {
+		if isRow(line) {
+			return isRow(firstLine)
+		}
+	}
+	return false
 }
 
 func (r *rowReader) readQuotedRow() (row, error) {
@@ -113,6 +132,9 @@ func (r *rowReader) readQuotedRow() (row, error) {
 		// The boundaries of the following rows are unknown, so the import cannot continue.
 		err = fmt.Errorf(`the row %.60q has a misplaced or unclosed quote; enclose the whole field in quotes, with no space outside them, `+
 			`and write each quote in it as "", or pass --unquoted if the file quotes no field`, result.text)
+	} else if err == nil && r.mayBeUnquoted && r.mayBeSeveralRows(string(result.text)) {
+		err = fmt.Errorf("%.60q is either one row with a quoted line break or several rows; "+
+			"pass --unquoted if the file quotes no field, or else enclose a name in the header in quotes", result.text)
 	}
 	if err != nil {
 		return row{}, newLineError(result.lineNumber, err)

@@ -54,7 +54,7 @@ func TestConcatenatedExportsGiveOnlyTheirDocuments(t *testing.T) {
 
 func TestByteOrderMarkIsRemovedAcrossReads(t *testing.T) {
 	input := iotest.OneByteReader(strings.NewReader("a\n\ufeffb\ufeff\n\n\ufeff\n"))
-	text, err := io.ReadAll(transform.NewReader(input, byteOrderMarkRemover{}))
+	text, err := io.ReadAll(transform.NewReader(input, &byteOrderMarkRemover{}))
 	if expected := "a\nb\ufeff\n\n\n"; err != nil || string(text) != expected {
 		t.Errorf("text is %q with error %v, expected %q", text, err, expected)
 	}

@@ -144,7 +144,7 @@ func describeMostWrittenOrg(page *feedPage) string {
 
 func readPage(ctx context.Context, api *client.Client, cursor client.ChangesRequest) (*feedPage, error) {
 	var body []byte
-	err := retryTransientErrors(ctx, func() (err error) {
+	err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
 		body, err = api.ReadChangesJSON(ctx, cursor)
 		return err
 	})

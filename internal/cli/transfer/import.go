@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,12 +46,14 @@ type ImportSummary struct {
 	LostCount int64 `json:"lost_count,omitzero"`
 	// SupersededACLCount counts the records whose ACL lost to one of a higher version, whatever became of their content.
 	SupersededACLCount int64 `json:"superseded_acl_count"`
-	// NoACLCount counts the plain documents without an ACL. Each keeps the one that it had, if any.
+	// NoACLCount counts the documents without an ACL. Each keeps the one that it had, if any.
 	NoACLCount int64 `json:"no_acl_count"`
 	// NoReadersCount counts the plain documents whose empty allow list took effect.
 	NoReadersCount int64 `json:"no_readers_count"`
 	// ResumedCount is the number of records that were skipped because of the checkpoint.
 	ResumedCount int64 `json:"resumed_count"`
+	// MayHaveWritten is false only if the cluster has certainly applied no record, within the prefix or after it.
+	MayHaveWritten bool `json:"-"`
 	// FirstRefusals are the first refused lines, without their text.
 	FirstRefusals []Refusal `json:"first_refusals,omitempty"`
 }
@@ -66,12 +69,13 @@ func (r *countingReader) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-// importer has one goroutine that reads batches, one for each batch in flight, and the caller's,
-// which commits batches in input order.
+// importer has one goroutine that reads records, one that forms batches, one for each batch in flight, and
+// the caller's, which commits batches in input order.
 type importer struct {
 	api     *client.Client
 	options ImportOptions
 	input   countingReader
+	isPipe  bool
 
 	// The committing goroutine owns the remaining fields.
 	committed      checkpoint
@@ -83,11 +87,18 @@ type importer struct {
 // and the checkpoint cover the records that are certainly done, and a read of input may be pending.
 // A backup in a seekable input is verified before the first write.
 func Import(ctx context.Context, api *client.Client, input io.Reader, options ImportOptions) (_ ImportSummary, err error) {
-	if err := verifySeekableBackup(input, &options.SourceOptions); err != nil {
-		return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
+	for _, path := range []string{options.CheckpointPath, options.RefusedPath} {
+		unlock, err := lockStatePath(path)
+		if err != nil {
+			return ImportSummary{}, err
+		}
+		defer unlock()
 	}
 	m := &importer{api: api, options: options, input: countingReader{input: input}, refusals: refusalFile{path: options.RefusedPath}, checkpointTime: time.Now()}
-	if err := retryTransientErrors(ctx, func() (err error) {
+	if m.isPipe, err = verifySeekableBackup(input, &options.SourceOptions); err != nil {
+		return ImportSummary{}, fmt.Errorf("%w (nothing was imported)", err)
+	}
+	if err := retryTransientErrors(ctx, func(ctx context.Context) (err error) {
 		m.committed.ClusterID, err = api.GetClusterID(ctx)
 		return err
 	}); err != nil {
@@ -96,6 +107,7 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 	if options.Resume {
 		m.committed, err = readCheckpoint(options.CheckpointPath, m.committed.ClusterID)
 		m.committed.Summary.ResumedCount = m.committed.Summary.RecordCount
+		m.committed.Summary.MayHaveWritten = m.committed.Summary.RecordCount > m.committed.Summary.RefusedCount-m.committed.Summary.LostCount
 	} else {
 		err = removeFile(options.CheckpointPath)
 	}
@@ -114,105 +126,63 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 	return m.committed.Summary, removeFile(options.CheckpointPath)
 }
 
-func verifySeekableBackup(input io.Reader, options *SourceOptions) error {
+func verifySeekableBackup(input io.Reader, options *SourceOptions) (isPipe bool, err error) {
 	seeker, canSeek := input.(io.Seeker)
-	if !canSeek || options.Format != FormatNDJSON {
-		return nil
+	if !canSeek {
+		return true, nil
 	}
 	offset, err := seeker.Seek(0, io.SeekCurrent)
 	// A pipe is a Seeker that always fails.
-	if isPipe := err != nil; isPipe {
-		return nil
+	if isPipe = err != nil; isPipe || options.Format != FormatNDJSON {
+		return isPipe, nil
 	}
 	if err := verifyBackup(input, options); err != nil {
-		return err
+		return false, err
 	}
 	_, err = seeker.Seek(offset, io.SeekStart)
-	return err
+	return false, err
 }
 
-func (m *importer) runPipeline(ctx context.Context) error {
+func (m *importer) runPipeline(ctx context.Context) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	inputContext, stopInput := context.WithCancel(ctx)
+	defer stopInput()
 	// With the batch that is being committed, Concurrency are in flight.
 	batches := make(chan *batch, m.options.Concurrency-1)
 	var readErr error
 	resumed := m.committed
-	// A read of standard input cannot be interrupted, so nothing waits for this goroutine after an error.
 	go func() {
 		defer close(batches)
-		readErr = m.readInput(ctx, resumed, batches)
+		var previous *batch
+		readErr = m.formBatches(inputContext, resumed, func(current *batch) error {
+			err := enqueueBatch(inputContext, previous, current, batches)
+			if previous = current; err == nil {
+				go func() { current.written <- current.writeRecords(ctx, m.api) }()
+			}
+			return err
+		})
 	}()
-	for {
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case next, isOpen := <-batches:
-			if !isOpen {
-				return readErr
-			}
-			if err := m.commitBatch(next); err != nil {
-				return err
-			}
+	for next := range batches {
+		writeErr := <-next.written
+		if next.mayBeWritten {
+			m.committed.Summary.MayHaveWritten = true
 		}
-	}
-}
-
-func (m *importer) readInput(ctx context.Context, resumed checkpoint, batches chan<- *batch) error {
-	text, decompressor, err := m.options.openText(&m.input)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = decompressor.Close() }()
-	var records source = &ndjsonSource{options: &m.options.SourceOptions, input: text}
-	if m.options.Format == FormatCSV {
-		if records, err = newCSVSource(text, &m.options.SourceOptions); err != nil {
-			return err
+		if err = cmp.Or(err, writeErr); err == nil {
+			err = m.commitBatch(next)
 		}
-	}
-	var digest lineDigest
-	if err := skipRecords(records, &digest, resumed); err != nil {
-		return err
-	}
-	var previous *batch
-	for current := newBatch(); ; {
-		next, readErr := records.readRecord()
-		if len(current.records) > 0 && (readErr != nil || !current.canAppend(&next)) {
-			current.checksum = digest.formatChecksum()
-			if err := m.startBatch(ctx, previous, current, batches); err != nil {
-				return err
-			}
-			previous, current = current, newBatch()
-		}
-		if readErr == io.EOF {
-			return nil
-		} else if readErr != nil {
-			return readErr
-		}
-		digest.addLine(next.line)
-		current.records, current.isOrdered = append(current.records, next), next.isOrdered
-		current.byteCount += len(next.text)
-	}
-}
-
-func skipRecords(records source, digest *lineDigest, resumed checkpoint) error {
-	for digest.lineCount < resumed.Summary.RecordCount {
-		next, err := records.readRecord()
-		if err == io.EOF {
-			break
+		if err != nil && (m.committed.Summary.MayHaveWritten || client.IsTransient(err)) {
+			cancel()
 		} else if err != nil {
-			return err
+			// Only the responses to the batches in flight show whether the import changed nothing.
+			stopInput()
 		}
-		digest.addLine(next.line)
 	}
-	if resumed.Summary.RecordCount > 0 && digest.formatChecksum() != resumed.Checksum {
-		return fmt.Errorf("the first %d records or the options differ from those of the checkpoint; run without --resume to start again", resumed.Summary.RecordCount)
-	}
-	return nil
+	return cmp.Or(err, readErr)
 }
 
-// startBatch starts the write of current. An ordered batch overlaps with no other.
-func (m *importer) startBatch(ctx context.Context, previous, current *batch, batches chan<- *batch) error {
+// enqueueBatch returns once current may be written. An ordered batch overlaps with no other.
+func enqueueBatch(ctx context.Context, previous, current *batch, batches chan<- *batch) error {
 	if previous != nil && (previous.isOrdered || current.isOrdered) {
 		select {
 		case <-previous.committed:
@@ -222,7 +192,6 @@ func (m *importer) startBatch(ctx context.Context, previous, current *batch, bat
 	}
 	select {
 	case batches <- current:
-		go func() { current.written <- current.writeRecords(ctx, m.api) }()
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -230,9 +199,6 @@ func (m *importer) startBatch(ctx context.Context, previous, current *batch, bat
 }
 
 func (m *importer) commitBatch(next *batch) error {
-	if err := <-next.written; err != nil {
-		return err
-	}
 	summary := m.committed.Summary
 	for i := range next.records {
 		if err := m.countRecord(&summary, &next.records[i]); err != nil {
@@ -268,10 +234,10 @@ func (m *importer) countRecord(summary *ImportSummary, done *record) error {
 		}
 		refusal.Text = string(done.text)
 		return m.refusals.appendRefusal(refusal)
-	case outcome.Result == client.ResultApplied || outcome.ACLResult == client.ResultApplied:
-		summary.AppliedCount++
 	case outcome.Result == client.ResultSuperseded:
 		summary.SupersededCount++
+	case outcome.Result == client.ResultApplied || outcome.ACLResult == client.ResultApplied:
+		summary.AppliedCount++
 	default:
 		summary.DuplicateCount++
 	}

@@ -3,58 +3,76 @@ package transfer
 import (
 	"bufio"
 	"bytes"
-	"io"
 
 	"golang.org/x/text/transform"
 )
 
-// hasCRLineEndings reports whether the first line of text ends with CR alone, as in Excel's "CSV
-// (Macintosh)". It consumes nothing, and waits for no more input than it needs.
-func hasCRLineEndings(text *bufio.Reader) bool {
+// peekLineEnding returns the terminator of the first line of text. It is CR in Excel's "CSV (Macintosh)", and CR CR LF
+// from Python's csv module on Windows. It consumes nothing, and waits for no more input than it needs.
+func peekLineEnding(text *bufio.Reader) string {
 	for size := 1; ; size = text.Buffered() + 1 {
 		_, err := text.Peek(size)
 		head, _ := text.Peek(text.Buffered())
 		if index := bytes.IndexAny(head, "\r\n"); index >= 0 {
-			if rest := bytes.TrimLeft(head[index:], "\r"); len(rest) > 0 {
-				return rest[0] != '\n'
+			if rest := bytes.TrimLeft(head[index:], "\r"); len(rest) > 0 && rest[0] == '\n' {
+				return string(head[index : len(head)-len(rest)+1])
+			} else if len(rest) > 0 {
+				return "\r"
 			}
 		}
 		if err != nil {
-			return false
+			return ""
 		}
 	}
 }
 
-// crReplacer reads each CR as LF.
-type crReplacer struct{ input io.Reader }
-
-func (r crReplacer) Read(destination []byte) (int, error) {
-	count, err := r.input.Read(destination)
-	for i, character := range destination[:count] {
-		if character == '\r' {
-			destination[i] = '\n'
-		}
-	}
-	return count, err
+// lineEndingReplacer replaces lineEnding and CR LF with LF.
+type lineEndingReplacer struct {
+	transform.NopResetter
+	lineEnding string
 }
+
+func (r lineEndingReplacer) Transform(destination, source []byte, atEOF bool) (writtenCount, readCount int, err error) {
+	for ; readCount < len(source); writtenCount++ {
+		rest := source[readCount:]
+		character, size := rest[0], 1
+		switch {
+		case writtenCount == len(destination):
+			return writtenCount, readCount, transform.ErrShortDst
+		case character != '\r':
+		case bytes.HasPrefix(rest, []byte("\r\n")):
+			character, size = '\n', 2
+		case len(rest) < len("\r\r\n") && !atEOF:
+			return writtenCount, readCount, transform.ErrShortSrc
+		case bytes.HasPrefix(rest, []byte(r.lineEnding)):
+			character, size = '\n', len(r.lineEnding)
+		}
+		destination[writtenCount], readCount = character, readCount+size
+	}
+	return writtenCount, readCount, nil
+}
+
+const byteOrderMark = "\ufeff"
 
 // byteOrderMarkRemover removes a byte order mark at the start of a line, where concatenated files have one.
-type byteOrderMarkRemover struct{ transform.NopResetter }
+type byteOrderMarkRemover struct{ isInsideLine bool }
 
-func (byteOrderMarkRemover) Transform(destination, source []byte, atEOF bool) (writtenCount, readCount int, err error) {
-	marker := []byte("\n\ufeff")
-	for readCount < len(source) && err == nil {
-		text, skippedCount := source[readCount:], 0
-		if index := bytes.Index(text, marker); index >= 0 {
-			text, skippedCount = text[:index+1], len(marker)-1
-		} else if index := bytes.LastIndexByte(text, '\n'); index >= 0 && !atEOF && bytes.HasPrefix(marker, text[index:]) {
-			text, err = text[:index], transform.ErrShortSrc
+func (r *byteOrderMarkRemover) Reset() { r.isInsideLine = false }
+
+func (r *byteOrderMarkRemover) Transform(destination, source []byte, atEOF bool) (writtenCount, readCount int, err error) {
+	for line := range bytes.Lines(source) {
+		if text, hasMark := bytes.CutPrefix(line, []byte(byteOrderMark)); hasMark && !r.isInsideLine {
+			line, readCount = text, readCount+len(byteOrderMark)
+		} else if !r.isInsideLine && !atEOF && bytes.HasPrefix([]byte(byteOrderMark), line) {
+			return writtenCount, readCount, transform.ErrShortSrc
 		}
-		count := copy(destination[writtenCount:], text)
-		if count < len(text) {
-			skippedCount, err = 0, transform.ErrShortDst
+		count := copy(destination[writtenCount:], line)
+		if writtenCount, readCount = writtenCount+count, readCount+count; count > 0 {
+			r.isInsideLine = line[count-1] != '\n'
 		}
-		writtenCount, readCount = writtenCount+count, readCount+count+skippedCount
+		if count < len(line) {
+			return writtenCount, readCount, transform.ErrShortDst
+		}
 	}
-	return writtenCount, readCount, err
+	return writtenCount, readCount, nil
 }

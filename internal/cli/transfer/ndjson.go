@@ -99,7 +99,7 @@ func (s *ndjsonSource) readRecord() (record, error) {
 	}
 	s.hasRecord = true
 	result := record{lineNumber: s.lineNumber, text: text}
-	if err := validateText(text); err != nil {
+	if err := s.options.validateText(text); err != nil {
 		result.setInvalid(err)
 	} else if err := s.convertLine(&result); err != nil {
 		result.setInvalid(err)
@@ -117,6 +117,14 @@ type inputLine struct {
 	Deny    jsontext.Value `json:"deny,omitzero"`
 	ACL     jsontext.Value `json:"acl,omitzero"`
 	Others  jsontext.Value `json:",embed"`
+}
+
+// hasPosition reports whether the line is a change of the feed.
+func (l *inputLine) hasPosition() bool {
+	var change struct {
+		Position string `json:"position"`
+	}
+	return json.Unmarshal(l.Others, &change, verbatimStrings) == nil && change.Position != ""
 }
 
 func (s *ndjsonSource) convertLine(result *record) (err error) {
@@ -140,6 +148,11 @@ func (s *ndjsonSource) convertLine(result *record) (err error) {
 	if line.Op == "" {
 		if err := s.completeDocument(&line, result); err != nil {
 			return err
+		}
+	} else if line.Op == client.OpPut && len(line.ACL) == 0 && !line.hasPosition() {
+		// An ACL with the version of the content could supersede that of a set_acl line.
+		if result.hasNoACL = true; len(s.options.Allow) > 0 {
+			return errors.New(`--allow does not apply to a line with op, and this put has no acl; add one, or remove "op" or --allow`)
 		}
 	}
 	result.setOp(line.Op)

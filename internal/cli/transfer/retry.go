@@ -2,10 +2,8 @@ package transfer
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"time"
 
 	"github.com/genswitch/genswitch/client"
@@ -19,17 +17,13 @@ const (
 	maxRetryDelay     = 2 * time.Second
 )
 
-func isTransient(err error) bool {
-	response, isResponse := errors.AsType[*client.Error](err)
-	return client.IsOutcomeUnknown(err) || isResponse && response.Status == http.StatusTooManyRequests
-}
-
 // retryTransientErrors repeats attempt for at most retryTimeout, and returns its last error.
-func retryTransientErrors(ctx context.Context, attempt func() error) error {
-	deadline := time.Now().Add(retryTimeout)
+func retryTransientErrors(ctx context.Context, attempt func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, retryTimeout)
+	defer cancel()
 	for delay := initialRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		err := attempt()
-		if !isTransient(err) || time.Now().After(deadline) {
+		err := attempt(ctx)
+		if !client.IsTransient(err) {
 			return err
 		}
 		if !ctxtime.TrySleep(ctx, delay/2+rand.N(delay/2)) {

@@ -7,10 +7,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
 	"github.com/genswitch/genswitch/client"
@@ -24,7 +22,6 @@ const (
 )
 
 var (
-	errInvalidUTF8   = errors.New("the text is not valid UTF-8; save the file as UTF-8, or pass its encoding, such as --encoding windows-1252")
 	errBareCR        = errors.New("the line has a CR without LF; save the file with one kind of line ending")
 	errMissingOrg    = errors.New("org is missing; add it, or pass --org")
 	errRecordTooLong = fmt.Errorf("the record exceeds %d bytes; check the line endings and, in CSV, the closing quotes", maxRecordBytes)
@@ -48,6 +45,8 @@ type SourceOptions struct {
 	Unquoted bool
 	// Columns maps names in a CSV header to documented ones, or to "-" to ignore a column.
 	Columns map[string]string
+	// OnTitle, if not nil, is called for each title above a CSV header, before the first record is read.
+	OnTitle func(lineNumber int64, text string)
 }
 
 // record is one NDJSON line or CSV row. Its slices are never reused.
@@ -64,6 +63,8 @@ type record struct {
 	isACL bool
 	// hasNoACL marks a plain document that leaves its ACL unchanged, and hasNoReaders one with an empty allow list.
 	hasNoACL, hasNoReaders bool
+	// previousErr, if not nil, refuses the previous record, which this one shows to be damaged.
+	previousErr error
 	// outcome has the status 0 until the record is written or refused.
 	outcome client.BulkItem
 }
@@ -72,7 +73,7 @@ func (r *record) setInvalid(err error) {
 	r.line, r.outcome = nil, client.BulkItem{Status: http.StatusBadRequest, Code: client.CodeInvalidRequest, Detail: err.Error()}
 }
 
-// source yields records, and then io.EOF. Any other error ends the import.
+// source yields records, and then io.EOF. Any other error ends the import. With an error, only previousErr is set.
 type source interface {
 	readRecord() (record, error)
 }
@@ -90,17 +91,11 @@ func (o *SourceOptions) openText(input io.Reader) (*bufio.Reader, io.Closer, err
 	if err != nil {
 		return nil, nil, err
 	}
-	// Invalid UTF-8 passes through, so that its record is refused instead of altered.
-	var decoder transform.Transformer = transform.Nop
-	if o.Encoding != nil && o.Encoding != unicode.UTF8 {
-		decoder = o.Encoding.NewDecoder()
+	text := bufio.NewReaderSize(o.decodeText(bufio.NewReaderSize(decompressor, readBufferBytes)), readBufferBytes)
+	if lineEnding := peekLineEnding(text); lineEnding == "\r" || lineEnding == "\r\r\n" {
+		text = bufio.NewReaderSize(transform.NewReader(text, lineEndingReplacer{lineEnding: lineEnding}), readBufferBytes)
 	}
-	decoded := transform.NewReader(bufio.NewReaderSize(decompressor, readBufferBytes), unicode.BOMOverride(decoder))
-	text := bufio.NewReaderSize(decoded, readBufferBytes)
-	if hasCRLineEndings(text) {
-		text = bufio.NewReaderSize(crReplacer{text}, readBufferBytes)
-	}
-	return bufio.NewReaderSize(transform.NewReader(text, byteOrderMarkRemover{}), readBufferBytes), decompressor, nil
+	return bufio.NewReaderSize(transform.NewReader(text, &byteOrderMarkRemover{}), readBufferBytes), decompressor, nil
 }
 
 // readBoundedLine returns the next line with its terminator, in a new slice.
@@ -135,11 +130,4 @@ func trimZeroFraction(number string) string {
 		return digits
 	}
 	return number
-}
-
-func validateText(text []byte) error {
-	if !utf8.Valid(text) {
-		return errInvalidUTF8
-	}
-	return nil
 }

@@ -1,0 +1,47 @@
+package transfer
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+)
+
+var (
+	// joinedPrincipals matches two principals with an unsupported separator, such as a comma or semicolon outside ASCII.
+	// Read as one, they would deny nobody.
+	joinedPrincipals = regexp.MustCompile(`(?i).(user|group)\s*[:：]|[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
+	// escapedPrincipal matches an escaped backslash, and the spaces that look like U+0020. Japanese names have U+3000.
+	escapedPrincipal = regexp.MustCompile(`\\\\|[^\PZ \x{3000}]|\p{Cf}`)
+	// escapedID matches control characters, Excel's escapes of them, and spaces without width.
+	escapedID = regexp.MustCompile(`[\p{Cc}\x{200B}\x{2060}\x{FEFF}]|_x00[01][[:xdigit:]]_`)
+	// floatID matches what a spreadsheet or a data frame leaves of an integer.
+	floatID = regexp.MustCompile(`(?i)^-?(\d([.,]\d+E\+?|E\+)\d+|\d+\.0)$`)
+)
+
+func newEscapeError(identifier string) error {
+	return fmt.Errorf("%+.80q has an invisible or escaped character; remove it", identifier)
+}
+
+// checkIdentifier refuses an identifier that the program that wrote the file has probably altered.
+func checkIdentifier(identifier string) error {
+	if floatID.MatchString(identifier) {
+		return fmt.Errorf("%.80q is an identifier that was rounded or reformatted as a number; format the column as text and save the file again", identifier)
+	} else if escapedID.MatchString(identifier) {
+		return newEscapeError(identifier)
+	}
+	return nil
+}
+
+// CheckPrincipal refuses an item of a list that is probably not the principal that its author meant.
+func CheckPrincipal(principal string) error {
+	if joinedPrincipals.MatchString(principal) {
+		return fmt.Errorf("%.80q may be several principals; separate them with commas", principal)
+	} else if escapedPrincipal.MatchString(principal) {
+		return newEscapeError(principal)
+	}
+	_, id, _ := strings.Cut(principal, ":")
+	if id != strings.TrimSpace(id) {
+		return fmt.Errorf("%.80q has a space at an end of its ID; remove it", principal)
+	}
+	return checkIdentifier(id)
+}
