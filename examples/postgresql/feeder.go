@@ -52,15 +52,19 @@ func logError(ctx context.Context, action string, err error) {
 func (f feeder) feedQueue(ctx context.Context) {
 	var batches sync.WaitGroup
 	defer batches.Wait()
-	for slots := semaphore.NewWeighted(int64(f.maxBatchCount)); slots.Acquire(ctx, 1) == nil; {
+	// Entries are claimed only once a connection can read them, so that a more urgent one can still go first.
+	slots, readers := semaphore.NewWeighted(int64(f.maxBatchCount)), semaphore.NewWeighted(maxConnectionCount)
+	for slots.Acquire(ctx, 1) == nil && readers.Acquire(ctx, 1) == nil {
+		releaseReader := sync.OnceFunc(func() { readers.Release(1) })
 		batch, err := f.outbox.claimEntries(ctx, f.queue)
 		if len(batch) > 0 {
 			batches.Go(func() {
 				defer slots.Release(1)
-				f.feedBatch(ctx, batch)
+				f.feedBatch(ctx, batch, releaseReader)
 			})
 			continue
 		}
+		releaseReader()
 		slots.Release(1)
 		if logError(ctx, "claim outbox entries", err); err != nil {
 			sleepUnlessCanceled(ctx, retryDelay)
@@ -85,7 +89,7 @@ func (f feeder) renewLease(ctx context.Context, entryIDs []int64) (stop func()) 
 }
 
 // feedBatch sends one line for each element of batch, which holds the entry IDs of a key.
-func (f feeder) feedBatch(ctx context.Context, batch [][]int64) {
+func (f feeder) feedBatch(ctx context.Context, batch [][]int64, beforeSend func()) {
 	stopRenewal := func() {}
 	// A revocation is cheap to repeat, and must not wait for a feeder that is cut off from the routers.
 	if !f.isRevocation {
@@ -106,12 +110,14 @@ func (f feeder) feedBatch(ctx context.Context, batch [][]int64) {
 			waitingIDs = append(waitingIDs, entryIDs...)
 		default:
 			if byteCount += len(next.line); byteCount > maxRequestBytes {
+				beforeSend()
 				logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
 				changes, byteCount = nil, len(next.line)
 			}
 			changes = append(changes, next)
 		}
 	}
+	beforeSend()
 	logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
 	if stopRenewal(); len(waitingIDs) > 0 {
 		logError(ctx, "postpone outbox entries", f.outbox.postponeEntries(ctx, waitingIDs, retryDelay))
