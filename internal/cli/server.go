@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -88,6 +90,8 @@ func (f *serverFlags) runServer(command *cobra.Command, serve func(serverEnviron
 	if err != nil {
 		return err
 	}
+	// A server outlives the reader of its log and its terminal.
+	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
 	logger, registry := f.newLogger(command.ErrOrStderr(), f.logLevel), newMetricsRegistry(command.Name())
 	slog.SetDefault(logger)
 	for _, endpoint := range []struct {

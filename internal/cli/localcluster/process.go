@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -37,6 +38,8 @@ type Process struct {
 	environment []string
 	cpus        []int
 	onExit      func(*Process, error)
+	// hasFailed means that the last exit was not with status 0.
+	hasFailed atomic.Bool
 
 	mutex sync.Mutex
 	// run is nil while the process is not running.
@@ -160,13 +163,14 @@ func (p *Process) startRun() error {
 }
 
 func (p *Process) recordExit(run *processRun, err error) {
+	p.hasFailed.Store(err != nil)
 	p.mutex.Lock()
 	p.run = nil
 	unexpected := !run.exitRequested && (err == nil && !p.allowsSuccessfulExit || err != nil && !p.allowsFailedExit)
 	p.mutex.Unlock()
 	if unexpected && p.onExit != nil {
 		if err == nil {
-			err = errors.New("exit status 0")
+			err = errSuccessfulExit
 		}
 		p.onExit(p, err)
 	}

@@ -34,6 +34,9 @@ const (
 // ErrPortsInUse means that another process has one of the cluster's ports.
 var ErrPortsInUse = errors.New("the cluster's ports are not free")
 
+// errSuccessfulExit is how a drained node exits, at every start.
+var errSuccessfulExit = errors.New("exit status 0")
+
 // Start creates the cluster in config.DataDirectory, or restarts the one that is there, and returns
 // once it answers and cluster.json is written. ctx bounds only the start: the caller must call Stop
 // or Destroy. On Linux the processes are killed if the calling process dies.
@@ -54,7 +57,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 
 	var started atomic.Bool
 	onExit := func(process *Process, err error) {
-		if !started.Load() {
+		if !started.Load() && !errors.Is(err, errSuccessfulExit) {
 			abort(fmt.Errorf("%s exited during startup (%w); end of %s:\n%s",
 				process.Name, err, process.LogPath, process.ReadLogTail(startupLogBytes)))
 		}
@@ -248,7 +251,7 @@ func (c *Cluster) startProcesses(ctx context.Context) error {
 		return err
 	}
 	for _, process := range slices.Concat(c.Nodes, c.Routers) {
-		if !process.IsRunning() {
+		if process.hasFailed.Load() {
 			<-ctx.Done() // The exit handler cancels ctx, with the process's log as the cause.
 			return context.Cause(ctx)
 		}

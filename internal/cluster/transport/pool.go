@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/url"
 	"sync"
 	"time"
 
@@ -136,7 +137,7 @@ func (p *Pool) getConnection(target Target, traffic Traffic) (*multiplexedConnec
 	}
 	// With the passthrough resolver, every reconnection resolves the host name again.
 	dialer := grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) { return p.connectTLS(ctx, target, grpcProtocol) })
-	client, err := grpc.NewClient("passthrough:///"+target.Address, append([]grpc.DialOption{dialer}, p.options...)...)
+	client, err := grpc.NewClient("passthrough:///"+url.PathEscape(target.Address), append([]grpc.DialOption{dialer}, p.options...)...)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,8 @@ import (
 const (
 	minReserveBytes = 256 << 20
 	maxReserveBytes = 8 << 30
+	// unlimitedBytes is the size of a filesystem that reports none, such as ramfs. Sums of it do not overflow.
+	unlimitedBytes = 1 << 50
 )
 
 // IsFull reports whether err means that a filesystem or a quota has no space left.
@@ -29,6 +31,9 @@ func Measure(filesystem vfs.FS, directory string) (Usage, error) {
 	usage, err := filesystem.GetDiskUsage(directory)
 	if err != nil {
 		return Usage{}, fmt.Errorf("measure disk usage of %s: %w", directory, err)
+	}
+	if usage.TotalBytes == 0 {
+		return Usage{AvailableBytes: unlimitedBytes, TotalBytes: unlimitedBytes}, nil
 	}
 	return Usage{AvailableBytes: usage.AvailBytes, TotalBytes: usage.TotalBytes}, nil
 }

@@ -15,7 +15,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 	"github.com/genswitch/genswitch/internal/testing/history"
 )
@@ -41,9 +40,6 @@ var defectMarkers = []string{
 var damagePattern = regexp.MustCompile(`level=ERROR .*(corrupt|checksum).*`)
 
 var damagingKindNames = []string{"corrupt_segments", "corrupt_log", "corrupt_store", "failed_sync", "flip_segment_bits", "flip_durable_bits"}
-
-// manifestFailurePattern matches the panic with which Pebble stops a node whose manifest cannot be synced.
-var manifestFailurePattern = regexp.MustCompile("\npanic: MANIFEST .*" + fault.FailedSyncOp)
 
 // Result is the outcome of one run.
 type Result struct {
@@ -76,7 +72,6 @@ func (r *Result) scanLogs(clusterDirectory string, expectsDamage bool) error {
 	for _, path := range paths {
 		content, readErr := os.ReadFile(path)
 		err = errors.Join(err, readErr)
-		content = manifestFailurePattern.ReplaceAll(content, nil)
 		for name, message := range repairMessages {
 			r.RepairCounts[name] += bytes.Count(content, []byte(message))
 		}

@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"os"
 	"runtime"
 	"strings"
 	"sync"
@@ -231,6 +232,8 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error(fmt.Sprintf(format, arguments...))
 }
 
+// Fatalf must not return. A panic would exit with 2, the code for wrong flags.
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic(fmt.Sprintf(format, arguments...))
+	l.Errorf(format, arguments...)
+	os.Exit(1)
 }
