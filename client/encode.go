@@ -18,6 +18,11 @@ var encodeOptions = jsonv2.JoinOptions(
 	jsontext.EscapeForHTML(false),
 	jsonv2.WithMarshalers(jsonv2.JoinMarshalers(
 		jsonv2.MarshalFunc(func(number json.Number) ([]byte, error) { return json.Marshal(number) }),
+		// In a filter, a nil slice means none of the values, but null would match a null attribute.
+		jsonv2.MarshalToFunc(func(encoder *jsontext.Encoder, filter map[string]any) error {
+			type conditions map[string]any
+			return jsonv2.MarshalEncode(encoder, conditions(filter), jsonv2.FormatNilSliceAsNull(false))
+		}),
 		// Raw JSON is sent unaltered, and the router decides which fields may hold half of a surrogate pair.
 		jsonv2.MarshalToFunc(func(encoder *jsontext.Encoder, raw json.RawMessage) error {
 			return jsonv2.MarshalEncode(encoder, jsontext.Value(raw), jsontext.AllowInvalidUTF8(true))

@@ -122,6 +122,13 @@ func TestRawJSONIsSentUnaltered(t *testing.T) {
 	require.Error(t, err)
 }
 
+func TestNilSliceInAFilterIsAnEmptyList(t *testing.T) {
+	var teams []string
+	line, err := encodeLine(SearchRequest{Filter: map[string]any{"a": teams, "b": Condition{Not: teams}, "c": nil}})
+	require.NoError(t, err)
+	require.JSONEq(t, `{"query":"","filter":{"a":[],"b":{"not":[]},"c":null}}`, string(line))
+}
+
 func TestBulkRefusesOnlyTheOperationWithInvalidUTF8(t *testing.T) {
 	url, requests := startScriptedRouter(t, `200 {"items":[{"line":1,"status":200}]}`)
 	valid := Operation{Op: OpPut, Org: "müller", Attributes: Attributes{"b": "<\ufffd>", "a": json.Number("9007199254740993"), "c": []string(nil)}}

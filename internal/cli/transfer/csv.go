@@ -21,6 +21,9 @@ const endOfFileMark = "\x1a"
 
 var (
 	usualDelimiters = []rune{',', ';', '\t', '|'}
+	quotedText      = regexp.MustCompile(`"[^"]*"`)
+	// columnName matches up to two words without digits.
+	columnName = regexp.MustCompile(`^\s*([\pL_][\pL_.:-]*( [\pL_.:-]+)?)?\s*$`)
 	// rowCountLine matches the last line of psql's output.
 	rowCountLine = regexp.MustCompile(`^\(\d+ rows?\)$`)
 )
@@ -54,8 +57,8 @@ func newCSVSource(input *bufio.Reader, options *SourceOptions) (*csvSource, erro
 		}
 		source := &csvSource{rows: rowReader{
 			input: input, delimiter: delimiter, isUnquoted: options.Unquoted, lineCount: lineNumber,
-			// If the header has a space after a delimiter, that space is not a part of any field.
-			trimLeadingSpace: !unicode.IsSpace(delimiter) && bytes.Contains(line, []byte(string(delimiter)+" ")),
+			// If the header has a space after every delimiter, that space is not a part of any field.
+			trimLeadingSpace: !unicode.IsSpace(delimiter) && hasSpaceAfterEveryDelimiter(string(line), string(delimiter)),
 		}}
 		if err := source.setHeader(header, options); err != nil {
 			return nil, newLineError(lineNumber, err)
@@ -69,6 +72,12 @@ func newCSVSource(input *bufio.Reader, options *SourceOptions) (*csvSource, erro
 		return source, nil
 	}
 	return nil, newLineError(1, fmt.Errorf("%.80q is not a header with an id column, nor is any line up to %d; add one, or pass --column NAME=id, --delimiter or --encoding", linesAbove[0], maxHeaderLine))
+}
+
+func hasSpaceAfterEveryDelimiter(header, delimiter string) bool {
+	header = strings.TrimRight(quotedText.ReplaceAllString(header, `""`), delimiter+" \r\n")
+	count := strings.Count(header, delimiter)
+	return count > 0 && strings.Count(header, delimiter+" ") == count
 }
 
 // parseHeader returns nil unless some delimiter gives line an id column.
@@ -92,6 +101,25 @@ func (s *csvSource) setHeader(header []string, options *SourceOptions) (err erro
 	return err
 }
 
+// isHeader reports whether cells are the header of a further export, whose names may be unknown.
+func (s *csvSource) isHeader(cells []string) bool {
+	idIndex := slices.IndexFunc(cells, s.layout.options.isIDColumn)
+	isValue := func(cell string) bool { return !columnName.MatchString(cell) || principalList.MatchString(cell) }
+	return idIndex >= 0 && (idIndex == s.rows.idIndex || s.layout.options.areMostlyColumnNames(cells) || !slices.ContainsFunc(cells, isValue))
+}
+
+// checkPreviousRow examines the row before a header, or before a title other than the first.
+func (s *csvSource) checkPreviousRow() error {
+	switch cells := s.previous.cells; {
+	case len(cells) < s.layout.columnCount:
+	case s.titles.isAppendedTo(cells[s.layout.columnCount-1]):
+		return errors.New("the row ends with the title of the next file; add a line break between the concatenated files")
+	case len(cells) > 1 && areBlank(cells[1:]):
+		return errPossibleTitle
+	}
+	return nil
+}
+
 func (s *csvSource) readRecord() (record, error) {
 	if len(s.misplaced) > 0 {
 		next := s.misplaced[0]
@@ -106,17 +134,17 @@ func (s *csvSource) readRecord() (record, error) {
 			return result, err
 		}
 		cells := next.cells
-		isHeader := slices.ContainsFunc(cells, options.isIDColumn) && options.areMostlyColumnNames(cells)
+		isHeader := s.isHeader(cells)
 		switch titleIndex := slices.Index(s.titles, string(bytes.TrimSpace(next.text))); {
 		case areBlank(cells) || string(next.text) == endOfFileMark:
 		case isHeader || titleIndex >= 0:
-			if titleIndex != 0 && len(s.previous.cells) >= s.layout.columnCount && s.titles.isAppendedTo(s.previous.cells[s.layout.columnCount-1]) {
-				result.previousErr = errors.New("the row ends with the title of the next file; add a line break between the concatenated files")
+			if titleIndex != 0 {
+				result.previousErr = cmp.Or(result.previousErr, s.checkPreviousRow())
 			}
 			// The header of a further export can order its columns differently.
 			if s.previous = (row{}); isHeader {
 				if err := s.setHeader(cells, options); err != nil {
-					return result, newLineError(next.lineNumber, err)
+					return result, newLineError(next.lineNumber, fmt.Errorf("%w (if the line is a document and not a header, import it as NDJSON)", err))
 				}
 			}
 		case len(cells) > s.rows.columnCount && options.areMostlyColumnNames(cells[s.rows.columnCount:]):
@@ -146,6 +174,9 @@ func (s *csvSource) convertRow(next row, result *record) {
 	err := cmp.Or(s.layout.options.validateText(next.text), s.escapes.checkRow(next.text))
 	if err == nil {
 		err = s.layout.convertRow(next.cells, result)
+	}
+	if err == nil && s.titles.haveFirstWordOf(next.cells[0]) && !s.layout.resemblesRow(next.cells) {
+		err = errPossibleTitle
 	}
 	if err == nil && s.isFragment(previous) && s.layout.mayHoldLineBreak(0) && (!isQuoted || next.text[0] != '"') {
 		err = newFragmentError("first", previous)

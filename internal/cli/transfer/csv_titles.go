@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	firstWord     = regexp.MustCompile(`^\PL*\pL*=?`)
-	principalList = regexp.MustCompile(`^\W*(user:\S|group:\S|everyone\b)`)
+	errPossibleTitle = errors.New("the row may be the title of a further file; delete it, or import it as NDJSON if it is a document")
+	firstWord        = regexp.MustCompile(`^\PL*\pL*=?`)
+	principalList    = regexp.MustCompile(`^\W*(user:\S|group:\S|everyone\b)`)
 )
 
 // titleLines are the non-blank lines above the header, which concatenated exports repeat.
@@ -20,6 +21,14 @@ type titleLines []string
 // isAppendedTo reports whether lastCell may end with the first title of the next export. Titles can differ, as in a date.
 func (t titleLines) isAppendedTo(lastCell string) bool {
 	return strings.Contains(lastCell, byteOrderMark) || len(t) > 0 && strings.Contains(lastCell, firstWord.FindString(t[0]))
+}
+
+// haveFirstWordOf reports whether a title starts with the text of firstCell up to its first space.
+func (t titleLines) haveFirstWordOf(firstCell string) bool {
+	word, _, _ := strings.Cut(firstCell, " ")
+	return slices.ContainsFunc(t, func(title string) bool {
+		return strings.TrimLeft(firstWord.FindString(title), `"`) == strings.TrimSuffix(word, ":")
+	})
 }
 
 // classifyLinesAbove separates the lines above the header into titles and refused rows, such as a sorted file has there.

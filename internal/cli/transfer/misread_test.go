@@ -54,6 +54,8 @@ func TestRowsThatCouldBeMisreadAreRefused(t *testing.T) {
 		"appended title":            {"Report 1\nid;body\n1;aReport 2\nid;body\n2;b", "concatenated", []int64{3}},
 		"first of two titles":       {"Report\nMay\nid;body\n1;aReport\nMay\nid;body\n2;b", "concatenated", []int64{4}},
 		"title of an empty file":    {"id;body\n1;a\ufeffReport\nid;body\n", "concatenated", []int64{2}},
+		"titles that differ":        {"Tickets May,\nExported,1\nid,body\n1,a\nTickets June,\nExported,2\nid,body\n2,b\n", "title of a further file", []int64{5, 6}},
+		"title of the second file":  {"id,body\n1,a\nTickets,\n,\nid,body\n2,b\n", "title of a further file", []int64{3}},
 		"sorted file":               {"101,,\nabc,,user:a\nid,body,allow\nt-2,b,\n", "above the header", []int64{2}},
 		"sorted file without lists": {"101,a\nid,body\n101,a\n", "above the header", []int64{1}},
 		"rounded identifiers":       {"id,body\n1E+11,a\n1e+05,a\n1.23457E11,a\n17.0,a\n1e5,a\n1.10,a\n", "as text", []int64{2, 3, 4, 5}},
@@ -74,6 +76,21 @@ func TestRowsThatCouldBeMisreadAreRefused(t *testing.T) {
 
 func TestBackslashesAreVerbatimAfterOneThatIsNoEscape(t *testing.T) {
 	requireLines(t, newImportOptions(t, FormatCSV), "id\ttitle\n1\tC:\\new\\App\n2\tC:\\temp\n", formatTitleLine("1", `C:\new\App`), formatTitleLine("2", `C:\temp`))
+}
+
+func TestFurtherHeaderWithUnknownColumnsEndsTheImport(t *testing.T) {
+	for _, header := range []string{"id,subject,note for level 2", "Subject,ID,Internal Note"} {
+		mock := startMockBulk(t)
+		_, err := Import(t.Context(), mock.api, strings.NewReader("id,title,body\n1,a,b\n"+header+"\n2,c,d\n"), newImportOptions(t, FormatCSV))
+		require.ErrorContains(t, err, "line 3: column")
+		require.Len(t, mock.lines, 1)
+	}
+}
+
+func TestLeadingSpaceIsKeptUnlessEveryDelimiterOfTheHeaderHasOne(t *testing.T) {
+	for _, header := range []string{`id,title,"attributes.City, State"`, "id,title, body"} {
+		requireLines(t, newImportOptions(t, FormatCSV), header+"\n1,  a,\n", formatTitleLine("1", "  a"))
+	}
 }
 
 func TestTitlesAreReported(t *testing.T) {
