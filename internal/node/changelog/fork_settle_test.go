@@ -39,8 +39,10 @@ func startWithUnappliedFork(t *testing.T, nodeCount int) (c *testCluster, inheri
 	c.stopNode(nodeC)
 	c.withholdCommitIndex(nodeB)
 	c.waitUntil("the fork is acknowledged", c.proposeFork)
-	c.stopNode(nodeB)
+	// A leader that remembers the log of B would send the commit index in a heartbeat.
+	c.stopNode(nodeB, nodeA)
 	c.network.filterMessage.Store(nil)
+	c.startNode(nodeA)
 	c.stopReplica(nodeA, forkID)
 	return c, inherited
 }
@@ -146,5 +148,41 @@ func TestFounderIgnoresForkEntryOfAnotherTerm(t *testing.T) {
 	c.requireNoError(parent.settleForks(t.Context(), []*pb.RaftFork{committed}))
 	if status, fork := parent.GetStatus(), c.getStatus(leaderIndex, forkID); status.CommitIndex >= forkIndex || fork.ID != forkID || fork.AppliedIndex != 0 {
 		t.Fatalf("the parent is %+v and the fork %+v, expected entry %d to be uncommitted and an empty fork", status, fork, forkIndex)
+	}
+}
+
+func TestForkAndMembershipChangeExcludeEachOther(t *testing.T) {
+	c, _ := startParent(t, 1, 3)
+	var leader *Group
+	// Without acknowledgements, a leader keeps its role but commits nothing.
+	stallCommits := func() (isStable bool) {
+		c.network.filterMessage.Store(nil)
+		c.appendValues(parentID, 1, 0)
+		leader = c.getHost(c.waitForLeader(parentID)).GetGroup(parentID)
+		c.network.setFilter(func(_ link, message *pb.RaftMessage) bool {
+			return raftpb.MessageType(message.GetProtocol().GetType()) != raftpb.MsgAppResp
+		})
+		leader.update(func() { isStable = leader.canChangeMembership() })
+		return isStable
+	}
+	c.waitUntil("a fork is pending", func() bool {
+		return stallCommits() && apierror.HasCode(proposeForkEntry(leader, leader.GetForkFounders()), apierror.Unavailable)
+	})
+	leader.update(func() {
+		if leader.canChangeMembership() {
+			t.Error("the leader would change the membership before it has applied the fork")
+		}
+	})
+	c.waitUntil("a membership is pending", func() (isPending bool) {
+		return stallCommits() && leader.update(func() {
+			if isPending = leader.canChangeMembership(); isPending {
+				next := leader.state.Membership.CloneVT()
+				next.Learners = []uint64{uint64(newMemberID(1, 1))}
+				leader.proposeMembership(next)
+			}
+		}) && isPending
+	})
+	if err := proposeForkEntry(leader, leader.GetForkFounders()); err == nil || apierror.HasCode(err, apierror.Unavailable) {
+		t.Fatalf("ProposeFork returned %v, expected a refusal", err)
 	}
 }

@@ -113,6 +113,7 @@ func TestRebootedLearnerIsPromotedWithoutLostVoter(t *testing.T) {
 			c.addLearner(nodeD)
 			c.requireValues(1, acknowledged, nodeD)
 			c.rebootNode(nodeD)
+			c.requireNoService(1, nodeD)
 			c.setPlacement(nodeA, nodeB, nodeD)
 			c.waitUntilPlaced(nodeA, nodeB, nodeD)
 			c.requireValues(1, acknowledged, nodeD)

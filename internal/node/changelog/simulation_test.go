@@ -250,7 +250,8 @@ func runForkSimulation(t *testing.T, seed uint64) {
 	c.stopNode(lagging)
 	c.withholdCommitIndex(unapplied)
 	c.waitUntil("the fork is acknowledged", c.proposeFork)
-	c.stopNode(unapplied)
+	c.stopNode(unapplied, founders[2])
+	c.startNode(founders[2])
 	c.network.setFilter(func(_ link, message *pb.RaftMessage) bool { return GroupID(message.GroupId) == parentID })
 	c.placement = nil
 	truncateLogs := func() {

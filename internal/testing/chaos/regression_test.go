@@ -69,12 +69,13 @@ func TestRegressionSeedWithManyMovesEndsInTime(t *testing.T) {
 
 // Seed 10005 searched a segment with flipped bits. Seeds 10024 and 10032 left a clone behind as a dead member.
 // Seed 10082 retried a repair that had applied a later delete. Seed 10157 compacted the log during a shutdown.
+// Seed 72032 moved a parent off a node that had not applied its split.
 func TestRegressionSeedsWithRepairsBreakNoPromise(t *testing.T) {
 	if !*runsRegressionSeeds {
 		t.Skip("needs the flag -regressions")
 	}
 	t.Parallel()
-	for seed, kindCount := range map[uint64]int{10005: 41, 10024: 41, 10032: 41, 10082: 41, 10157: 43} {
+	for seed, kindCount := range map[uint64]int{10005: 41, 10024: 41, 10032: 41, 10082: 41, 10157: 43, 72032: 43} {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) { requirePassingRun(t, DrawSchedule(seed, allKinds[:kindCount])) })
 	}
 }
