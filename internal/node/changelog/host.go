@@ -59,6 +59,8 @@ type Host struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	stopOnce   sync.Once
+	// fatalError is set under stopOnce, if an error has stopped the host.
+	fatalError error
 
 	compactionMutex sync.Mutex
 	// lifecycleMutex serializes the creation of replicas.
@@ -93,7 +95,8 @@ func Open(config Config) (*Host, error) {
 	h.snapshotLimiter = rate.NewLimiter(rate.Limit(h.config.SnapshotBytesPerSecond), snapshotChunkBytes)
 	h.groups.Store(&map[GroupID]*Group{})
 	if err := h.recoverReplicas(); err != nil {
-		return nil, errors.Join(err, h.Close())
+		closeErr := h.Close()
+		return nil, errors.Join(h.fatalError, err, closeErr)
 	}
 	h.startGoroutine(h.runTicks)
 	h.measureDiskSpace()
@@ -217,6 +220,7 @@ func (h *Host) stopGroups() {
 // reportFatalError stops the host. The caller may hold any lock except Host.mutex.
 func (h *Host) reportFatalError(err error) {
 	h.stopOnce.Do(func() {
+		h.fatalError = err
 		h.cancelContext()
 		go func() {
 			h.stopGroups()
