@@ -194,3 +194,21 @@ Each ran 102 new seeds on three machines of 8 cores, and no seed failed.
 | 3b7cb05, after the fix of the gate's race | 51292 to 51393 | 18.4 million |
 
 The first campaign passed although both of those faults were present, so 100 seeds do not exclude a rare one.
+
+## Two further campaigns
+
+These ran on a branch that was not merged.
+
+| Commit | Seeds | Checks | Violations | Failed seeds |
+| --- | --- | --- | --- | --- |
+| ddfa353 | 71000 to 71101 | 18.1 million | 0 | None |
+| 4d1f95d | 72000 to 72101 | 18.5 million | 0 | **72032** |
+
+**Seed 72032 left one partition without a leader.** From its logs and the code:
+
+1. Node 1 was killed before it applied a split. It was then moved out of the parent, so it never created its member of the child.
+2. Before the child had replaced that member, node 2 came back with a disk from before the split.
+3. A node without a replica answers a proof as a stale disk does. So node 2 counted two stale voters of three, and `hasStaleMajority` waited for an operator.
+
+Node 3 had every acknowledged write. The first idea was to let node 1 say that it had never founded the child, which needs durable knowledge that its disk was never old.
+Instead, a removed replica now [creates its member of the child first](bugs/k7_split_move_and_old_disk.md).

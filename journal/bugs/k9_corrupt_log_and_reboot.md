@@ -1,0 +1,14 @@
+# One corrupt log with a torn tail and a reboot of all nodes stopped the cluster
+
+**Found by** a review, and reproduced by an independent model-run test of storage.
+
+**Symptom.** The two intact replicas waited for the corrupt identity until `recover`.
+
+**Cause.** `Salvage` took any damaged tail for a gap, and so reported no group's end. A power loss often leaves such a tail.
+
+**Fix.** `Salvage` treats the tail as `Open` does: damage is torn unless a later record shows that it had been synced.
+
+**Test.** `changelog.TestSalvagedLogAnswersProofUnlessAWriteMayBeLost`.
+
+**Cost.** A tail that was synced and then damaged now counts as one old disk, as it does in a log without other damage. A log that is unreadable, or
+damaged up to a later synced record, still needs `recover` after such a reboot: that state equals one in which a write is lost.
