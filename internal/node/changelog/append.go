@@ -40,7 +40,8 @@ func (g *Group) sendAppend(recipient memberID, message *pb.RaftMessage) {
 	isReachable := false
 	switch {
 	case body.IsReplicationSuspended:
-	case flow.acknowledgedIndex < flow.appendLaneIndex,
+	// The log does not hold a new entry yet.
+	case isLarge, flow.acknowledgedIndex < flow.appendLaneIndex,
 		g.log.countBytes(min(flow.acknowledgedIndex, body.Index), lastIndex) >= largeAppendBytes:
 		// If the link is only full, a report would make Raft repeat the appends in its queue. The rejection follows those.
 		flow.appendLaneIndex, isReachable = lastIndex, true

@@ -36,6 +36,21 @@ func (g *Group) Propose(ctx context.Context, data []byte, class Class) (any, err
 	return g.runProposal(ctx, class, func() (*proposal, error) { return g.appendProposal(data, class) })
 }
 
+// RunAfterProposals calls action once the proposals that are now pending have been applied or abandoned.
+func (g *Group) RunAfterProposals(action func()) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if len(g.proposals.pending) == 0 {
+		go action()
+		return
+	}
+	last := g.proposals.pending[len(g.proposals.pending)-1]
+	go func() {
+		<-last.done
+		action()
+	}()
+}
+
 // runProposal calls appendEntry on a leader, with mutex held, and waits for the entry's result.
 func (g *Group) runProposal(ctx context.Context, class Class, appendEntry func() (*proposal, error)) (any, error) {
 	appended, err := g.admitProposal(ctx, class, appendEntry)
