@@ -57,6 +57,8 @@ type Link struct {
 type queuedMessage struct {
 	message Message
 	size    int
+	// written, if not nil, is closed once the socket has taken the message.
+	written chan struct{}
 }
 
 // FrameHandler receives the encoded messages of one frame, which are valid until it returns. An error
@@ -85,14 +87,31 @@ func (l *Link) Close() { l.cancel(errLinkClosed) }
 
 // QueueMessage adds a message for the next Flush, and returns false if the queue is full or the link
 // has ended. The message must not change afterwards.
-func (l *Link) QueueMessage(message Message) bool {
+func (l *Link) QueueMessage(message Message) bool { return l.enqueueMessage(message, nil) }
+
+// writeLargeMessage sends a message of over maxInlineWriteBytes, and waits until it is written or the link ends.
+// It returns false where QueueMessage does.
+func (l *Link) writeLargeMessage(message Message) bool {
+	written := make(chan struct{})
+	if !l.enqueueMessage(message, written) {
+		return false
+	}
+	l.Flush()
+	select {
+	case <-written:
+	case <-l.ctx.Done():
+	}
+	return true
+}
+
+func (l *Link) enqueueMessage(message Message, written chan struct{}) bool {
 	size := message.SizeVT()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.queuedBytes >= maxQueuedBytes || l.ctx.Err() != nil {
 		return false
 	}
-	l.queue, l.queuedBytes = append(l.queue, queuedMessage{message, size}), l.queuedBytes+size+queuedOverheadBytes
+	l.queue, l.queuedBytes = append(l.queue, queuedMessage{message, size, written}), l.queuedBytes+size+queuedOverheadBytes
 	return true
 }
 
@@ -138,6 +157,7 @@ func (l *Link) hasOutputLocked() bool { return len(l.queue) > 0 || l.needsKeepal
 
 // writeQueue requires isWriting. It writes encrypted, if not nil, and then frames until none is left.
 func (l *Link) writeQueue(encrypted *[]byte) {
+	var notifications []chan struct{}
 	for {
 		if encrypted != nil {
 			if _, err := l.ciphertext.Conn.Write(*encrypted); err != nil {
@@ -146,6 +166,9 @@ func (l *Link) writeQueue(encrypted *[]byte) {
 			}
 			releaseBuffer(encrypted)
 		}
+		for ; len(notifications) > 0; notifications = notifications[1:] {
+			close(notifications[0])
+		}
 		l.mutex.Lock()
 		if l.isWriting = l.hasOutputLocked(); !l.isWriting {
 			l.mutex.Unlock()
@@ -153,6 +176,11 @@ func (l *Link) writeQueue(encrypted *[]byte) {
 		}
 		frame := l.takeFrameLocked()
 		l.mutex.Unlock()
+		for _, queued := range frame {
+			if queued.written != nil {
+				notifications = append(notifications, queued.written)
+			}
+		}
 		encrypted = l.encryptFrame(frame)
 	}
 }

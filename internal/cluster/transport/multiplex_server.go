@@ -34,7 +34,8 @@ type multiplexer struct {
 	batchClock  *batching.Clock
 }
 
-// runningCall is a call that has been received and not answered.
+// runningCall is a call that has been received and not answered. ctx lasts until a large reply is written, so
+// that a handler can account for its memory.
 type runningCall struct {
 	*pb.MultiplexedCall
 	ctx context.Context
@@ -49,14 +50,22 @@ type exchange struct {
 	calls     chan runningCall
 	idleCount atomic.Int32
 	workers   sync.WaitGroup
+	// largeReplyLock is held while the link has a reply of over maxInlineWriteBytes.
+	largeReplyLock chan struct{}
 
 	mutex   sync.Mutex
 	cancels map[uint64]context.CancelFunc
 }
 
+func (m *multiplexer) newExchange(link *Link) *exchange {
+	return &exchange{
+		multiplexer: m, link: link, calls: make(chan runningCall), largeReplyLock: make(chan struct{}, 1), cancels: map[uint64]context.CancelFunc{},
+	}
+}
+
 // serveLink returns after all its handlers have. The end of the link cancels them.
 func (m *multiplexer) serveLink(link *Link) {
-	e := &exchange{multiplexer: m, link: link, calls: make(chan runningCall), cancels: map[uint64]context.CancelFunc{}}
+	e := m.newExchange(link)
 	link.ReceiveFrames(e.startCalls)
 	close(e.calls)
 	e.workers.Wait()
@@ -123,11 +132,26 @@ func (e *exchange) answerCall(call runningCall) {
 		converted := apierror.Convert(err)
 		reply.Error, reply.ErrorMessage = &pb.ErrorDetail{Code: string(converted.Code), LeaderNodeId: converted.LeaderNodeID}, converted.Detail
 	}
-	e.cancelCall(call.Id)
-	if !e.link.QueueMessage(reply) {
+	if !e.sendReply(call.ctx, reply) {
 		e.link.Close() // The client does not read, and must not wait for this reply.
 	}
-	e.batchClock.ScheduleTask(e.link.Flush)
+	e.cancelCall(call.Id)
+}
+
+// sendReply queues one large reply at a time. So those cannot fill the queue, a small reply waits for at
+// most one of them, and those of canceled calls are dropped.
+func (e *exchange) sendReply(ctx context.Context, reply *pb.MultiplexedReply) (isLinkUsable bool) {
+	if len(reply.Response) <= maxInlineWriteBytes {
+		defer e.batchClock.ScheduleTask(e.link.Flush)
+		return e.link.QueueMessage(reply)
+	}
+	select {
+	case e.largeReplyLock <- struct{}{}:
+		defer func() { <-e.largeReplyLock }()
+		return ctx.Err() != nil || e.link.writeLargeMessage(reply)
+	case <-ctx.Done():
+		return true
+	}
 }
 
 func (m *multiplexer) runHandler(call runningCall) ([]byte, error) {

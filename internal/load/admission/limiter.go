@@ -56,6 +56,8 @@ type Limiter struct {
 	mutex        sync.Mutex
 	config       Config
 	used, queued Usage
+	// excessBytes is the part of used that Ticket.ReserveBytes has granted beyond the capacity.
+	excessBytes int64
 	// requestLimit is the unrounded config.Capacity.RequestCount.
 	requestLimit, maxRequestLimit float64
 	// orgs holds the organizations that have a running or waiting request.
@@ -220,7 +222,7 @@ func (l *Limiter) hasQueueCapacity(org *orgState, amount Usage) bool {
 
 func (l *Limiter) hasCapacity(org *orgState, amount Usage) bool {
 	used, capacity := l.used.add(amount), l.config.Capacity
-	return used.ByteCount <= capacity.ByteCount &&
+	return used.ByteCount-l.excessBytes <= capacity.ByteCount &&
 		(amount.RequestCount == 0 || used.RequestCount <= capacity.RequestCount || l.mayPassAdaptiveLimit(org))
 }
 
@@ -245,6 +247,12 @@ func (l *Limiter) hasOrgCapacity(org *orgState, amount Usage) bool {
 
 func (l *Limiter) addUsage(org *orgState, amount Usage) {
 	l.used, org.used = l.used.add(amount), org.used.add(amount)
+}
+
+func (l *Limiter) endTicket(t *Ticket) {
+	l.excessBytes -= t.excessBytes
+	l.addUsage(t.org, Usage{}.subtract(t.getUsage()))
+	l.forgetIfIdle(t.org)
 }
 
 func (l *Limiter) startTicket(t *Ticket) {

@@ -26,6 +26,8 @@ type Ticket struct {
 	startTime           time.Time
 	isRefused, isFailed bool
 	transfer            transfer
+	// excessBytes is the part of byteCount that counts toward Limiter.excessBytes.
+	excessBytes int64
 	// isEvicted means that the limiter no longer counts the ticket.
 	isEvicted bool
 	// admitted is closed when a waiting request may run.
@@ -51,8 +53,14 @@ func (t *Ticket) ReserveBytes(byteCount int64) error {
 	defer l.mutex.Unlock()
 	amount := Usage{ByteCount: min(byteCount, l.getOrgCapacity().ByteCount-t.byteCount)}
 	l.evictTransfers(t.org, amount)
-	if t.isEvicted || !l.hasOrgCapacity(t.org, amount) || !l.hasCapacity(t.org, amount) {
+	if t.isEvicted || !l.hasOrgCapacity(t.org, amount) {
 		return l.buildRefusal()
+	}
+	if !l.hasCapacity(t.org, amount) {
+		if !t.mayExceedCapacity(amount.ByteCount) {
+			return l.buildRefusal()
+		}
+		l.excessBytes, t.excessBytes = l.excessBytes+amount.ByteCount, t.excessBytes+amount.ByteCount
 	}
 	l.addUsage(t.org, amount)
 	if _, isTransferring := l.transfers[t]; isTransferring {
@@ -60,6 +68,19 @@ func (t *Ticket) ReserveBytes(byteCount int64) error {
 	}
 	t.byteCount += amount.ByteCount
 	return nil
+}
+
+// mayExceedCapacity reports whether several requests of another organization hold over twice as much as the other
+// requests of t.org. Those take all freed capacity, so t could never grow. The excess is at most one organization's capacity.
+func (t *Ticket) mayExceedCapacity(byteCount int64) bool {
+	if l := t.limiter; l.excessBytes+byteCount <= l.getOrgCapacity().ByteCount {
+		for _, other := range l.orgs {
+			if other != t.org && other.used.RequestCount > 1 && other.used.ByteCount > 2*(t.org.used.ByteCount-t.byteCount) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // ReportRefusal notes that the request was refused after its admission. Until its organization is
@@ -98,7 +119,6 @@ func (t *Ticket) Release() {
 		org.requestLimit += orgIncreaseStep
 	}
 	org.requestLimit = min(org.requestLimit, l.maxRequestLimit)
-	l.addUsage(org, Usage{-1, -t.byteCount})
-	l.forgetIfIdle(org)
+	l.endTicket(t)
 	l.admitWaiters()
 }

@@ -67,8 +67,7 @@ func (l *Limiter) evictTransfers(org *orgState, amount Usage) {
 			return
 		}
 		l.removeTransfer(victim)
-		l.addUsage(victim.org, Usage{}.subtract(victim.getUsage()))
-		l.forgetIfIdle(victim.org)
+		l.endTicket(victim)
 		victim.isEvicted = true
 		victim.transfer.interrupt()
 	}

@@ -103,8 +103,8 @@ func TestRandomTransfersKeepTheAccountsExact(t *testing.T) {
 					time.Sleep(time.Duration(random.IntN(2000)) * time.Millisecond)
 					_, _ = ticket.ReserveBytes(random.Int64N(40)), ticket.EndTransfer()
 					l.mutex.Lock()
-					if l.used.exceeds(l.config.Capacity) {
-						t.Errorf("usage %v exceeds the capacity", l.used)
+					if l.used.subtract(Usage{ByteCount: l.excessBytes}).exceeds(l.config.Capacity) || l.excessBytes > 75 {
+						t.Errorf("usage %v with an excess of %d bytes exceeds the capacity", l.used, l.excessBytes)
 					}
 					l.mutex.Unlock()
 					ticket.Release()
@@ -112,7 +112,7 @@ func TestRandomTransfersKeepTheAccountsExact(t *testing.T) {
 			})
 		}
 		clients.Wait()
-		if evictionCount == 0 || l.used != (Usage{}) || l.transferring != (Usage{}) || len(l.orgs)+len(l.transfers)+len(l.waiting) > 0 {
+		if evictionCount == 0 || l.used != (Usage{}) || l.excessBytes != 0 || l.transferring != (Usage{}) || len(l.orgs)+len(l.transfers)+len(l.waiting) > 0 {
 			t.Errorf("after %d evictions: usage %v, transferring %v, %d organizations", evictionCount, l.used, l.transferring, len(l.orgs))
 		}
 	})

@@ -15,6 +15,13 @@ const (
 	// A record whose cost exceeds largeRecordBytes delays the requests behind it noticeably.
 	largeRecordBytes = 128 << 10
 
+	// permissionCostBytes bounds the encoding of an operation without its ACL and content.
+	permissionCostBytes = 1 << 10
+	// The sum of these is below the log's reserve for changelog.ClassUrgent, which has no share for each organization.
+	maxSmallPermissionBytes = 3 << 20
+	maxLargePermissionBytes = 4 << 20
+
+	maxPermissionWait  = 250 * time.Millisecond
 	maxEditWait        = 500 * time.Millisecond
 	maxLargeRecordWait = 2 * time.Second
 	// maxQueuedBytes bounds the cost of the waiting records of each limiter.
@@ -22,9 +29,9 @@ const (
 )
 
 // requestLimiter keeps the work on a node short of the point at which every request queues for a
-// core or behind the log. Small permission changes pass no limiter.
+// core or behind the log.
 type requestLimiter struct {
-	edits                              *admission.Limiter
+	edits, permissions                 *admission.Limiter
 	bulk, largeEdits, largePermissions *admission.Limiter
 	pressure                           *pressure.Controller
 	coreCount                          int64
@@ -32,27 +39,29 @@ type requestLimiter struct {
 
 func newRequestLimiter(controller *pressure.Controller) *requestLimiter {
 	coreCount := int64(max(2, pressure.GetCoreCount()))
-	newWriteLimiter := func(name string, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
+	newWriteLimiter := func(name string, capacity admission.Usage, maxWait time.Duration, yieldsTo ...*admission.Limiter) *admission.Limiter {
 		return admission.NewLimiter(admission.Config{
 			Refusal: "the node has no capacity for further " + name, MaxWait: maxWait, YieldsTo: yieldsTo,
-			Capacity:      admission.Usage{RequestCount: 32 * coreCount, ByteCount: 32 * coreCount * largeRecordBytes},
-			QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
+			Capacity: capacity, QueueCapacity: admission.Usage{RequestCount: 1024 * coreCount, ByteCount: maxQueuedBytes},
 		})
 	}
-	l := &requestLimiter{
-		pressure:         controller,
-		coreCount:        coreCount,
-		edits:            newWriteLimiter("edits", maxEditWait),
-		largeEdits:       newWriteLimiter("large edits", maxLargeRecordWait),
-		largePermissions: newWriteLimiter("batches of permission changes", maxLargeRecordWait),
-	}
-	l.bulk = newWriteLimiter("bulk writes", maxLargeRecordWait, l.edits)
+	l := &requestLimiter{pressure: controller, coreCount: coreCount}
+	l.permissions = newWriteLimiter("permission changes", getPermissionCapacity(maxSmallPermissionBytes), maxPermissionWait)
+	l.largePermissions = newWriteLimiter("batches of permission changes", getPermissionCapacity(maxLargePermissionBytes), maxLargeRecordWait)
+	capacity := admission.Usage{RequestCount: 32 * coreCount, ByteCount: 32 * coreCount * largeRecordBytes}
+	l.edits = newWriteLimiter("edits", capacity, maxEditWait, l.permissions, l.largePermissions)
+	l.largeEdits = newWriteLimiter("large edits", capacity, maxLargeRecordWait, l.permissions, l.largePermissions)
+	l.bulk = newWriteLimiter("bulk writes", capacity, maxLargeRecordWait, l.edits, l.permissions, l.largePermissions)
 	return l
 }
 
-// applyState sizes the write limiters by the controller's window.
+func getPermissionCapacity(byteCount int64) admission.Usage {
+	return admission.Usage{RequestCount: byteCount / permissionCostBytes, ByteCount: byteCount}
+}
+
+// applyState sizes the limiters of text by the controller's window. Text shrinks that, so it must not limit permission changes.
 func (l *requestLimiter) applyState(state pressure.State) {
-	for _, limiter := range []*admission.Limiter{l.edits, l.bulk, l.largeEdits, l.largePermissions} {
+	for _, limiter := range []*admission.Limiter{l.edits, l.bulk, l.largeEdits} {
 		if limiter.HasWaiters() {
 			l.pressure.ReportFullWindow()
 		}
@@ -77,17 +86,20 @@ func estimateCost(operations []*pb.Operation) (byteCount int64) {
 func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteRequest, cost int64) (release func(), err error) {
 	limiter, isLarge := l.edits, cost > largeRecordBytes
 	switch {
-	case len(request.Operations) == 0, request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION && !isLarge:
+	case len(request.Operations) == 0:
 		return func() {}, nil
 	case request.Class == pb.WriteClass_WRITE_CLASS_PERMISSION:
-		limiter = l.largePermissions
+		// Its operations are not indexed.
+		if limiter, cost = l.permissions, cost-int64(len(request.Operations))*(operationCostBytes-permissionCostBytes); isLarge {
+			limiter = l.largePermissions
+		}
 	case request.Class == pb.WriteClass_WRITE_CLASS_BULK:
 		limiter = l.bulk
 	case isLarge:
 		limiter = l.largeEdits
 	}
 	ticket, err := limiter.Acquire(ctx, request.Operations[0].Org, cost)
-	if limiter == l.edits {
+	if limiter != l.bulk && limiter != l.largeEdits {
 		return ticket.Release, err
 	}
 	start := time.Now()

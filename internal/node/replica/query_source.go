@@ -5,7 +5,6 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
@@ -14,7 +13,7 @@ import (
 func (s *Service) NewQueryServer(metrics *query.Metrics) *query.Server {
 	return query.NewServer(query.Config{
 		Source: s, Store: s.store, CacheBytes: s.config.ResultCacheBytes, Metrics: metrics,
-		CoreCount: max(2, pressure.GetCoreCount()), IsPaging: s.config.Pressure.IsPaging,
+		Limiter: s.readLimiter, IsPaging: s.config.Pressure.IsPaging,
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -12,56 +13,77 @@ import (
 // GetDocument implements pb.DataServer.
 func (s *Service) GetDocument(ctx context.Context, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, _ *state) (*pb.GetDocumentResponse, error) {
-		document, isVisible, err := r.readDocument(request)
-		if err != nil || !document.IsLive() {
+		found, err := r.readDocument(request)
+		if err != nil || !found.IsLive() {
 			return &pb.GetDocumentResponse{}, err
 		}
-		response := &pb.GetDocumentResponse{WriteTimestamp: uint64(document.GetLastTimestamp())}
-		if isVisible {
-			response.Document, err = s.store.BuildPut(document)
-			response.Document.Version, response.Document.Content.Attributes = document.GetVisibleVersion(), document.GetVisibleAttributes()
+		response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp())}
+		// A refusal for its size would reveal a document that the user cannot read.
+		if isVisible, err := s.isVisible(ctx, request, &found); err != nil || !isVisible {
+			return response, err
 		}
+		if err := s.reserveReply(ctx, request.Org, found.GetPutBytes()); err != nil {
+			return nil, err
+		}
+		response.Document, err = s.store.BuildPut(found.Document)
+		response.Document.Version, response.Document.Content.Attributes = found.GetVisibleVersion(), found.GetVisibleAttributes()
 		return response, err
 	})
 }
 
-// readDocument reads the registers and the user's permissions at the same record.
-func (r *replica) readDocument(request *pb.GetDocumentRequest) (document store.Document, isVisible bool, err error) {
+// reserveReply charges org for byteCount until the reply to the call of ctx is written, or fails with Overloaded.
+func (s *Service) reserveReply(ctx context.Context, org string, byteCount int) error {
+	reply := s.readLimiter.NewReply(org)
+	defer reply.ReleaseAfter(ctx)
+	return reply.GrowTo(ctx, int64(byteCount))
+}
+
+// documentRead is a document's registers and the catalog at the same record.
+type documentRead struct {
+	store.Document
+	// view is nil unless the catalog has the document.
+	view  *catalog.View
+	entry catalog.Document
+}
+
+func (r *replica) readDocument(request *pb.GetDocumentRequest) (read documentRead, err error) {
 	r.applyMutex.RLock()
 	defer r.applyMutex.RUnlock()
 	current, err := r.getState()
 	if err != nil {
-		return document, false, err
+		return read, err
 	}
 	if err := current.checkKey(keyspace.GetDocumentKey(request.Org, request.Id)); err != nil {
-		return document, false, err
+		return read, err
 	}
-	if document, err = r.registry.store.GetDocument(request.Org, request.Id); err != nil || !document.IsLive() {
-		return document, false, err
-	}
-	if request.User == "" && request.Principals == nil {
-		return document, true, nil
+	if read.Document, err = r.registry.store.GetDocument(request.Org, request.Id); err != nil || !read.IsLive() {
+		return read, err
 	}
 	org := current.catalog.GetOrg(request.Org)
-	view := org.GetView()
-	subject, err := current.resolveSubject(view, request.Org, request.User, request.Principals)
-	if err != nil {
-		return document, false, err
+	if ordinal, _, found := org.FindDocument(read.Key.DocumentHash, keyspace.Timestamp(read.TextTimestamp)); found {
+		read.view = org.GetView()
+		read.entry = read.view.GetDocument(ordinal)
 	}
-	ordinal, _, found := org.FindDocument(document.Key.DocumentHash, keyspace.Timestamp(document.TextTimestamp))
-	entry := view.GetDocument(ordinal)
-	return document, found && subject.CanRead(&entry), nil
+	if request.User != "" && request.Principals == nil {
+		err = current.checkKey(keyspace.GetHomeKey(request.Org))
+	}
+	return read, err
 }
 
-// resolveSubject uses principals if they are given. Otherwise this must be the home partition.
-func (s *state) resolveSubject(view *catalog.View, org, user string, principals *pb.Principals) (*catalog.Subject, error) {
-	if principals != nil {
-		return view.NewSubject(principals.Names), nil
+// isVisible uses request.Principals if they are given, and otherwise the memberships of the home partition.
+func (s *Service) isVisible(ctx context.Context, request *pb.GetDocumentRequest, read *documentRead) (isVisible bool, err error) {
+	switch {
+	case request.User == "" && request.Principals == nil:
+		return true, nil
+	case read.view == nil:
+		return false, nil
+	case request.Principals != nil:
+		return read.view.NewSubject(request.Principals.Names).CanRead(&read.entry), nil
 	}
-	if err := s.checkKey(keyspace.GetHomeKey(org)); err != nil {
-		return nil, err
-	}
-	return view.ResolveUser(user), nil
+	err = s.readLimiter.RunResolution(ctx, read.view, request.Org, request.User, func() {
+		isVisible = read.view.ResolveUser(request.User).CanRead(&read.entry)
+	})
+	return isVisible, err
 }
 
 // ResolveUser implements pb.DataServer.
@@ -70,7 +92,9 @@ func (s *Service) ResolveUser(ctx context.Context, request *pb.ResolveUserReques
 		if err := current.checkKey(keyspace.GetHomeKey(request.Org)); err != nil {
 			return nil, err
 		}
-		return &pb.ResolveUserResponse{Principals: current.catalog.GetView(request.Org).GetPrincipals(request.User)}, nil
+		response, view := &pb.ResolveUserResponse{}, current.catalog.GetView(request.Org)
+		err := s.readLimiter.RunResolution(ctx, view, request.Org, request.User, func() { response.Principals = view.GetPrincipals(request.User) })
+		return response, cmp.Or(err, s.reserveReply(ctx, request.Org, response.SizeVT()))
 	})
 }
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -12,14 +13,15 @@ import (
 func (s *Service) GetACL(ctx context.Context, request *pb.GetACLRequest) (*pb.GetACLResponse, error) {
 	return serveStoreRead(ctx, s, request.PartitionId, keyspace.GetDocumentKey(request.Org, request.Id), func() (*pb.GetACLResponse, error) {
 		document, err := s.store.GetDocument(request.Org, request.Id)
-		return &pb.GetACLResponse{Acl: document.Acl}, err
+		return &pb.GetACLResponse{Acl: document.Acl}, cmp.Or(err, s.reserveReply(ctx, request.Org, document.Acl.SizeVT()))
 	})
 }
 
 // ListMembers implements pb.DataServer.
 func (s *Service) ListMembers(ctx context.Context, request *pb.ListMembersRequest) (*pb.ListMembersResponse, error) {
 	return serveStoreRead(ctx, s, request.PartitionId, keyspace.GetHomeKey(request.Org), func() (*pb.ListMembersResponse, error) {
-		return s.store.ListMembers(request)
+		response, err := s.store.ListMembers(request)
+		return response, cmp.Or(err, s.reserveReply(ctx, request.Org, response.SizeVT()))
 	})
 }
 

@@ -27,7 +27,7 @@ func (n splitNode) ReadReplicas(_ context.Context, reads []*pb.PartitionRead, re
 }
 
 func (n splitNode) newQueryServer(isPaging func() bool) *query.Server {
-	return query.NewServer(query.Config{Source: n, Store: n.store, CoreCount: 2, Metrics: query.NewMetrics(nil), IsPaging: isPaging})
+	return query.NewServer(query.Config{Source: n, Store: n.store, Limiter: query.NewLimiter(2, isPaging), Metrics: query.NewMetrics(nil), IsPaging: isPaging})
 }
 
 func isNeverPaging() bool { return false }
@@ -144,7 +144,10 @@ func findWrongScoringView(t *testing.T, seed uint64) error {
 		}
 		var expectedIDs []string
 		for _, id := range []string{"0", "1", "2", "3"} {
-			_, isVisible, err := replicas[0].readDocument(&pb.GetDocumentRequest{Org: splitOrg, Id: id, User: "u"})
+			request := &pb.GetDocumentRequest{Org: splitOrg, Id: id, User: "u"}
+			read, err := replicas[0].readDocument(request)
+			require.NoError(t, err)
+			isVisible, err := nodes[0].isVisible(t.Context(), request, &read)
 			if require.NoError(t, err); isVisible {
 				expectedIDs = append(expectedIDs, id)
 			}

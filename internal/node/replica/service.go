@@ -21,6 +21,7 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -57,7 +58,8 @@ type Service struct {
 	pb.UnimplementedDigestsServer
 	pb.UnimplementedSegmentsServer
 	registry
-	limiter *requestLimiter
+	limiter     *requestLimiter
+	readLimiter *query.Limiter
 
 	// storeUsers counts the requests and goroutines that Close must wait for.
 	storeUsers sync.WaitGroup
@@ -89,6 +91,7 @@ func Open(config Config) (*Service, error) {
 	s := &Service{
 		registry: registry{config: config, store: documents, indexer: indexer, replicas: map[keyspace.PartitionID]*replica{}},
 		limiter:  newRequestLimiter(config.Pressure), stop: make(chan struct{}),
+		readLimiter: query.NewLimiter(max(2, pressure.GetCoreCount()), config.Pressure.IsPaging),
 	}
 	s.storeUsers.Go(s.runSweeper)
 	s.storeUsers.Go(func() { config.Pressure.Run(s.stop, s.limiter.applyState) })

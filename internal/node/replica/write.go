@@ -47,7 +47,14 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 			if err != nil {
 				return nil, err
 			}
-			defer release()
+			defer func() {
+				if ctx.Err() == nil {
+					release()
+				} else {
+					// The record stays in the log without its caller, whose retries must not lengthen that backlog.
+					group.RunAfterProposals(release)
+				}
+			}()
 			if cost > largeRecordBytes && class != changelog.ClassUrgent && !s.waitForIndexingCapacity(ctx, r.state.Load(), cost) {
 				return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for a record of %d bytes", cost)
 			}

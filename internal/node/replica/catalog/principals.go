@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -13,6 +14,9 @@ const (
 	groupPrefix       = "group:"
 	everyonePrincipal = "everyone"
 )
+
+// maxInlineMemberships take less time to follow than a request takes to receive and schedule.
+const maxInlineMemberships = 512
 
 // principalID numbers the principals of one organization in one view.
 type principalID uint32
@@ -93,15 +97,32 @@ func (v *View) NewSubject(names []string) *Subject { return newSubject(v.princip
 
 // ResolveUser follows memberships, which may nest and form cycles. The view must be of the home partition.
 func (v *View) ResolveUser(user string) *Subject {
+	ids, _ := v.followMemberships(user, math.MaxInt)
+	return newSubject(ids)
+}
+
+// HasManyMemberships reports in bounded time whether ResolveUser would follow more than maxInlineMemberships.
+func (v *View) HasManyMemberships(user string) bool {
+	if v.MembershipBytes <= maxInlineMemberships*membershipWeightBytes {
+		return false
+	}
+	_, isComplete := v.followMemberships(user, maxInlineMemberships)
+	return !isComplete
+}
+
+func (v *View) followMemberships(user string, maxCount int) (ids []principalID, isComplete bool) {
 	ids, reached := v.principals.findIDs(userPrefix+user, everyonePrincipal), map[principalID]bool{}
 	for i := 0; i < len(ids); i++ {
 		for group := range v.memberships.listGroups(ids[i]) {
+			if maxCount--; maxCount < 0 {
+				return nil, false
+			}
 			if !reached[group] {
 				ids, reached[group] = append(ids, group), true
 			}
 		}
 	}
-	return newSubject(ids)
+	return ids, true
 }
 
 // GetPrincipals resolves a user into the form that other partitions need.

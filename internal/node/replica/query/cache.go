@@ -73,6 +73,9 @@ func (v *view) buildCacheKey(request string, minScore float64) cacheKey {
 func (c *call) fillCached(key cacheKey, v *view, answer transport.Message, fill func() error) error {
 	if key.request != "" {
 		if encoded, found := c.cache.GetIfPresent(key); found {
+			if err := c.reply.GrowTo(c.ctx, c.pageBytes.Load()+c.cachedBytes.Add(int64(len(encoded)))); err != nil {
+				return err
+			}
 			return answer.UnmarshalVT(encoded)
 		}
 	}

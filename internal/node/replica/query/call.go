@@ -13,6 +13,8 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/load/admission"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 )
 
@@ -32,7 +34,10 @@ type call struct {
 
 	nextTask  atomic.Int64
 	pageBytes atomic.Int64
-	helpers   errgroup.Group
+	// reply covers pageBytes, and cachedBytes of answers from the cache.
+	cachedBytes atomic.Int64
+	reply       *admission.Reservation
+	helpers     errgroup.Group
 }
 
 // worker runs tasks of a call, one for each partition, in one slot.
@@ -105,7 +110,19 @@ func (w *worker) yieldIfDue() error {
 	return nil
 }
 
-// chargePage counts bytes toward the limit of a page, before they are copied.
+// chargePage counts bytes toward the limit of a page and the node's memory for replies, before they are copied.
 func (c *call) chargePage(byteCount int) error {
-	return document.CheckPageBytes(c.pageBytes.Add(int64(byteCount)))
+	pageBytes := c.pageBytes.Add(int64(byteCount))
+	return cmp.Or(document.CheckPageBytes(pageBytes), c.reply.GrowTo(c.ctx, pageBytes))
+}
+
+// resolvePrincipals is catalog.View.GetPrincipals within the organization's share of the cores and the reply memory.
+func (w *worker) resolvePrincipals(view *catalog.View, user string) (_ *pb.Principals, err error) {
+	if w.ticket == nil && view.HasManyMemberships(user) {
+		if w.ticket, err = w.scheduler.acquireSlot(w.ctx, w.request.Org); err != nil {
+			return nil, err
+		}
+	}
+	principals := view.GetPrincipals(user)
+	return principals, w.reply.GrowTo(w.ctx, w.pageBytes.Load()+int64(principals.SizeVT()))
 }

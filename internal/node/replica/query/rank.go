@@ -1,7 +1,6 @@
 package query
 
 import (
-	"cmp"
 	"errors"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -37,7 +36,10 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 		return answer, nil
 	}
 	if v.isHome(w.request.Org) {
-		answer.Principals = v.Catalog.GetPrincipals(w.request.User)
+		var err error
+		if answer.Principals, err = w.resolvePrincipals(v.Catalog, w.request.User); err != nil {
+			return nil, err
+		}
 	}
 	settings := v.generation.GetSettings()
 	answer.GenerationId, answer.GenerationName, answer.Stale = settings.Id, settings.Name, v.IsStale
@@ -57,7 +59,7 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 
 // searchPartition answers a query of the home partition alone.
 func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
-	if err := w.rankDocuments(v, v.Catalog.ResolveUser(w.request.User), 0, answer); err != nil {
+	if err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.ResolveUser(w.request.User) }, 0, answer); err != nil {
 		return err
 	}
 	references := make([]*pb.TextReference, len(answer.Hits))
@@ -71,8 +73,8 @@ func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
 	return err
 }
 
-// rankDocuments fills answer, except for its texts and its read token.
-func (w *worker) rankDocuments(v *view, subject *catalog.Subject, minScore float64, answer *pb.SearchResponse) error {
+// rankDocuments fills answer, except for its texts and its read token. It calls getSubject once it has a slot.
+func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, minScore float64, answer *pb.SearchResponse) error {
 	lookup, err := w.startLookup(v)
 	if err != nil {
 		return err
@@ -87,7 +89,10 @@ func (w *worker) rankDocuments(v *view, subject *catalog.Subject, minScore float
 	} else if options.Statistics, err = lookup.CollectStatistics(); err == nil {
 		answer.Statistics = options.Statistics.Encode()
 	}
-	if err := cmp.Or(err, setFilters(&options, request, v.Catalog, subject)); err != nil {
+	if err != nil {
+		return err
+	}
+	if err := setFilters(&options, request, v.Catalog, getSubject()); err != nil {
 		return err
 	}
 	if after := request.After; after != nil {

@@ -10,6 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
@@ -21,8 +22,8 @@ type Config struct {
 	Source Source
 	Store  *store.Store
 	// IsPaging reports whether searches have recently read their indexes from the disk.
-	IsPaging  func() bool
-	CoreCount int
+	IsPaging func() bool
+	Limiter  *Limiter
 	// CacheBytes bounds the cache of answers. 0 disables it.
 	CacheBytes uint64
 	Metrics    *Metrics
@@ -42,7 +43,7 @@ type Server struct {
 
 // NewServer returns a Server, which has no goroutine of its own.
 func NewServer(config Config) *Server {
-	return &Server{config: config, cache: newAnswerCache(config.CacheBytes), scheduler: newScheduler(config.CoreCount, config.IsPaging)}
+	return &Server{config: config, cache: newAnswerCache(config.CacheBytes), scheduler: config.Limiter.scheduler}
 }
 
 func (s *Server) buildReport() *pb.NodeReport {
@@ -62,7 +63,8 @@ func (s *Server) serveCall(ctx context.Context, request *pb.SearchRequest, reads
 	start := time.Now()
 	return s.config.Source.ReadReplicas(ctx, reads, func(replicas []Replica) error {
 		s.config.Metrics.barrier.Observe(time.Since(start).Seconds())
-		c := &call{Server: s, ctx: ctx, request: request, reads: reads, replicas: replicas, isHedge: isHedge}
+		c := &call{Server: s, ctx: ctx, request: request, reads: reads, replicas: replicas, isHedge: isHedge, reply: s.config.Limiter.NewReply(request.Org)}
+		defer c.reply.ReleaseAfter(ctx)
 		defer c.releaseViews()
 		return handle(c)
 	})
@@ -120,7 +122,7 @@ func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.Score
 		return c.runTasks(func(w *worker, i int) error {
 			v, answer, minScore := &c.views[i], &pb.SearchResponse{}, threshold.getMinScore()
 			err := c.fillCached(v.buildCacheKey(encoded, minScore), v, answer, func() error {
-				return w.rankDocuments(v, v.Catalog.NewSubject(request.Principals.GetNames()), minScore, answer)
+				return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals.GetNames()) }, minScore, answer)
 			})
 			if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
 				threshold.addAnswer(answer)

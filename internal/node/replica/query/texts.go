@@ -11,6 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
@@ -26,17 +27,21 @@ var excerptPool = sync.Pool{New: func() any { return new([]byte) }}
 func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTexts, error) {
 	answer, org := &pb.PartitionTexts{}, w.request.Org
 	var g *generation.Generation
+	var memberships *catalog.View
 	err := replica.ReadState(func(current State) (err error) {
 		g, err = current.getGeneration(org, w.request.GenerationId)
 		for _, reference := range read.References {
 			err = cmp.Or(current.checkKey(getTextKey(org, reference).Key), err)
 		}
 		if read.User != "" {
-			answer.Principals = current.Documents.GetView(org).GetPrincipals(read.User)
+			memberships = current.Documents.GetView(org)
 			err = cmp.Or(current.checkKey(keyspace.GetHomeKey(org)), err)
 		}
 		return err
 	})
+	if err == nil && read.User != "" {
+		answer.Principals, err = w.resolvePrincipals(memberships, read.User)
+	}
 	if err != nil || len(read.References) == 0 {
 		return answer, err
 	}

@@ -139,6 +139,11 @@ func (r Reader) BuildPut(document Document) (*pb.Operation, error) {
 	})
 }
 
+// GetPutBytes estimates the size of the result of BuildPut, as if its text did not compress.
+func (d Document) GetPutBytes() int {
+	return int(d.TextBytes) + d.Acl.SizeVT() + max(len(d.Attributes), len(d.GetVisibleAttributes()))
+}
+
 // describePut is BuildPut without the text.
 func (d Document) describePut() *pb.Operation {
 	return &pb.Operation{

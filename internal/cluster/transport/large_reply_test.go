@@ -1,0 +1,35 @@
+package transport
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// The link has no connection, so it writes nothing, like one whose client reads slowly.
+func TestLargeRepliesNeitherFillNorCloseTheirLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callCount = 2 * maxQueuedBytes >> 20
+		response, contexts := &encodedMessage{make([]byte, 1<<20)}, make(chan context.Context, callCount)
+		handler := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+			contexts <- ctx
+			return response, nil
+		}
+		e := (&multiplexer{methods: map[string]unaryMethod{"read": {handler: handler}}}).newExchange(newLink(t.Context()))
+		defer e.link.Close()
+		for id := range uint64(callCount) {
+			go e.answerCall(e.registerCall(e.link.ctx, &pb.MultiplexedCall{Id: id, Method: "read"}))
+		}
+		synctest.Wait()
+		require.NoError(t, e.link.ctx.Err())
+		require.Len(t, e.link.queue, 1, "a small reply would wait for these")
+		for range callCount {
+			require.NoError(t, (<-contexts).Err(), "the reply is not written, so its memory must stay charged")
+		}
+	})
+}

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/document"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/pressure"
+	"github.com/genswitch/genswitch/internal/node/replica/query"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// countAdmittedACLs admits up to maxCount records of operationCount ACLs each, and releases none.
+func countAdmittedACLs(t *testing.T, l *requestLimiter, org string, operationCount, aclBytes, maxCount int) int {
+	operation := &pb.Operation{Org: org, Acl: &pb.ACL{Allow: []string{strings.Repeat("x", aclBytes)}}}
+	request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: slices.Repeat([]*pb.Operation{operation}, operationCount)}
+	for count := range maxCount {
+		if _, err := l.admitRecord(t.Context(), request, estimateCost(request.Operations)); err != nil {
+			return count
+		}
+	}
+	return maxCount
+}
+
+func TestPermissionChangesShareTheReserveOfTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
+		byteCount := 0
+		for _, aclBytes := range []int{50 << 10, 500 << 10} {
+			byteCount += aclBytes * countAdmittedACLs(t, l, "flood", 1, aclBytes, 1000)
+			require.Equal(t, 1, countAdmittedACLs(t, l, "other", 1, aclBytes, 1))
+		}
+		require.Less(t, byteCount, 6<<20, "three quarters of the reserve")
+	})
+}
+
+func TestSmallestWindowLimitsNoBatchOfPermissionChanges(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
+		l.applyState(pressure.State{WindowBytes: 1})
+		require.Equal(t, 10, countAdmittedACLs(t, l, "acme", 200, 0, 10))
+	})
+}
+
+func TestUnwrittenPagesBoundFurtherOnes(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(2)
+	put := storetest.NewPut(splitOrg, "0", 2, "", nil)
+	put.Content = document.EncodeContent([]byte(strings.Repeat(" ", 7<<20)), []byte("large"), nil)
+	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{put}})
+	n.countIndexedDocuments(r)
+	server := n.newQueryServer(isNeverPaging)
+	var err error
+	for i := 0; i < 20 && err == nil; i++ {
+		_, err = server.Search(t.Context(), &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "large", Limit: 1})
+	}
+	require.ErrorContains(t, err, "no capacity for further large responses")
+	reply, err := server.Search(t.Context(), &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "ticket", Limit: 1})
+	require.NoError(t, err)
+	require.Len(t, reply.Hits, 1)
+}
+
+func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r, record := n.loadParent(1), &pb.Record{}
+	for i := range 1000 {
+		record.Operations = append(record.Operations, storetest.NewMembership(splitOrg, fmt.Sprint(i), "user:many", 1, true))
+	}
+	n.applyRecord(r, record)
+	// An organization gets one slot of two cores.
+	n.readLimiter = query.NewLimiter(2, isNeverPaging)
+	server := query.NewServer(query.Config{Source: n, Limiter: n.readLimiter, Metrics: query.NewMetrics(nil), IsPaging: isNeverPaging})
+	canceled, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.NoError(t, n.readLimiter.RunResolution(t.Context(), r.state.Load().catalog.GetView(splitOrg), splitOrg, "many", func() {
+		for user, isRefused := range map[string]bool{"many": true, "few": false} {
+			_, err := server.FetchTexts(canceled, &pb.FetchTextsRequest{
+				Search: &pb.SearchRequest{Org: splitOrg, GenerationId: 1}, Partitions: []*pb.TextRead{{PartitionId: 1, User: user}},
+			})
+			require.Equal(t, isRefused, apierror.HasCode(err, apierror.Overloaded), "search of %s: %v", user, err)
+			request := &pb.GetDocumentRequest{Org: splitOrg, Id: "0", User: user}
+			read, err := r.readDocument(request)
+			require.NoError(t, err)
+			_, err = n.isVisible(canceled, request, &read)
+			require.Equal(t, isRefused, apierror.HasCode(err, apierror.Overloaded), "read of %s: %v", user, err)
+		}
+	}))
+}

@@ -1,0 +1,42 @@
+package query
+
+import (
+	"context"
+	"math"
+
+	"github.com/genswitch/genswitch/internal/load/admission"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// maxReplyBytes bounds the large replies that a node is building or has yet to write.
+const maxReplyBytes = 128 << 20
+
+// Limiter shares a node's cores and reply memory among the searches and other reads of all organizations.
+type Limiter struct {
+	scheduler *scheduler
+	replies   *admission.Limiter
+}
+
+// NewLimiter returns an idle Limiter. isPaging is Config.IsPaging.
+func NewLimiter(coreCount int, isPaging func() bool) *Limiter {
+	return &Limiter{newScheduler(coreCount, isPaging), admission.NewLimiter(admission.Config{
+		Refusal:  "the node has no capacity for further large responses",
+		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxReplyBytes},
+	})}
+}
+
+// NewReply returns the reservation for a reply to org. Release it after the call's context, which ends when the reply is written.
+func (l *Limiter) NewReply(org string) *admission.Reservation { return l.replies.NewReservation(org) }
+
+// RunResolution calls resolve, which follows the memberships of user in view. If those are many, it takes a slot first.
+func (l *Limiter) RunResolution(ctx context.Context, view *catalog.View, org, user string, resolve func()) error {
+	if view.HasManyMemberships(user) {
+		slot, err := l.scheduler.acquireSlot(ctx, org)
+		if err != nil {
+			return err
+		}
+		defer slot.release()
+	}
+	resolve()
+	return nil
+}
