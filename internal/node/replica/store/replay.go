@@ -21,11 +21,12 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_SUPERSEDED}
 	if len(added) > 0 {
 		for _, current := range [...]knownWrite{r.writes.getHighest(), r.updates.getHighest()} {
-			if change.feedTimestamp != 0 && !current.isReplayed && current.version > change.version && added.hasStuckVersion(current.version) {
+			isDirect := !current.isReplayed && !current.hasUnknownOrigin
+			if change.feedTimestamp != 0 && isDirect && current.version > change.version && added.hasStuckVersion(current.version) {
 				return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_REQUIRED, Version: current.version}
 			}
 		}
-		result.LostVersion = r.addRepairs(repairs, change.feedTimestamp, math.MaxUint64)
+		result.LostVersion = r.addRepairs(repairs, change.knownWrite, math.MaxUint64)
 	}
 	// A repair may use a version again, so between different payloads of one version the later repair wins.
 	switch {
@@ -46,6 +47,9 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	if result.LostVersion <= r.getHighestVersion() {
 		result.LostVersion = 0
 	}
+	if result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED && r.mayBeStuck(repairs, change.version) {
+		result.LostVersion = max(result.LostVersion, change.version)
+	}
 	// An attribute update, or a change from before a repair, can precede the value that replaces a lost write of the same feed.
 	if lost := r.getLostWrite(); !lost.isReplayed || !change.isUpdate && (len(lacked) == 0 || len(added) > 0) {
 		result.LostVersion = max(result.LostVersion, lost.version)
@@ -57,6 +61,15 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 // mistake: it was made after repairTimestamp, and no repair has its very version.
 func mayBeCorrect(voided knownWrite, repairs repairSet, repairTimestamp uint64) bool {
 	return voided.feedTimestamp > repairTimestamp && !repairs.hasStuckVersion(voided.version)
+}
+
+// mayBeStuck reports whether a direct write above version may be the mistake of repairs, which have spared it. A removal is taken
+// to be correct if version is in their intervals too.
+func (r *registerState) mayBeStuck(repairs repairSet, version int64) bool {
+	return r.precedesRepair && slices.ContainsFunc([]knownWrite{r.writes.getHighest(), r.updates.getHighest()}, func(current knownWrite) bool {
+		return !current.isReplayed && current.version > version && repairs.containsVersion(current.version) &&
+			(!current.isRemoval || current.hasUnknownOrigin || !repairs.containsVersion(version))
+	})
 }
 
 // getLostWrite returns a write that would be visible if its payload were stored, or the zero value.
@@ -80,6 +93,7 @@ func (r *registerState) replayReset(operation *pb.Operation) *pb.WriteResult {
 	}
 	// The change of a register's value applies the repairs atomically. A repair that spares some versions always leaves a value.
 	hasValue := operation.Repair.GetHasValue() || operation.Repair.GetMaxVersion() > 0
+	reset := knownWrite{feedTimestamp: operation.FeedTimestamp}
 	isDirect := operation.Repair == nil && operation.FeedTimestamp == 0
 	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: max(count, operation.Version)}
 	switch {
@@ -90,22 +104,30 @@ func (r *registerState) replayReset(operation *pb.Operation) *pb.WriteResult {
 		return result
 	case operation.Repair == nil && !isDirect:
 		// A reset of release 0.1.0.
-		r.addRepairs(repairs, operation.FeedTimestamp, operation.FeedTimestamp)
+		r.addRepairs(repairs, reset, operation.FeedTimestamp)
 		r.minFeedTimestamp = operation.FeedTimestamp
 	default:
-		result.LostVersion = r.addRepairs(repairs, operation.FeedTimestamp, math.MaxUint64)
+		result.LostVersion = r.addRepairs(repairs, reset, math.MaxUint64)
 	}
 	result.LostVersion = max(result.LostVersion, r.getLostWrite().version)
 	return result
 }
 
-// addRepairs adds the repairs of a change whose position has feedTimestamp. In the intervals of the new ones, it discards the
-// writes that were replayed with a position up to maxFeedTimestamp. A relay that drops positions has turned the mistake into a direct
-// write, so a feedTimestamp of 0 discards those too. The result is the highest discarded version that mayBeCorrect.
-func (r *registerState) addRepairs(repairs repairSet, feedTimestamp, maxFeedTimestamp uint64) (lostVersion int64) {
-	added := repairs.subtractRepairs(r.repairs)
+// isReplayedMistake decides whether a write of unknown origin in the intervals of repairs counts as replayed. version is
+// that of the change that carries them: once correct versions have entered an interval, it tells nothing.
+func isReplayedMistake(known knownWrite, repairs repairSet, version int64) bool {
+	return known.hasUnknownOrigin && (repairs.hasStuckVersion(known.version) ||
+		!known.isRemoval && (!repairs.containsVersion(version) || slices.ContainsFunc(repairs, repairInterval.isReset)))
+}
+
+// addRepairs adds the repairs that change carries. In the intervals of the new ones, it discards the writes that were
+// replayed with a position up to maxFeedTimestamp. A relay that drops positions has turned the mistake into a direct write,
+// so a change without one discards those too. The result is the highest discarded version that mayBeCorrect.
+func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeedTimestamp uint64) (lostVersion int64) {
+	added, feedTimestamp := repairs.subtractRepairs(r.repairs), change.feedTimestamp
 	isVoid := func(known knownWrite) bool {
-		if !added.containsVersion(known.version) || feedTimestamp != 0 && (!known.isReplayed || known.feedTimestamp > maxFeedTimestamp) {
+		isReplayed := known.isReplayed && known.feedTimestamp <= maxFeedTimestamp || isReplayedMistake(known, added, change.version)
+		if !added.containsVersion(known.version) || feedTimestamp != 0 && !isReplayed {
 			return false
 		}
 		if feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {

@@ -31,9 +31,30 @@ func TestReplayedRepairKeepsNewerDirectWrites(t *testing.T) {
 			source.writer.RecordVersion = store.RecordFormatVersion
 			for _, version := range []int64{9, -9, 99, 101, -101} {
 				target := newCopy().writeVersions(version)
-				require.Zero(t, target.applyOperations(repaired...).LostVersion)
+				// A legacy repair does not name its stuck version.
+				mayBeStuck := version > repaired[1].Repair.MaxVersion && recordVersion < store.RecordFormatVersion || version == -101 && recordVersion == 1
+				require.Equal(t, mayBeStuck, target.applyOperations(repaired...).LostVersion == 8)
 				target.requireValue(version)
 			}
+		}
+	})
+}
+
+// Release 0.1.0 did not mark replayed writes.
+func TestRepairReachesAMistakeThatWasImportedBeforeTheUpgrade(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		for recordVersion := range uint32(store.RecordFormatVersion + 1) {
+			source, standby, newer := newCopy(), newCopy(), newCopy()
+			source.writer.RecordVersion = recordVersion
+			stuck, repaired := source.exportAroundRepair(hugeVersion)
+			source.writer.RecordVersion = 0
+			standby.applyOperations(stuck...)
+			newer.writeVersions(-9)
+			source.writer.RecordVersion = store.RecordFormatVersion
+			require.Zero(t, standby.writeVersions(7).applyOperations(repaired...).LostVersion)
+			standby.requireValue(8)
+			newer.applyOperations(repaired...)
+			newer.requireValue(-9)
 		}
 	})
 }

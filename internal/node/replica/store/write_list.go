@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	maxPastWrites = 3
-	removalFlag   = 1
-	replayedFlag  = 2
+	maxPastWrites     = 3
+	removalFlag       = 1
+	replayedFlag      = 2
+	unknownOriginFlag = 4
 )
 
 // knownWrite is an acknowledged write that a register remembers.
@@ -22,6 +23,8 @@ type knownWrite struct {
 	minVersion int64
 	// feedTimestamp is that of the latest position with which the write was replayed.
 	feedTimestamp uint64
+	// hasUnknownOrigin is set for a direct write of a legacy record. Release 0.1.0 did not mark replayed writes.
+	hasUnknownOrigin bool
 	// value is nil for a removal, a membership, and a payload that is no longer stored.
 	value *pb.RegisterValue
 }
@@ -69,6 +72,7 @@ func (l writeList) addWrite(added knownWrite) writeList {
 		return slices.Insert(l, index, added)
 	}
 	known := &l[index]
+	known.hasUnknownOrigin = known.hasUnknownOrigin && added.isReplayed
 	known.isReplayed, known.value = known.isReplayed && added.isReplayed, cmp.Or(known.value, added.value)
 	known.minVersion, known.feedTimestamp = min(known.minVersion, added.minVersion), max(known.feedTimestamp, added.feedTimestamp)
 	return l
@@ -103,6 +107,7 @@ func (l writeList) compactWrites() writeList {
 			break
 		}
 		l[upper].minVersion = min(l[upper].minVersion, l[lower].minVersion)
+		l[upper].hasUnknownOrigin = l[upper].hasUnknownOrigin && l[lower].hasUnknownOrigin
 		l = slices.Delete(l, lower, lower+1)
 	}
 	return l
@@ -111,7 +116,11 @@ func (l writeList) compactWrites() writeList {
 func (l writeList) encodeWrites() []byte {
 	encoded := make([]byte, 0, 24*len(l))
 	for _, known := range l {
-		for _, field := range [...]uint64{uint64(known.version), uint64(known.version - known.minVersion), uint64(known.encodeFlags()), known.feedTimestamp} {
+		flags := uint64(known.encodeFlags())
+		if known.hasUnknownOrigin {
+			flags |= unknownOriginFlag
+		}
+		for _, field := range [...]uint64{uint64(known.version), uint64(known.version - known.minVersion), flags, known.feedTimestamp} {
 			encoded = binary.AppendUvarint(encoded, field)
 		}
 	}
@@ -131,6 +140,7 @@ func decodeWrites(encoded []byte) (writeList, error) {
 		}
 		writes = append(writes, knownWrite{
 			write: write{int64(version), flags&removalFlag != 0, flags&replayedFlag != 0}, minVersion: int64(version - width), feedTimestamp: feedTimestamp,
+			hasUnknownOrigin: flags&unknownOriginFlag != 0,
 		})
 	}
 	return writes, nil
@@ -139,10 +149,10 @@ func decodeWrites(encoded []byte) (writeList, error) {
 // convertLegacyWrites is for a register that only legacy records have written. Those forgot writes, of any version.
 func convertLegacyWrites(stored register) (writes writeList) {
 	for _, past := range decodePastWrites(nil, stored.history.GetPastWrites()) {
-		writes = append(writes, knownWrite{write: past, minVersion: 1})
+		writes = append(writes, knownWrite{write: past, minVersion: 1, hasUnknownOrigin: !past.isReplayed})
 	}
 	if isPlaceholder := stored.version < writes.getHighest().version; stored.version == 0 || isPlaceholder {
 		return writes
 	}
-	return writes.setHighest(knownWrite{write: stored.write, minVersion: 1})
+	return writes.setHighest(knownWrite{write: stored.write, minVersion: 1, hasUnknownOrigin: !stored.isReplayed})
 }
