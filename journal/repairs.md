@@ -1,5 +1,7 @@
 # Repairs that survive replay, and attribute updates
 
+[Intervals](bugs/import_revives_newer_delete.md) and [ranges](bugs/k1_repair_revives_forgotten_removal.md) have since replaced the counts and the midpoint described here.
+
 ## Problem
 
 A repair lowers a version, and everything else in the system relies on the highest version winning. Three scenarios on 0.1.0 showed the result:

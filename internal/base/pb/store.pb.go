@@ -301,9 +301,11 @@ type RegisterHistory struct {
 	// The acknowledged writes, the current one included. docs/development/formats/store.md has the encoding.
 	Writes []byte `protobuf:"bytes,6,opt,name=writes,proto3" json:"writes,omitempty"`
 	// The highest direct write, while a replayed one supersedes it. A replayed repair can restore it.
-	DirectValue   *RegisterValue `protobuf:"bytes,7,opt,name=direct_value,json=directValue,proto3" json:"direct_value,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DirectValue *RegisterValue `protobuf:"bytes,7,opt,name=direct_value,json=directValue,proto3" json:"direct_value,omitempty"`
+	// The timestamp of the position that brought the last repair from a feed, or 0.
+	RepairFeedTimestamp uint64 `protobuf:"fixed64,8,opt,name=repair_feed_timestamp,json=repairFeedTimestamp,proto3" json:"repair_feed_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RegisterHistory) Reset() {
@@ -383,6 +385,13 @@ func (x *RegisterHistory) GetDirectValue() *RegisterValue {
 		return x.DirectValue
 	}
 	return nil
+}
+
+func (x *RegisterHistory) GetRepairFeedTimestamp() uint64 {
+	if x != nil {
+		return x.RepairFeedTimestamp
+	}
+	return 0
 }
 
 // The payload of a put, an attribute update or an ACL.
@@ -778,7 +787,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xb0\x02\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xe4\x02\n" +
 	"\x0fRegisterHistory\x12\x1f\n" +
 	"\vpast_writes\x18\x01 \x01(\fR\n" +
 	"pastWrites\x12\x1f\n" +
@@ -788,7 +797,8 @@ const file_store_proto_rawDesc = "" +
 	"\x12min_feed_timestamp\x18\x04 \x01(\x06R\x10minFeedTimestamp\x12'\n" +
 	"\x0fprecedes_repair\x18\x05 \x01(\bR\x0eprecedesRepair\x12\x16\n" +
 	"\x06writes\x18\x06 \x01(\fR\x06writes\x12>\n" +
-	"\fdirect_value\x18\a \x01(\v2\x1b.genswitch.v1.RegisterValueR\vdirectValue\"\xa6\x01\n" +
+	"\fdirect_value\x18\a \x01(\v2\x1b.genswitch.v1.RegisterValueR\vdirectValue\x122\n" +
+	"\x15repair_feed_timestamp\x18\b \x01(\x06R\x13repairFeedTimestamp\"\xa6\x01\n" +
 	"\rRegisterValue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
 	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x12%\n" +

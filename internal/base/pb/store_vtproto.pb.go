@@ -110,6 +110,7 @@ func (m *RegisterHistory) CloneVT() *RegisterHistory {
 	r.MinFeedTimestamp = m.MinFeedTimestamp
 	r.PrecedesRepair = m.PrecedesRepair
 	r.DirectValue = m.DirectValue.CloneVT()
+	r.RepairFeedTimestamp = m.RepairFeedTimestamp
 	if rhs := m.PastWrites; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -386,6 +387,9 @@ func (this *RegisterHistory) EqualVT(that *RegisterHistory) bool {
 		return false
 	}
 	if !this.DirectValue.EqualVT(that.DirectValue) {
+		return false
+	}
+	if this.RepairFeedTimestamp != that.RepairFeedTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -866,6 +870,12 @@ func (m *RegisterHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RepairFeedTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.RepairFeedTimestamp))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.DirectValue != nil {
 		size, err := m.DirectValue.MarshalToSizedBufferVT(dAtA[:i])
@@ -1396,6 +1406,9 @@ func (m *RegisterHistory) SizeVT() (n int) {
 	if m.DirectValue != nil {
 		l = m.DirectValue.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RepairFeedTimestamp != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2369,6 +2382,16 @@ func (m *RegisterHistory) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairFeedTimestamp", wireType)
+			}
+			m.RepairFeedTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepairFeedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3997,6 +4020,16 @@ func (m *RegisterHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RepairFeedTimestamp", wireType)
+			}
+			m.RepairFeedTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RepairFeedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -16,9 +16,9 @@ type registerState struct {
 	repairs repairSet
 	// resetTimestamp is the position at which repairs last changed.
 	resetTimestamp uint64
-	// minFeedTimestamp and precedesRepair are those of pb.RegisterHistory.
-	minFeedTimestamp uint64
-	precedesRepair   bool
+	// These are the fields of pb.RegisterHistory.
+	minFeedTimestamp, repairFeedTimestamp uint64
+	precedesRepair                        bool
 
 	// These tell what needs a new position: the value, the attribute update, and the reset.
 	hasNewValue, hasNewUpdate, hasNewRepairs bool
@@ -45,7 +45,7 @@ func newChange(operation *pb.Operation, summary write, repair *pb.Repair, value 
 
 func (r Reader) loadRegister(id registerID, stored register, value *pb.RegisterValue) (*registerState, error) {
 	state := &registerState{
-		id: id, repairs: decodeRepairs(stored.history.GetRepair()),
+		id: id, repairs: decodeRepairs(stored.history.GetRepair()), repairFeedTimestamp: stored.history.GetRepairFeedTimestamp(),
 		minFeedTimestamp: stored.history.GetMinFeedTimestamp(), precedesRepair: stored.history.GetPrecedesRepair(),
 	}
 	var err error
@@ -74,7 +74,9 @@ func loadWrites(stored register, value *pb.RegisterValue) (writes writeList, err
 
 // buildHistory keeps the payload of a direct write that a replayed one supersedes, but not the text of a deleted document.
 func (r *registerState) buildHistory() *pb.RegisterHistory {
-	history := &pb.RegisterHistory{Repair: r.repairs.encodeRepairs(), MinFeedTimestamp: r.minFeedTimestamp, PrecedesRepair: r.precedesRepair}
+	history := &pb.RegisterHistory{
+		Repair: r.repairs.encodeRepairs(), RepairFeedTimestamp: r.repairFeedTimestamp, MinFeedTimestamp: r.minFeedTimestamp, PrecedesRepair: r.precedesRepair,
+	}
 	if r.writes.getHighest().isReplayed && (r.id.resetKind != resetContent || !r.getVisibleWrite().isRemoval) {
 		history.DirectValue = r.writes.getHighestDirect().value
 	}

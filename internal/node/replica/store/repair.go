@@ -34,7 +34,7 @@ func (r *registerState) repairRegister(operation *pb.Operation, change registerC
 	}
 	r.writes, r.updates = plan.writes.addWrite(change.knownWrite).setHighest(winner), plan.updates
 	r.repairs = r.repairs.mergeRepairs(repairInterval{min(r.repairs.getCount(), math.MaxInt64-1) + 1, plan.minDiscardedVersion, stuckVersion})
-	r.hasNewValue, r.hasNewRepairs, r.precedesRepair = true, true, false
+	r.hasNewValue, r.hasNewRepairs, r.precedesRepair, r.repairFeedTimestamp = true, true, false, 0
 	return result
 }
 

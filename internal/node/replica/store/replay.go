@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -31,7 +32,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	// A repair may use a version again, so between different payloads of one version the later repair wins.
 	switch {
 	case lacked.containsVersion(change.version):
-		if mayBeCorrect(change.knownWrite, lacked, r.resetTimestamp) {
+		if mayBeCorrect(change.knownWrite, lacked, cmp.Or(r.repairFeedTimestamp, r.resetTimestamp)) {
 			result.LostVersion = max(result.LostVersion, change.version)
 		}
 	case len(added) > 0 || len(lacked) == 0 && r.precedesRepair:
@@ -139,6 +140,7 @@ func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeed
 	if r.repairs = r.repairs.mergeRepairs(repairs...); slices.ContainsFunc(added, repairInterval.isReset) {
 		r.minFeedTimestamp = 0
 	}
+	r.repairFeedTimestamp = feedTimestamp
 	// What remains moves behind the reset in the feed.
 	r.hasNewValue, r.hasNewUpdate, r.hasNewRepairs, r.precedesRepair = true, true, true, true
 	return lostVersion

@@ -87,6 +87,17 @@ func TestStandbyWithAWideRepairFollowsItsPrimary(t *testing.T) {
 	})
 }
 
+func TestLaterWriteOfAnotherHistoryInsideAnIntervalIsReported(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		source := newCopy().writeVersions(10, hugeVersion)
+		source.sendRepair(8, 10, hugeVersion)
+		repaired, removal := source.exportLines(), newCopy().writeVersions(-11).exportLines()
+		for _, lines := range [][]*pb.Operation{slices.Concat(removal, repaired), slices.Concat(repaired, removal)} {
+			require.EqualValues(t, 11, newCopy().applyOperations(lines...).LostVersion)
+		}
+	})
+}
+
 func TestReplayedRepairRestoresTheDirectWriteBehindTheMistake(t *testing.T) {
 	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
 		stuck, repaired := newCopy().exportAroundRepair(hugeVersion)

@@ -1,0 +1,13 @@
+# A leader's crash made bulk report applied ACLs as superseded
+
+**Found by** an independent model-run check of request histories.
+
+**Symptom** `superseded_acl_count` was 1 for one writer with rising versions.
+
+**Cause** The router repeated a committed record, in which a line then lost to a later line of the same record.
+
+**Fix** In a repeated record, a line that is superseded by a later duplicate of its register is a `duplicate`. A line that lost to any other write still counts.
+
+**Test** `TestRepeatedRecordCountsOnlyLinesThatLostToOtherWrites`.
+
+**Cost** None.
