@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net/http"
@@ -29,7 +30,7 @@ type batch struct {
 	byteCount int
 	// checksum is that of all records up to the batch's last.
 	checksum string
-	// isOrdered means that no other batch is in flight with this one, which has one record.
+	// isOrdered means that no other batch is in flight with this one. Only its first record is ordered.
 	isOrdered bool
 	// mayBeWritten is set once a request has, or may have, applied a record.
 	mayBeWritten bool
@@ -41,13 +42,15 @@ type batch struct {
 func newBatch() *batch { return &batch{written: make(chan error, 1), committed: make(chan struct{})} }
 
 func (b *batch) canAppend(next *record) bool {
-	return len(b.records) == 0 || !b.isOrdered && !next.isOrdered && len(b.records) < maxBatchRecords && b.byteCount+next.getSize() <= maxBatchBytes
+	// In a backup of release 0.1.0, the reset of a member lifts its denial until the next line restores it.
+	isOpen := !b.isOrdered || len(b.records) == 1 && bytes.HasPrefix(b.records[0].line, []byte(opPrefix+client.OpResetMember))
+	return len(b.records) == 0 || isOpen && !next.isOrdered && len(b.records) < maxBatchRecords && b.byteCount+next.getSize() <= maxBatchBytes
 }
 
 func (r *record) getSize() int { return max(len(r.text), len(r.line)+1) }
 
 func (b *batch) appendRecord(next record) {
-	b.records, b.isOrdered, b.byteCount = append(b.records, next), next.isOrdered, b.byteCount+next.getSize()
+	b.records, b.isOrdered, b.byteCount = append(b.records, next), b.isOrdered || next.isOrdered, b.byteCount+next.getSize()
 }
 
 // refuseLastRecord returns false if the batch is empty.
