@@ -12,4 +12,4 @@ Revocations have [their own queue](feeder_blocked_by_unavailable_partition.md).
 
 **Test.** `TestEntriesOfOneKeyAreSentOnce` and `TestInvalidEntriesBlockNoOther`.
 
-**Cost.** One query for each line instead of each batch.
+**Cost.** One query for each line instead of each batch. A backlog of 100,000 entries took 44 s, in one run on a busy machine.

@@ -11,4 +11,5 @@ escaped character. `--allow` has the same check.
 
 **Test.** `TestDoubtfulPrincipalsAreRefusedOutsideAJSONArray`.
 
-**Cost.** An ID that really has such a character needs a JSON array.
+**Cost.** An ID that really has such a character needs a JSON array. With all new checks of the import, 300,000 short CSV rows took 6.4 and
+6.6 s instead of 2.4 and 2.7 s, against a mock router on a busy machine.
