@@ -11,4 +11,4 @@ import. A row that resembles a further title is refused.
 
 **Test.** `TestFurtherHeaderWithUnknownColumnsEndsTheImport` and `TestRowsThatCouldBeMisreadAreRefused`.
 
-**Cost.** A document with the ID `id` needs NDJSON. A further header without any ID column still passes for a row.
+**Cost.** A document with the ID `id` needs NDJSON. A further header with no ID column and mostly unknown names still passes for a row.

@@ -97,6 +97,9 @@ func parseHeader(line []byte, options *SourceOptions) (header []string, delimite
 
 func (s *csvSource) setHeader(header []string, options *SourceOptions) (err error) {
 	s.rows.columnCount, s.rows.idIndex = len(header), slices.IndexFunc(header, options.isIDColumn)
+	if s.rows.idIndex < 0 {
+		return errors.New("the header has no id column; add one, or pass --column NAME=id")
+	}
 	s.layout, err = newRowLayout(header, s.rows.delimiter, options)
 	return err
 }
@@ -105,7 +108,10 @@ func (s *csvSource) setHeader(header []string, options *SourceOptions) (err erro
 func (s *csvSource) isHeader(cells []string) bool {
 	idIndex := slices.IndexFunc(cells, s.layout.options.isIDColumn)
 	isValue := func(cell string) bool { return !columnName.MatchString(cell) || principalList.MatchString(cell) }
-	return idIndex >= 0 && (idIndex == s.rows.idIndex || s.layout.options.areMostlyColumnNames(cells) || !slices.ContainsFunc(cells, isValue))
+	if idIndex < 0 {
+		return !slices.ContainsFunc(cells, isValue) && !areBlank(cells[1:]) && s.layout.options.areMostlyColumnNames(cells)
+	}
+	return idIndex == s.rows.idIndex || s.layout.options.areMostlyColumnNames(cells) || !slices.ContainsFunc(cells, isValue)
 }
 
 // checkPreviousRow examines the row before a header, or before a title other than the first.

@@ -79,10 +79,10 @@ func TestBackslashesAreVerbatimAfterOneThatIsNoEscape(t *testing.T) {
 }
 
 func TestFurtherHeaderWithUnknownColumnsEndsTheImport(t *testing.T) {
-	for _, header := range []string{"id,subject,note for level 2", "Subject,ID,Internal Note"} {
+	for _, header := range []string{"id,subject,note for level 2", "Subject,ID,Internal Note", "ticket,body,title"} {
 		mock := startMockBulk(t)
 		_, err := Import(t.Context(), mock.api, strings.NewReader("id,title,body\n1,a,b\n"+header+"\n2,c,d\n"), newImportOptions(t, FormatCSV))
-		require.ErrorContains(t, err, "line 3: column")
+		require.ErrorContains(t, err, "not a header")
 		require.Len(t, mock.lines, 1)
 	}
 }
