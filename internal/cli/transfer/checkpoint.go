@@ -21,8 +21,10 @@ type checkpoint struct {
 	// ClusterID identifies the cluster that has the records.
 	ClusterID string        `json:"cluster_id"`
 	Summary   ImportSummary `json:"summary"`
-	// Checksum covers the records of the prefix as they were sent, and so the options too.
+	// Checksum covers the records of the prefix as they were sent.
 	Checksum string `json:"xxh3"`
+	// OptionsChecksum covers the options, which may affect only later records. An older checkpoint has none.
+	OptionsChecksum string `json:"options_xxh3"`
 	// RefusedBytes is the size of the file of refused lines for the prefix.
 	RefusedBytes int64 `json:"refused_bytes"`
 }
@@ -44,6 +46,18 @@ func readCheckpoint(path, clusterID string) (saved checkpoint, err error) {
 	}
 	return saved, fmt.Errorf("the checkpoint %s belongs to cluster %s, but this is cluster %s; run without --resume to import every record",
 		path, saved.ClusterID, clusterID)
+}
+
+// bindOptions fails if the checkpoint was saved with other options.
+func (c *checkpoint) bindOptions(options *SourceOptions) error {
+	var digest lineDigest
+	digest.addLine(fmt.Appendf(nil, "%q %v %q %d %q %q %t %q",
+		options.Format, options.Encoding, options.Org, options.Version, options.Allow, options.Delimiter, options.Unquoted, options.Columns))
+	if c.OptionsChecksum != "" && c.OptionsChecksum != digest.formatChecksum() {
+		return errors.New("the options differ from those of the checkpoint; run without --resume to start again")
+	}
+	c.OptionsChecksum = digest.formatChecksum()
+	return nil
 }
 
 func removeFile(path string) error {

@@ -111,7 +111,7 @@ func Import(ctx context.Context, api *client.Client, input io.Reader, options Im
 	} else {
 		err = removeFile(options.CheckpointPath)
 	}
-	if err != nil {
+	if err := cmp.Or(err, m.committed.bindOptions(&options.SourceOptions)); err != nil {
 		return ImportSummary{}, err
 	}
 	if err := m.refusals.truncate(m.committed.RefusedBytes); err != nil {

@@ -109,3 +109,23 @@ func TestImportFromAnOpenPipe(t *testing.T) {
 		require.Empty(t, lockPaths)
 	})
 }
+
+func TestResumeRefusesAnOptionThatAffectsOnlyLaterRecords(t *testing.T) {
+	const input = "id,version\n1,7\n2,"
+	api, options := startMockBulk(t).api, newImportOptions(t, FormatCSV)
+	_, err := Import(t.Context(), api, strings.NewReader(input+`"`), options)
+	require.ErrorContains(t, err, "quote")
+	options.Resume, options.Version = true, 2
+	_, err = Import(t.Context(), api, strings.NewReader(input), options)
+	require.ErrorContains(t, err, "the options differ")
+}
+
+func TestBackupWithADamagedHeaderWritesNothing(t *testing.T) {
+	const input = `{"genswitch_bacjup":1}
+{"op":"delete","org":"acme","id":"1","version":3,"position":"01"}
+{"genswitch_backup_end":1}`
+	mock := startMockBulk(t)
+	_, err := Import(t.Context(), mock.api, strings.NewReader(input), newImportOptions(t, FormatNDJSON))
+	require.ErrorContains(t, err, "no header")
+	require.Empty(t, mock.lines)
+}

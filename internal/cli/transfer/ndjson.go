@@ -67,7 +67,7 @@ func (s *ndjsonSource) readLine() ([]byte, error) {
 	}
 }
 
-// verifyBackup reads input to its end if it starts with the header of a backup.
+// verifyBackup reads input to its end if it starts with the header of a backup, or with what may remain of a damaged one.
 func verifyBackup(input io.Reader, options *SourceOptions) error {
 	text, decompressor, err := options.openText(input)
 	if err != nil {
@@ -75,11 +75,12 @@ func verifyBackup(input io.Reader, options *SourceOptions) error {
 	}
 	defer func() { _ = decompressor.Close() }()
 	lines := &ndjsonSource{input: text}
-	for {
-		if _, err := lines.readLine(); err == io.EOF || err == nil && lines.framingCount == 0 {
-			return nil
-		} else if err != nil {
+	for isFirst := true; ; isFirst = false {
+		line, err := lines.readLine()
+		if err != nil && err != io.EOF {
 			return err
+		} else if err == io.EOF || !isFirst && lines.framingCount == 0 && !bytes.Contains(line, []byte(`"position":"`)) {
+			return nil
 		}
 	}
 }
