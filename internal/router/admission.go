@@ -100,10 +100,13 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 	return err
 }
 
+// isClassHalfFree reports whether x may wait for a leaderless partition. The other half is for the healthy ones.
+func (x *exchange) isClassHalfFree() bool { return x.ticket == nil || x.ticket.IsLimiterHalfFree() }
+
 // reportRefusal makes the router admit less of the class and organization of x. Permission changes
 // are exempt: the refusal of one batch must not hold back a single revocation.
 func (x *exchange) reportRefusal() {
-	if x.ticket != nil && x.class != classPermission {
+	if x.ticket != nil && x.class != classPermission && x.class != classPermissionBulk {
 		x.ticket.ReportRefusal()
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -18,6 +19,8 @@ const (
 	maxBulkLines = 1_500_000
 	// parseBlockBytes is the amount of lines that one goroutine parses.
 	parseBlockBytes = 128 << 10
+	// minErasureTimeout is what an erasure gets after other lines have timed out.
+	minErasureTimeout = time.Second
 )
 
 var byteOrderMark, newline = []byte("\uFEFF"), []byte("\n")
@@ -67,6 +70,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		return response{}, err
 	}
 	result, failures := &bulkResponseJSON{}, partitionFailures{}
+	erasureTimeout := requestTimeout
 	for precedingCount := 0; len(x.body) > 0; {
 		if err := result.Items.compressWindow(); err != nil {
 			return response{}, err
@@ -88,7 +92,12 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		}
 		s.admitPuts(ctx, x, items, bodyBytes)
 		erasures, others := takeErasures(items)
+		startTime := time.Now()
 		s.writeItems(ctx, s.getMap(), others)
+		if slices.ContainsFunc(items, func(item bulkItem) bool { return item.Status == http.StatusServiceUnavailable }) {
+			// Unavailable partitions cost the request one timeout in all.
+			erasureTimeout = max(erasureTimeout-time.Since(startTime), minErasureTimeout)
+		}
 		failures.addFailedItems(items)
 		result.Items.lastWindow, result.Items.erasures = items, append(result.Items.erasures, erasures...)
 		for i := range items {
@@ -97,7 +106,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 			}
 		}
 	}
-	s.writeErasures(ctx, result.Items.erasures)
+	s.writeErasures(ctx, result.Items.erasures, erasureTimeout)
 	for _, erasure := range result.Items.erasures {
 		s.countBulkItem(x, result, erasure)
 	}
@@ -163,6 +172,10 @@ func parseBlock(x *exchange, block []byte, precedingCount int) []bulkItem {
 }
 
 func (i *bulkItem) parseText(x *exchange, text []byte) {
+	if x.refusal != nil && bytes.Equal(text, refusedLine) {
+		i.setOutcome(api.WriteResult{}, x.refusal)
+		return
+	}
 	operation, err := parseLine(text)
 	if err == nil {
 		i.adminLine, err = describeAdminLine(operation), x.authorizeLine(operation)

@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
+	"io"
 	"slices"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -31,11 +33,22 @@ func classifyBulk(x *exchange) (org string, class requestClass) {
 	switch {
 	case !isTextFree:
 		return org, classBulk
-	case x.hasLargeUnreadBody():
+	case x.hasLargeUnreadBody() && !x.isSmallChunkedBody():
 		return org, classPermissionBulk
 	default:
 		return org, classPermission
 	}
+}
+
+// isSmallChunkedBody reads ahead, since such a body declares no length.
+func (x *exchange) isSmallChunkedBody() bool {
+	if x.request.ContentLength >= 0 {
+		return false
+	}
+	buffered := bufio.NewReaderSize(x.bodyReader, maxSmallBodyBytes+1)
+	x.bodyReader = buffered
+	_, err := buffered.Peek(maxSmallBodyBytes + 1)
+	return errors.Is(err, io.EOF)
 }
 
 // inspectLinePrefix returns what the members before the end of prefix show.

@@ -12,7 +12,10 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-var permissionKinds = []pb.OperationKind{kindDelete, kindSetACL, kindAddMember, kindRemoveMember, kindEraseOrg}
+var (
+	permissionKinds = []pb.OperationKind{kindDelete, kindSetACL, kindAddMember, kindRemoveMember, kindEraseOrg}
+	resetKinds      = []pb.OperationKind{kindResetContent, kindResetACL, kindResetMember}
+)
 
 // minLineBytes is below the length of any valid line.
 const minLineBytes = 32
@@ -39,17 +42,22 @@ func (m *routerMetrics) recordRefusedPermissionChange(x *exchange, status int) {
 	}
 }
 
-// hasPermissionChange judges each line by its first peekBytes. It parses few, since the router is overloaded.
+// isLineOfKinds judges a line by text, its first streamBufferBytes, for kinds without text. It parses few lines, since the
+// router is overloaded. A line of that length may be an ACL whose op comes later.
+func isLineOfKinds(text []byte, kinds []pb.OperationKind) (isMatch bool) {
+	namesKind := func(kind pb.OperationKind) bool { return bytes.Contains(text, []byte(`"`+operationNames[kind]+`"`)) }
+	if len(text) >= minLineBytes && (len(text) == streamBufferBytes || slices.ContainsFunc(kinds, namesKind)) {
+		_, isMatch = inspectLinePrefix(bytes.TrimPrefix(text, byteOrderMark))
+	}
+	return isMatch
+}
+
 func hasPermissionChange(body io.Reader) bool {
 	lines := bufio.NewReaderSize(body, streamBufferBytes)
 	for isLineStart := true; ; {
 		text, err := lines.ReadSlice('\n')
-		prefix := text[:min(len(text), peekBytes)]
-		namesKind := func(kind pb.OperationKind) bool { return bytes.Contains(prefix, []byte(operationNames[kind])) }
-		if isLineStart && len(text) >= minLineBytes && (len(text) > peekBytes || slices.ContainsFunc(permissionKinds, namesKind)) {
-			if _, isTextFree := inspectLinePrefix(prefix); isTextFree {
-				return true
-			}
+		if isLineStart && isLineOfKinds(text, permissionKinds) {
+			return true
 		}
 		if isLineStart = err == nil; !isLineStart && !errors.Is(err, bufio.ErrBufferFull) {
 			return false

@@ -91,6 +91,7 @@ func TestRefusalExtendsToLaterWindows(t *testing.T) {
 func TestRefusedBulkCountsItsPermissionChanges(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
 	f.server.limiters[classBulk] = admission.NewLimiter(admission.Config{})
+	f.server.limiters[classPermissionBulk] = admission.NewLimiter(admission.Config{})
 	put := `{"attributes":{"op":"delete"},"op":"put","org":"o","id":"delete","version":1,"acl":{"version":1,"allow":[]}}` + "\n"
 	longPut := `{"op":"put","org":"o","id":"d","version":1,"body":"` + strings.Repeat("delete ", streamBufferBytes) + "\"}\n"
 	wideACL := `{"deny":[` + strings.Repeat(`"user:u",`, peekBytes) + `"everyone"],"op":"set_acl","org":"o","id":"d","version":1}`

@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -87,9 +88,9 @@ func takeErasures(items []bulkItem) (erasures, others []*bulkItem) {
 }
 
 // writeErasures sets the outcome of erasures. The first error fails the remaining ones.
-func (s *server) writeErasures(ctx context.Context, erasures []*bulkItem) {
+func (s *server) writeErasures(ctx context.Context, erasures []*bulkItem, timeout time.Duration) {
 	for i, item := range erasures {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		result, err := s.eraseOrg(ctx, item.operation.Org)
 		cancel()
 		if err != nil {

@@ -31,12 +31,15 @@ type exchange struct {
 	// bodyReader yields the part of the body that is not in body yet. It is nil after the end.
 	bodyReader io.Reader
 	body       []byte
+	// hasReadFailed means that the upload timed out or was evicted.
+	hasReadFailed bool
 	// inspectUnreadBody, if set, may read the body before finish drops it.
 	inspectUnreadBody func()
 	// ticket is nil until the request is admitted.
 	ticket *admission.Ticket
 	class  requestClass
-	// refusal is the error of classEdit, for a put that was admitted as classRevokingPut.
+	// refusal is the error of classEdit, for a put that was admitted as classRevokingPut, or that of classBulk,
+	// for a request whose permission changes were salvaged.
 	refusal error
 }
 

@@ -206,12 +206,24 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 	if err := x.checkBodyLength(endpoint.getMaxBodyBytes()); err != nil {
 		return response{}, err
 	}
+	result, err := s.admitAndRunHandler(x, endpoint)
+	if x.class == classBulk && apierror.HasCode(err, apierror.Overloaded) && s.salvagePermissionChanges(x, err) {
+		return s.runHandler(x, endpoint)
+	}
+	return result, err
+}
+
+func (s *server) admitAndRunHandler(x *exchange, endpoint *endpoint) (response, error) {
 	if err := s.admitRequest(x, endpoint); err != nil {
 		return response{}, err
 	}
 	if err := x.receiveBody(endpoint.getMaxBodyBytes()); err != nil {
 		return response{}, err
 	}
+	return s.runHandler(x, endpoint)
+}
+
+func (s *server) runHandler(x *exchange, endpoint *endpoint) (response, error) {
 	if len(x.body) > largeRequestBytes || x.class == classExport {
 		s.announceLargeRequest()
 	}
@@ -220,7 +232,7 @@ func (s *server) handleRequest(x *exchange) (response, error) {
 			return response{}, err
 		}
 	}
-	ctx := x.request.Context()
+	ctx := dispatch.WithWaitLimit(x.request.Context(), x.isClassHalfFree)
 	if !endpoint.isLongRunning {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, requestTimeout)

@@ -32,16 +32,25 @@ func (x *exchange) setReadDeadline(byteCount int64) {
 	_ = x.controller.SetReadDeadline(getTransferDeadline(byteCount))
 }
 
+func (x *exchange) interruptRead() { _ = x.controller.SetReadDeadline(time.Now()) }
+
+func (x *exchange) endBody() {
+	x.bodyReader = nil
+	// A deadline that expired during the handler would cancel the request's context.
+	_ = x.controller.SetReadDeadline(time.Time{})
+}
+
 // receiveBody fills x.body. Meanwhile, other requests can evict x.
 func (x *exchange) receiveBody(maxBytes int64) error {
 	if x.bodyReader == nil {
 		return nil
 	}
-	x.ticket.BeginTransfer(func() { _ = x.controller.SetReadDeadline(time.Now()) })
+	x.ticket.BeginTransfer(x.interruptRead)
 	err := x.readBody(maxBytes)
 	if eviction := x.ticket.EndTransfer(); eviction != nil {
 		// An expired read deadline cancels the context of every later request on the connection.
 		x.writer.Header().Set("Connection", "close")
+		x.hasReadFailed = true
 		return eviction
 	}
 	return err
@@ -67,11 +76,10 @@ func (x *exchange) readBody(maxBytes int64) error {
 		x.body = x.body[:len(x.body)+count]
 		switch {
 		case err == io.EOF:
-			x.bodyReader = nil
-			// A deadline that expired during the handler would cancel the request's context.
-			_ = x.controller.SetReadDeadline(time.Time{})
+			x.endBody()
 			return x.checkBodyLength(maxBytes)
 		case errors.Is(err, os.ErrDeadlineExceeded):
+			x.hasReadFailed = true
 			// The request may be valid, so its client must retry it.
 			return apierror.New(apierror.Overloaded, "request body: timeout after %d bytes", len(x.body))
 		case err != nil:

@@ -190,6 +190,7 @@ func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
 	for lines, expected := range map[string]string{
 		revocation + revocation: "1:200 2:200",
 		revocation + put:        "1:200 2:429",
+		put + revocation:        "1:429 2:200",
 		longRevocation + put:    "1:200 2:429",
 	} {
 		result, err := f.client.WriteBulkLines(t.Context(), []byte(lines))
@@ -198,7 +199,7 @@ func TestCongestedBulkClassRefusesOnlyPuts(t *testing.T) {
 			t.Errorf("%.80s: items = %s, expected %s", lines, actual, expected)
 		}
 	}
-	f.expectProblem("POST /v1/bulk", strings.NewReader(put+revocation), 429, "bulk")
+	f.expectProblem("POST /v1/bulk", strings.NewReader(put+put), 429, "bulk")
 }
 
 func FuzzParseLine(f *testing.F) {

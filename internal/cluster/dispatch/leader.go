@@ -120,6 +120,9 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 		case <-lookupDone:
 			lookupDone = nil
 		case <-timer.C:
+			if err := d.checkWaitLimit(ctx, id, true); err != nil {
+				return none, err
+			}
 			c.failed = nil
 			if len(c.running) > 0 {
 				lookupDone = d.startLookup(id, replicas)

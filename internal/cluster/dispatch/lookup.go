@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -26,6 +27,7 @@ type leaderLookup struct {
 	// follower last named another node as the leader, and silentNode last failed a lookup.
 	follower   clustermap.Node
 	silentNode clustermap.NodeID
+	leaderless leaderlessPeriod
 }
 
 func (d *Dispatcher) getLookup(id keyspace.PartitionID) *leaderLookup {
@@ -62,6 +64,7 @@ func (d *Dispatcher) runLookup(id keyspace.PartitionID, l *leaderLookup, source 
 	if err != nil && d.ctx.Err() == nil {
 		d.suspectNode(source)
 	}
+	l.recordResult(slices.ContainsFunc(response.GetGroups(), func(group *pb.GroupInfo) bool { return group.LeaderNodeId != 0 }))
 	for _, group := range response.GetGroups() {
 		leader := clustermap.NodeID(group.LeaderNodeId)
 		d.recordReport(id, source, leader)

@@ -95,7 +95,7 @@ func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Targe
 		case result := <-c.results:
 			err = c.handleResult(ctx, result)
 		case <-c.timer.C:
-			err = c.handleTimer()
+			err = c.handleTimer(ctx)
 		case <-ctx.Done():
 			err = c.handleTimeout()
 		}
@@ -126,11 +126,10 @@ type readCall[Reply any] struct {
 }
 
 type targetState struct {
-	// running is in the order of starting. failed and overloadCount cover one round over the replicas.
-	running, failed []clustermap.Node
-	overloadCount   int
-	lastErr         *apierror.Error
-	retryDelay      time.Duration
+	// running is in the order of starting. failed covers one round over the replicas, and overloaded all rounds.
+	running, failed, overloaded []clustermap.Node
+	lastErr                     *apierror.Error
+	retryDelay                  time.Duration
 	// At wakeTime, a further attempt starts if it is past hedgeTime or there is credit.
 	wakeTime, hedgeTime time.Time
 	// heldNode, if its ID is not 0, gave a reply that is not preferred, which is used at wakeTime.
@@ -196,6 +195,13 @@ func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
 	if err != nil {
 		return err
 	}
+	if len(state.overloaded) >= len(replicas) && state.lastErr.Code == apierror.Overloaded {
+		if len(state.running) == 0 {
+			return state.lastErr
+		}
+		c.scheduleWake(state, time.Now().Add(lateHedgeDelay))
+		return nil
+	}
 	for i := range c.planned {
 		open := &c.planned[i]
 		isUntried := slices.Contains(replicas, open.node) &&
@@ -209,10 +215,7 @@ func (c *readCall[Reply]) planNextAttempt(index int, mayShareCall bool) error {
 		c.planned = append(c.planned, assignment{node, []int{index}, isHedge})
 		return nil
 	}
-	if state.overloadCount >= len(replicas) {
-		return state.lastErr
-	}
-	state.failed, state.overloadCount, state.hedgeTime = nil, 0, time.Time{}
+	state.failed, state.hedgeTime = nil, time.Time{}
 	state.retryDelay = min(max(2*state.retryDelay, minRetryDelay), maxRetryDelay)
 	c.scheduleWake(state, time.Now().Add(state.retryDelay))
 	return nil
@@ -269,7 +272,7 @@ func (c *readCall[Reply]) handleFailure(index int, node clustermap.Node, err *ap
 	state := &c.states[index]
 	switch err.Code {
 	case apierror.Overloaded:
-		state.overloadCount++
+		state.overloaded = append(removeNode(state.overloaded, node), node)
 	case apierror.HedgeExpired:
 		state.isLong = true
 	case apierror.Unavailable, apierror.ReplicaNotReady, apierror.NotLeader:
@@ -280,7 +283,7 @@ func (c *readCall[Reply]) handleFailure(index int, node clustermap.Node, err *ap
 	return c.planNextAttempt(index, err.Code != apierror.ReplicaNotReady)
 }
 
-func (c *readCall[Reply]) handleTimer() error {
+func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 	now := time.Now()
 	c.timerTime = time.Time{}
 	for index := range c.states {
@@ -290,10 +293,14 @@ func (c *readCall[Reply]) handleTimer() error {
 			c.scheduleWake(state, state.wakeTime)
 		case state.heldNode.ID != 0:
 			c.finishTarget(state)
-		case state.hedgeTime.After(now) && !c.dispatcher.spendHedgeCredit():
-			c.scheduleWake(state, now.Add(min(earlyHedgeDelay, state.hedgeTime.Sub(now))))
 		default:
-			if err := c.planNextAttempt(index, true); err != nil {
+			isSuspected := state.retryDelay > 0 && len(state.overloaded) == 0
+			if err := c.dispatcher.checkWaitLimit(ctx, c.targets[index].PartitionID, isSuspected); err != nil {
+				return err
+			}
+			if state.hedgeTime.After(now) && !c.dispatcher.spendHedgeCredit() {
+				c.scheduleWake(state, now.Add(min(earlyHedgeDelay, state.hedgeTime.Sub(now))))
+			} else if err := c.planNextAttempt(index, true); err != nil {
 				return err
 			}
 		}

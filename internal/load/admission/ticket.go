@@ -83,6 +83,14 @@ func (t *Ticket) mayExceedCapacity(byteCount int64) bool {
 	return false
 }
 
+// IsLimiterHalfFree reports whether the other requests hold at most half of the capacity.
+func (t *Ticket) IsLimiterHalfFree() bool {
+	l := t.limiter
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.used.subtract(t.getUsage()).exceeds(l.config.Capacity.scale(1, 2))
+}
+
 // ReportRefusal notes that the request was refused after its admission. Until its organization is
 // idle or served again, fewer of its requests run, so that the excess is refused before it costs work.
 func (t *Ticket) ReportRefusal() { t.isRefused = true }

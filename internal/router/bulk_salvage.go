@@ -1,0 +1,126 @@
+package router
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"time"
+)
+
+// refusedLine replaces a line that salvagePermissionChanges drops, so that the others keep their numbers.
+var refusedLine = []byte("-\n")
+
+// salvageStallTimeout bounds the wait for each progressBytes of a refused body.
+const salvageStallTimeout = time.Second
+
+// salvagePermissionChanges reads the body of a request that classBulk has refused, and keeps only the lines without text.
+// It reports whether x is now an admitted request of classPermissionBulk, whose other lines fail with refusal.
+func (s *server) salvagePermissionChanges(x *exchange, refusal error) bool {
+	if x.hasReadFailed {
+		return false
+	}
+	body := &io.LimitedReader{R: io.MultiReader(bytes.NewReader(x.body), &remainingBody{exchange: x}), N: maxBulkBodyBytes + 1}
+	x.reportRefusal()
+	x.releaseTicket()
+	filter := permissionFilter{server: s, x: x}
+	err := filter.readLines(bufio.NewReaderSize(body, streamBufferBytes))
+	if x.ticket != nil {
+		if eviction := x.ticket.EndTransfer(); eviction != nil {
+			err = eviction
+			x.writer.Header().Set("Connection", "close")
+		}
+	}
+	x.refusal = refusal
+	return err == nil && body.N > 0 && x.class == classPermissionBulk
+}
+
+// remainingBody reads what is left of a request's body, unless that stalls.
+type remainingBody struct {
+	*exchange
+	bytesUntilDeadline int
+}
+
+func (r *remainingBody) Read(buffer []byte) (int, error) {
+	if r.bodyReader == nil {
+		return 0, io.EOF
+	}
+	if r.bytesUntilDeadline <= 0 {
+		r.bytesUntilDeadline = progressBytes
+		_ = r.controller.SetReadDeadline(time.Now().Add(salvageStallTimeout))
+		if r.ticket != nil {
+			if err := r.ticket.ReportProgress(); err != nil {
+				return 0, err
+			}
+		}
+	}
+	count, err := r.bodyReader.Read(buffer)
+	if r.bytesUntilDeadline -= count; err == io.EOF {
+		r.endBody()
+	}
+	return count, err
+}
+
+// permissionFilter collects the permission changes of a body in x.body. It takes a ticket only once it needs
+// memory, so that a flood of puts does not fill classPermissionBulk.
+type permissionFilter struct {
+	server *server
+	x      *exchange
+	// droppedLines has a refusedLine or a newline for each line since the last one that was kept.
+	droppedLines []byte
+}
+
+var errResetInBody = errors.New("the body has a reset, which no line may pass")
+
+func (f *permissionFilter) readLines(lines *bufio.Reader) error {
+	for isLineStart, isKept := true, false; ; {
+		text, readErr := lines.ReadSlice('\n')
+		if isLineStart {
+			switch isKept = isLineOfKinds(text, permissionKinds); {
+			case len(text) < streamBufferBytes && isLineOfKinds(text, resetKinds):
+				f.x.class = classPermissionBulk
+				return errResetInBody
+			case isKept:
+				f.x.class = classPermissionBulk
+			case isBlank(text) && readErr == nil:
+				f.droppedLines = append(f.droppedLines, '\n')
+			case !isBlank(text) || readErr != io.EOF:
+				f.droppedLines = append(f.droppedLines, refusedLine...)
+			}
+		}
+		if !isKept {
+			text = nil
+		}
+		if isKept || len(f.droppedLines) > streamBufferBytes {
+			if err := f.keepText(text); err != nil {
+				return err
+			}
+		}
+		switch isLineStart = readErr == nil; {
+		case readErr == io.EOF && f.x.ticket != nil:
+			return f.keepText(nil)
+		case !isLineStart && !errors.Is(readErr, bufio.ErrBufferFull):
+			return readErr
+		}
+	}
+}
+
+// keepText appends droppedLines and text to x.body.
+func (f *permissionFilter) keepText(text []byte) (err error) {
+	x := f.x
+	if x.ticket == nil {
+		org, _ := inspectLinePrefix(text[:min(len(text), peekBytes)])
+		x.org = cmp.Or(org, x.org)
+		x.org = x.getChargedOrg()
+		if x.ticket, err = f.server.limiters[classPermissionBulk].Acquire(x.request.Context(), x.org, 0); err != nil {
+			return err
+		}
+		x.ticket.BeginTransfer(x.interruptRead)
+	}
+	if err := x.ticket.ReserveBytes(bulkExpansion * int64(len(f.droppedLines)+len(text))); err != nil {
+		return err
+	}
+	x.body, f.droppedLines = append(append(x.body, f.droppedLines...), text...), f.droppedLines[:0]
+	return nil
+}
