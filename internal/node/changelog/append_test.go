@@ -40,6 +40,7 @@ func TestSlowLinkCarriesEachLargeEntryOnce(t *testing.T) {
 	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SegmentBytes = 32 << 20 })
 	c.stopNode(nodeC)
 	acknowledged := c.appendValues(1, 6, maxAppendBytes)
+	c.stopNode(nodeA, nodeB)
 	var sentEntries sync.Map
 	var heartbeatCount atomic.Int64
 	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
@@ -60,6 +61,6 @@ func TestSlowLinkCarriesEachLargeEntryOnce(t *testing.T) {
 		return raftpb.MessageType(body.GetType()) != raftpb.MsgAppResp || body.Reject || heartbeatCount.Load() > 10
 	})
 	c.network.refusalCountdown.Store(3)
-	c.startNode(nodeC)
+	c.startNode(nodeC, nodeA, nodeB)
 	c.requireValues(1, acknowledged, nodeC)
 }

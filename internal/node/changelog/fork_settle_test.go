@@ -175,7 +175,7 @@ func TestForkAndMembershipChangeExcludeEachOther(t *testing.T) {
 	})
 	c.waitUntil("a membership is pending", func() (isPending bool) {
 		return stallCommits() && leader.update(func() {
-			if isPending = leader.canChangeMembership(); isPending {
+			if isPending = leader.canChangeMembership() && leader.node.BasicStatus().LeadTransferee == 0; isPending {
 				next := leader.state.Membership.CloneVT()
 				next.Learners = []uint64{uint64(newMemberID(1, 1))}
 				leader.proposeMembership(next)

@@ -91,12 +91,13 @@ func TestGroupSurvivesLossOfSourceAndTargetOfMove(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1, 4, 3, 1, nil)
 			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
-			hasStarted := c.filterFromMembership(hasVoterOn(c.nodes[nodeD].id), c.newIsolatingFilter(nodeD))
+			target := c.nodes[nodeD]
+			c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+				return path.to != target.address || !slices.ContainsFunc(listAppendedMemberships(message), hasVoterOn(target.id))
+			})
 			others := slices.DeleteFunc([]int{nodeA, nodeB, nodeC}, func(nodeIndex int) bool { return nodeIndex == source })
 			c.setPlacement(others[0], others[1], nodeD)
-			c.waitUntil("the promotion is committed", func() bool {
-				return hasStarted() && slices.Contains(c.getStatus(nodeB, 1).Voters, c.nodes[nodeD].id)
-			})
+			c.waitUntil("the promotion is committed", func() bool { return slices.Contains(c.getStatus(nodeB, 1).Voters, target.id) })
 			c.stopNode(source, nodeD)
 			c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), others...)
 		})
@@ -132,37 +133,25 @@ func TestReplacedVoterIsRemovedBeforeItsSuccessorExists(t *testing.T) {
 	c.requireValues(1, acknowledged, nodeA, nodeB)
 }
 
-// proposeAsLeader makes a node the leader of group 1, and proposes the result of change there.
-func (c *testCluster) proposeAsLeader(nodeIndex int, change func(*pb.RaftMembership) *pb.RaftMembership) {
-	group, _ := c.findReplica(nodeIndex, 1)
-	c.waitUntil("the membership is proposed", func() (isProposed bool) {
-		leader, _ := c.findReplica(c.waitForLeader(1), 1)
-		leader.update(func() {
-			if isProposed = leader == group && leader.isLeader() && leader.hasAppliedMemberships(); isProposed {
-				leader.proposeMembership(change(leader.state.Membership))
-			} else {
-				leader.node.TransferLeader(uint64(group.memberID))
-			}
-		})
-		return isProposed
-	})
-}
-
 // No leader proposes its own removal, but a voter that holds it can be elected.
 func TestLeaderWhoseLogHoldsItsRemovalRefusesProposals(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 3, 3, 1, nil)
-	group, _ := c.findReplica(nodeA, 1)
-	for hasLeft := false; !hasLeft; {
-		c.proposeAsLeader(nodeA, func(current *pb.RaftMembership) *pb.RaftMembership {
-			if hasLeft = isJoint(current); !hasLeft {
-				return enterJoint(current, nil, []uint64{uint64(group.memberID)})
+	var leaderIndex int
+	c.waitUntil("the removal is appended", func() (isAppended bool) {
+		leaderIndex = c.waitForLeader(1)
+		leader := c.getHost(leaderIndex).GetGroup(1)
+		leader.update(func() {
+			if isAppended = leader.isLeader() && leader.hasAppliedMemberships() && leader.node.BasicStatus().LeadTransferee == 0; isAppended {
+				c.setIsolated(leaderIndex, true)
+				leader.transfers.lastTick = leader.tick
+				leader.configureRaft(enterJoint(leader.state.Membership, nil, []uint64{uint64(leader.memberID)}))
+				leader.proposeMembership(leaveJoint(leader.state.Membership))
 			}
-			c.setIsolated(nodeA, true)
-			return leaveJoint(current)
 		})
-	}
-	if _, _, err := c.proposeValue(nodeA, 1, 0); !apierror.HasCode(err, apierror.NotLeader) {
+		return isAppended
+	})
+	if _, _, err := c.proposeValue(leaderIndex, 1, 0); !apierror.HasCode(err, apierror.NotLeader) {
 		t.Fatalf("Propose returned %v, expected NotLeader", err)
 	}
 }
