@@ -77,6 +77,7 @@ func New(urls []string, token string, options ...Option) *Client {
 			DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
 			MaxIdleConnsPerHost:   1024,
 			IdleConnTimeout:       time.Minute,
+			TLSHandshakeTimeout:   10 * time.Second,
 			DisableCompression:    true,
 			ExpectContinueTimeout: 10 * time.Second,
 		}}
@@ -190,7 +191,7 @@ func (c *Client) sendRequest(ctx context.Context, target *router, outgoing reque
 	var body bytes.Buffer
 	body.Grow(int(min(max(response.ContentLength, 0), 1<<20)) + bytes.MinRead)
 	if _, err := body.ReadFrom(response.Body); err != nil {
-		return fmt.Errorf("read response of %s %s: %w", outgoing.method, outgoing.path, detachCause(ctx, err))
+		return &url.Error{Op: "read response of " + outgoing.method, URL: outgoing.path, Err: detachCause(ctx, err)}
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return decodeError(response, body.Bytes())
@@ -203,7 +204,7 @@ func (c *Client) sendRequest(ctx context.Context, target *router, outgoing reque
 		return nil
 	}
 	if err := json.Unmarshal(body.Bytes(), output); err != nil {
-		return fmt.Errorf("decode response of %s %s: %w", outgoing.method, outgoing.path, err)
+		return &url.Error{Op: "decode response of " + outgoing.method, URL: outgoing.path, Err: err}
 	}
 	return nil
 }
