@@ -6,33 +6,28 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// correctRepeatedResults is for a record of which the router may have written an earlier attempt. There, a line
-// preceded the later lines of its register, so it is a duplicate if it has lost to one of those.
-func correctRepeatedResults(operations []*pb.Operation, results []*pb.WriteResult) {
+// markRepeatedItems is for a record of which the router may have written an earlier attempt. There, a line
+// preceded the later lines of its register, so losing to one of those says nothing about its version.
+func markRepeatedItems(items []*bulkItem, results []*pb.WriteResult) {
 	type registerID struct {
 		resetKind          pb.OperationKind
 		org, id, principal string
 	}
 	duplicateVersions := map[registerID]int64{}
 	for i, result := range slices.Backward(results) {
-		operation := operations[i]
-		correctOutcome := func(resetKind pb.OperationKind, version int64, outcome *pb.Outcome) {
-			id := registerID{resetKind, operation.Org, operation.Id, operation.Principal}
-			if *outcome == pb.Outcome_OUTCOME_SUPERSEDED && version <= duplicateVersions[id] {
-				*outcome = pb.Outcome_OUTCOME_DUPLICATE
-			} else if *outcome == pb.Outcome_OUTCOME_DUPLICATE {
-				duplicateVersions[id] = max(duplicateVersions[id], version)
-			}
-		}
+		operation := items[i].operation
+		id, version, outcome := registerID{kindResetACL, operation.Org, operation.Id, operation.Principal}, operation.Acl.GetVersion(), result.Outcome
 		switch {
 		case isReset(operation.Kind):
+			continue
 		case isMembership(operation.Kind):
-			correctOutcome(kindResetMember, operation.Version, &result.Outcome)
-		case operation.Kind == kindSetACL:
-			correctOutcome(kindResetACL, operation.Acl.Version, &result.Outcome)
-		default:
-			correctOutcome(kindResetContent, operation.Version, &result.Outcome)
-			correctOutcome(kindResetACL, operation.Acl.GetVersion(), &result.AclOutcome)
+			id.resetKind, version = kindResetMember, operation.Version
+		case operation.Kind != kindSetACL:
+			outcome = result.AclOutcome
+		}
+		items[i].hasLostToOwnRecord = outcome == pb.Outcome_OUTCOME_SUPERSEDED && version <= duplicateVersions[id]
+		if outcome == pb.Outcome_OUTCOME_DUPLICATE {
+			duplicateVersions[id] = max(duplicateVersions[id], version)
 		}
 	}
 }

@@ -132,7 +132,7 @@ func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionI
 			return items, err
 		}
 		if items[0].mayBeApplied {
-			correctRepeatedResults(operations, outcome.results)
+			markRepeatedItems(items, outcome.results)
 		}
 		for i, result := range outcome.results {
 			items[i].setOutcome(formatWriteResult(partition, operations[i], result))

@@ -6,8 +6,10 @@
 
 **Cause** The router repeated a committed record, in which a line then lost to a later line of the same record.
 
-**Fix** In a repeated record, a line that is superseded by a later duplicate of its register is a `duplicate`. A line that lost to any other write still counts.
+**Fix** In a repeated record, a line that is superseded by a later duplicate of its register is not counted. A line that lost to any other write still counts.
 
 **Test** `TestRepeatedRecordCountsOnlyLinesThatLostToOtherWrites`.
 
 **Cost** None.
+
+**Failed attempts** The first fix reported such a line as `duplicate`, with the later line's version. The promise check found that this breaks the meaning of `duplicate`.
