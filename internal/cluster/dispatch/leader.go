@@ -34,7 +34,7 @@ func CallLeader[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Parti
 }
 
 // CallControl is CallLeader for the control group. A gate can take long, so the call has no
-// deadline of its own while the node that runs it confirms that it leads. Without a leader, it
+// deadline of its own while the leader, or the follower that forwards to it, confirms who leads. Without a leader, it
 // fails after CallTimeout.
 func CallControl[Reply any](ctx context.Context, d *Dispatcher, call func(context.Context, pb.ControlClient) (Reply, error)) (Reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
@@ -82,7 +82,7 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 	defer timer.Stop()
 	for ctx.Err() == nil {
 		isLate := time.Since(startTime) > CallTimeout
-		if isLate && !c.isRunning(d.getLookup(id).getConfirmedLeader()) {
+		if isLate && !slices.ContainsFunc(c.running, d.getLookup(id).isConfirmed) {
 			break
 		}
 		replicas, err := d.getReplicas(id)
@@ -132,10 +132,6 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 		}
 	}
 	return none, buildTimeoutError(id, lastErr)
-}
-
-func (c *leaderCall[Reply]) isRunning(id clustermap.NodeID) bool {
-	return slices.ContainsFunc(c.running, func(path callPath) bool { return path.node.ID == id })
 }
 
 // startNextAttempt tries the probable leader, or any replica if no attempt is running.

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -21,19 +22,23 @@ type leaderLookup struct {
 	lookupCount int
 	// done is closed when the newest lookup has ended.
 	done chan struct{}
-	// confirmedLeader said at confirmedTime that it leads.
-	confirmedLeader clustermap.NodeID
-	confirmedTime   time.Time
+	// reports holds each replica's last answer to a lookup.
+	reports map[clustermap.NodeID]leaderReport
 	// follower last named another node as the leader, and silentNode last failed a lookup.
 	follower   clustermap.Node
 	silentNode clustermap.NodeID
 	leaderless leaderlessPeriod
 }
 
+type leaderReport struct {
+	leader      clustermap.NodeID
+	receiveTime time.Time
+}
+
 func (d *Dispatcher) getLookup(id keyspace.PartitionID) *leaderLookup {
 	known, found := d.lookups.Load(id)
 	if !found {
-		known, _ = d.lookups.LoadOrStore(id, &leaderLookup{})
+		known, _ = d.lookups.LoadOrStore(id, &leaderLookup{reports: map[clustermap.NodeID]leaderReport{}})
 	}
 	return known.(*leaderLookup)
 }
@@ -68,22 +73,18 @@ func (d *Dispatcher) runLookup(id keyspace.PartitionID, l *leaderLookup, source 
 	for _, group := range response.GetGroups() {
 		leader := clustermap.NodeID(group.LeaderNodeId)
 		d.recordReport(id, source, leader)
-		if leader == source.ID {
-			l.mutex.Lock()
-			l.confirmedLeader, l.confirmedTime = leader, time.Now()
-			l.mutex.Unlock()
-		}
+		l.mutex.Lock()
+		l.reports[source.ID] = leaderReport{leader, time.Now()}
+		l.mutex.Unlock()
 	}
 }
 
-// getConfirmedLeader returns the node that said within confirmationTimeout that it leads, or 0.
-func (l *leaderLookup) getConfirmedLeader() clustermap.NodeID {
+// isConfirmed reports whether the first hop of path has said within confirmationTimeout that path.node leads.
+func (l *leaderLookup) isConfirmed(path callPath) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.confirmedTime) > confirmationTimeout {
-		return 0
-	}
-	return l.confirmedLeader
+	report := l.reports[cmp.Or(path.proxy.ID, path.node.ID)]
+	return report.leader == path.node.ID && time.Since(report.receiveTime) <= confirmationTimeout
 }
 
 // recordReport records that source named leader, which may be 0.
