@@ -45,17 +45,13 @@ func newRecoverCommand() *cobra.Command {
 				runRecovery = node.RecoverCluster
 			}
 			var report *node.RecoveryReport
+			reporter := &recoveryReporter{printer: output, isApplied: confirmed}
 			credentials, err := flags.loadCredentials()
 			if err == nil {
-				report, err = runRecovery(ctx, node.RecoverConfig{Join: flags.join, LostAddresses: lost, Credentials: credentials})
+				report, err = runRecovery(ctx, node.RecoverConfig{Join: flags.join, LostAddresses: lost, Credentials: credentials, OnPlanned: reporter.printText})
 			}
 			if report != nil {
-				atRisk := []map[string]any{}
-				for _, group := range report.AtRisk {
-					atRisk = append(atRisk, map[string]any{"id": group.ID, "commit_index": group.CommitIndex, "orgs": append([]string{}, group.Orgs...)})
-				}
-				result := map[string]any{"applied": confirmed, "removed": report.RemovedAddresses, "at_risk": atRisk}
-				err = errors.Join(err, output.printResult(result, table{{report.String()}}))
+				err = errors.Join(err, reporter.printReport(report, err == nil))
 			}
 			if confirmed {
 				return classifyMemberError(err)
@@ -72,4 +68,34 @@ func newRecoverCommand() *cobra.Command {
 	command.Flags().DurationVar(&timeout, "timeout", defaultRecoverTimeout, "how long to wait for the surviving nodes")
 	output = registerJSONFlag(command)
 	return command
+}
+
+// recoveryReporter prints the report before the recovery acts, since the command may not reach its end.
+type recoveryReporter struct {
+	*printer
+	isApplied   bool
+	printedText string
+}
+
+// printText prints report unless it has done so already.
+func (r *recoveryReporter) printText(report *node.RecoveryReport) error {
+	if report.String() == r.printedText {
+		return nil
+	}
+	if r.printedText = report.String(); r.usesJSON {
+		r.command.PrintErrln(r.printedText)
+		return nil
+	}
+	return r.printResult(nil, table{{r.printedText}})
+}
+
+func (r *recoveryReporter) printReport(report *node.RecoveryReport, isSuccessful bool) error {
+	if !r.usesJSON {
+		return r.printText(report)
+	}
+	atRisk := []map[string]any{}
+	for _, group := range report.AtRisk {
+		atRisk = append(atRisk, map[string]any{"id": group.ID, "commit_index": group.CommitIndex, "orgs": append([]string{}, group.Orgs...)})
+	}
+	return r.printResult(map[string]any{"applied": r.isApplied, "finished": r.isApplied && isSuccessful, "removed": report.RemovedAddresses, "at_risk": atRisk}, nil)
 }

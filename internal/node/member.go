@@ -30,6 +30,8 @@ type member struct {
 	id       clustermap.NodeID
 	pressure *pressure.Controller
 	replicas *replica.Service
+	// startTime is when the member began to serve.
+	startTime time.Time
 	// host is nil while the log is being opened, when state machines can already run.
 	host atomic.Pointer[changelog.Host]
 }
@@ -91,7 +93,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
 	host.SetRecovering(true)
-	m.replicas = replicas
+	m.replicas, m.startTime = replicas, time.Now()
 	m.host.Store(host)
 
 	controlService := control.NewService(control.Config{

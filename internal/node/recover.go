@@ -1,218 +1,204 @@
 package node
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"time"
 
+	"google.golang.org/grpc"
+
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
-	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
-const recoverNodeTimeout = 30 * time.Second
+const (
+	recoveryCallTimeout = 30 * time.Second
+	recoveryRoundDelay  = 100 * time.Millisecond
+)
 
 // RecoverConfig names the nodes that will never return with their data.
 type RecoverConfig struct {
 	Join          []string
 	LostAddresses []string
 	Credentials   *transport.Credentials
+	// OnPlanned, if not nil, gets the report before anything changes. Its error ends the recovery.
+	OnPlanned func(*RecoveryReport) error
 }
 
-// RecoveryReport says what a recovery gave up.
-type RecoveryReport struct {
-	// RemovedAddresses belong to the identities that are now retired.
-	RemovedAddresses []string
-	// AtRisk lists the groups that may have lost acknowledged records.
-	AtRisk []GroupAtRisk
+// recovery is one run of the command. It plans each round anew from what the nodes report, and they store all its
+// progress, so another run continues an interrupted one.
+type recovery struct {
+	pool *transport.Pool
+	// number is greater than every counter of the cluster, and than those of earlier recoveries from the same disks.
+	number  uint64
+	lostIDs []uint64
+	plan    *recoveryPlan
+	report  RecoveryReport
 }
 
-// GroupAtRisk is a group whose surviving, proven replicas were no majority.
-type GroupAtRisk struct {
-	ID keyspace.PartitionID
-	// Range is zero for the control group.
-	Range                   keyspace.Range
-	ProvenCount, VoterCount int
-	// CommitIndex is the last log index that a survivor knew to be committed.
-	CommitIndex uint64
-	// Orgs are the organizations that this survivor has in the partition.
-	Orgs            []string
-	survivorAddress string
-}
-
-func (r *RecoveryReport) String() string {
-	lines := []string{"Nodes that the recovery removes: " + strings.Join(r.RemovedAddresses, ", ")}
-	if len(r.RemovedAddresses) == 0 {
-		lines[0] += "none that were still members"
-	}
-	for _, group := range r.AtRisk {
-		subject := fmt.Sprintf("Partition %d (keys %s)", group.ID, group.Range)
-		changes := "edits, deletes, revocations, repairs and erasures"
-		scope := "Organizations: " + strings.Join(append(slices.Clone(group.Orgs), "any in these keys that no survivor can list"), ", ")
-		if group.ID == clustermap.ControlGroupID {
-			subject, scope = "The control group", "This concerns all organizations"
-			changes = "token revocations, new tokens, generations, cutovers and rollbacks"
-		}
-		lines = append(lines, fmt.Sprintf("%s: %d of %d voters survived with a proven disk.", subject, group.ProvenCount, group.VoterCount),
-			fmt.Sprintf("  Acknowledged %s after log index %d may be undone.", changes, group.CommitIndex), "  "+scope+".")
-	}
-	if len(r.AtRisk) == 0 {
-		return lines[0] + "\nEvery group kept a proven majority: no acknowledged write is lost."
-	}
-	advice := "After the recovery, repeat recent token revocations, erasures, permission changes and edits, and check the route."
-	return strings.Join(append(lines, advice), "\n")
-}
-
-// PreviewRecovery returns the report that RecoverCluster would, and changes nothing.
+// PreviewRecovery returns the report that RecoverCluster would start with, and changes nothing.
 func PreviewRecovery(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
-	pool := transport.NewPool(config.Credentials)
-	defer pool.Close()
-	plan, err := planRecovery(ctx, pool, config)
-	if err != nil {
+	r := &recovery{pool: transport.NewPool(config.Credentials)}
+	defer r.pool.Close()
+	if err := r.planFirstRound(ctx, config); err != nil {
 		return nil, err
 	}
-	return plan.report, nil
-}
-
-type recoveryPlan struct {
-	clusterMap *clustermap.Map
-	lostIDs    []uint64
-	survivors  []string
-	report     *RecoveryReport
-}
-
-func planRecovery(ctx context.Context, pool *transport.Pool, config RecoverConfig) (*recoveryPlan, error) {
-	current, err := fetchClusterMap(ctx, pool, config.Join)
-	if err != nil {
-		return nil, err
-	}
-	descriptions := current.DescribeNodes(ctx, pool)
-	lostIDs := current.ListFormerNodes()
-	report := &RecoveryReport{}
-	var survivors []string
-	for _, node := range current.Nodes {
-		isListed, isAnswering := slices.Contains(config.LostAddresses, node.Address), descriptions[node.ID] != nil
-		switch {
-		case isListed && isAnswering && isVoterEverywhere(current, node.ID, descriptions):
-			return nil, fmt.Errorf("node %s is listed as lost, but it answers and has its data", node.Address)
-		case isAnswering:
-			// If it is listed, it is an empty disk that has replaced the lost identity in the map.
-			survivors = append(survivors, node.Address)
-		case isListed:
-			lostIDs, report.RemovedAddresses = append(lostIDs, uint64(node.ID)), append(report.RemovedAddresses, node.Address)
-		default:
-			return nil, fmt.Errorf("node %s does not answer with its data and is not listed as lost: start it or list it", node.Address)
-		}
-	}
-	if report.AtRisk, err = findGroupsAtRisk(current, descriptions); err != nil {
-		return nil, err
-	}
-	for i, group := range report.AtRisk {
-		if group.ID != clustermap.ControlGroupID {
-			// A survivor that is loading a snapshot lists nothing, which must not prevent the recovery.
-			request := &pb.DescribeNodeRequest{OrgPartitionIds: []uint32{uint32(group.ID)}}
-			response, _ := clustermap.DescribeNode(ctx, pool, transport.Target{Address: group.survivorAddress}, request)
-			report.AtRisk[i].Orgs = slices.Sorted(slices.Values(response.GetOrgs()))
-		}
-	}
-	return &recoveryPlan{current, lostIDs, survivors, report}, nil
+	return &r.report, nil
 }
 
 // RecoverCluster makes the cluster continue without nodes whose data is gone for good, even where
 // they were the majority. That can lose acknowledged writes, so nothing does it automatically.
 //
-// Every member must either answer or be listed as lost. A retry is safe. The report is non-nil,
-// even with an error, once any node may have acted.
+// Every member must either answer or be listed as lost. It succeeds once every partition serves its range.
+// A retry is safe. The report is non-nil, even with an error, once any node may have acted.
 func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport, error) {
-	pool := transport.NewPool(config.Credentials)
-	defer pool.Close()
-	plan, err := planRecovery(ctx, pool, config)
+	r := &recovery{pool: transport.NewPool(config.Credentials)}
+	defer r.pool.Close()
+	err := r.planFirstRound(ctx, config)
+	if err == nil && config.OnPlanned != nil {
+		err = config.OnPlanned(&r.report)
+	}
 	if err != nil {
 		return nil, err
 	}
-	current, lostIDs, report := plan.clusterMap, plan.lostIDs, plan.report
-	_, err = callEachAddress(plan.survivors, func(address string) (any, error) {
-		// A node refuses for as long as it remembers a lost leader: an election timeout.
-		return nil, ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() error {
-			_, err := transport.Call(ctx, pool, transport.Target{Address: address}, recoverNodeTimeout, pb.NewNodeClient,
-				func(ctx context.Context, client pb.NodeClient) (*pb.RecoverNodeResponse, error) {
-					return client.RecoverNode(ctx, &pb.RecoverNodeRequest{LostNodeIds: lostIDs})
-				})
+	err = ctxtime.RetryUntilSuccess(ctx, recoveryRoundDelay, func() error {
+		survey, err := surveySurvivors(ctx, r.pool, r.plan.listAddresses(), r.lostIDs)
+		if err == nil {
+			err = r.planRound(ctx, survey)
+		}
+		if err != nil {
 			return err
-		})
+		}
+		return r.runRound(ctx)
 	})
 	if err != nil {
-		return report, fmt.Errorf("recover the groups: %w", err)
+		err = fmt.Errorf("the recovery is unfinished, and must be repeated: %w", err)
 	}
-	dispatcher := dispatch.New(pool, func() *clustermap.Map { return current })
-	defer dispatcher.Close()
-	err = ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() error {
-		_, err := dispatch.CallControl(ctx, dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.ClusterMap, error) {
-			return client.RemoveNodes(ctx, &pb.RemoveNodesRequest{NodeIds: lostIDs, NewestMap: current.Encoded})
-		})
+	return &r.report, err
+}
+
+func (r *recovery) planFirstRound(ctx context.Context, config RecoverConfig) error {
+	survey, err := surveySurvivors(ctx, r.pool, config.Join, nil)
+	if err == nil && survey.getAnnouncementWait() > 0 {
+		ctxtime.TrySleep(ctx, survey.getAnnouncementWait())
+		survey, err = surveySurvivors(ctx, r.pool, config.Join, nil)
+	}
+	if err != nil {
 		return err
-	})
+	}
+	lostNodes, err := survey.findLostNodes(config.LostAddresses)
 	if err != nil {
-		return report, fmt.Errorf("remove the lost nodes from the cluster map: %w", err)
+		return err
 	}
-	return report, nil
+	for _, node := range lostNodes {
+		r.lostIDs, r.report.RemovedAddresses = append(r.lostIDs, uint64(node.ID)), append(r.report.RemovedAddresses, node.Address)
+	}
+	for _, node := range survey.clusterMap.Encoded.ReplacedNodes {
+		if survey.nodes[clustermap.NodeID(node.Id)] == nil {
+			r.lostIDs = append(r.lostIDs, node.Id)
+		}
+	}
+	r.number = survey.chooseRecoveryNumber(time.Now())
+	return r.planRound(ctx, survey)
 }
 
-// fetchClusterMap returns the newest map on the seeds and on the members that they name.
-func fetchClusterMap(ctx context.Context, pool *transport.Pool, seeds []string) (*clustermap.Map, error) {
-	newest, err := fetchNewestMap(ctx, pool, seeds)
-	if newest == nil && err != nil {
-		return nil, fmt.Errorf("fetch the cluster map: %w: %w", ErrNoAnswer, err)
+func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error {
+	for _, node := range survey.clusterMap.Nodes {
+		if survey.nodes[node.ID] == nil && !slices.Contains(r.lostIDs, uint64(node.ID)) {
+			return newRefusalError("node %s does not answer with its data and is not listed as lost: start it or list it", node.Address)
+		}
 	}
-	if newest == nil {
-		return nil, fmt.Errorf("none of the nodes %v knows a cluster", seeds)
+	plan, err := planRecovery(survey, r.number)
+	if err != nil {
+		return err
 	}
-	if err := pool.BindCluster(newest.ClusterId); err != nil {
-		return nil, err
-	}
-	// The lost nodes are expected to fail.
-	if other, _ := fetchNewestMap(ctx, pool, getAddresses(newest)); other.GetVersion() > newest.Version {
-		newest = other
-	}
-	return clustermap.Decode(newest)
+	r.plan = plan
+	r.report.addGroupsAtRisk(ctx, r.pool, plan)
+	return nil
 }
 
-func isVoterEverywhere(current *clustermap.Map, id clustermap.NodeID, descriptions clustermap.Descriptions) bool {
-	return !slices.ContainsFunc(current.GetGroups(), func(group *clustermap.Partition) bool {
-		return group.HasReplica(id) && !slices.Contains(descriptions[id][group.ID].GetVoters(), uint64(id))
+// runRound takes the steps that are possible now, and returns nil if they finished the recovery.
+func (r *recovery) runRound(ctx context.Context) error {
+	if err := r.forceMemberships(ctx); err != nil {
+		return err
+	}
+	for _, group := range r.plan.groups {
+		if group.isRecreated || group.ID == clustermap.ControlGroupID {
+			if err := group.checkLeader(); err != nil {
+				return err
+			}
+		}
+	}
+	if request := r.plan.buildRemoval(r.lostIDs, r.number); request != nil {
+		if err := callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.RemoveNodes, request); err != nil {
+			return fmt.Errorf("remove the lost nodes from the cluster map: %w", err)
+		}
+		return errors.New("the partitions do not have the new cluster map yet")
+	}
+	var pending []error
+	for _, group := range r.plan.groups {
+		pending = append(pending, r.restoreRange(ctx, group))
+	}
+	if err := cmp.Or(pending...); err != nil {
+		return err
+	}
+	return callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.FinishRecovery, &pb.FinishRecoveryRequest{RecoveryNumber: r.number})
+}
+
+func (r *recovery) forceMemberships(ctx context.Context) error {
+	requests := map[string]*pb.RecoverNodeRequest{}
+	for _, group := range r.plan.groups {
+		if group.isRecreated {
+			continue
+		}
+		if group.HasObsoleteLeader {
+			return fmt.Errorf("group %d still has a leader, although its majority is listed as lost", group.ID)
+		}
+		for _, nodeID := range group.Recipients {
+			address := r.plan.nodes[clustermap.NodeID(nodeID)].Address
+			if requests[address] == nil {
+				requests[address] = &pb.RecoverNodeRequest{RecoveryNumber: r.number, Memberships: map[uint32]*pb.RaftMembership{}}
+			}
+			requests[address].Memberships[uint32(group.ID)] = group.Membership
+		}
+	}
+	_, err := callEachAddress(slices.Collect(maps.Keys(requests)), func(address string) (*pb.RecoverNodeResponse, error) {
+		return transport.Call(ctx, r.pool, transport.Target{Address: address}, recoveryCallTimeout, pb.NewNodeClient,
+			func(ctx context.Context, client pb.NodeClient) (*pb.RecoverNodeResponse, error) {
+				return client.RecoverNode(ctx, requests[address])
+			})
 	})
+	return err
 }
 
-// findGroupsAtRisk judges each group by the membership on its most advanced survivor. It fails if
-// a group has no survivor, which no command can repair.
-func findGroupsAtRisk(current *clustermap.Map, descriptions clustermap.Descriptions) ([]GroupAtRisk, error) {
-	var atRisk []GroupAtRisk
-	for _, group := range current.GetGroups() {
-		var newest *pb.GroupInfo
-		var survivor clustermap.NodeID
-		for id, groups := range descriptions {
-			if info := groups[group.ID]; len(info.GetVoters()) > 0 && (newest == nil || info.CommitIndex > newest.CommitIndex) {
-				newest, survivor = info, id
-			}
-		}
-		if newest == nil {
-			return nil, fmt.Errorf("no replica of group %d survives: restore the data directory of one of its nodes", group.ID)
-		}
-		risk := GroupAtRisk{ID: group.ID, Range: group.Range, VoterCount: len(newest.Voters), CommitIndex: newest.CommitIndex}
-		risk.survivorAddress = current.GetNodeName(survivor)
-		for _, voter := range newest.Voters {
-			if info := descriptions[clustermap.NodeID(voter)][group.ID]; info != nil && !info.Unproven {
-				risk.ProvenCount++
-			}
-		}
-		if 2*risk.ProvenCount <= risk.VoterCount {
-			atRisk = append(atRisk, risk)
+// restoreRange returns nil if group has a leader and the map's range. Otherwise it repeats one of the splits that it lost.
+func (r *recovery) restoreRange(ctx context.Context, group *groupPlan) error {
+	if err := group.checkLeader(); err != nil {
+		return err
+	}
+	request := r.plan.planSplit(group)
+	if request == nil && !group.isRecreated {
+		return nil
+	}
+	if request != nil {
+		if err := callLeader(ctx, r, group, pb.NewDataClient, pb.DataClient.SplitPartition, request); err != nil {
+			return fmt.Errorf("repeat a split of partition %d: %w", group.ID, err)
 		}
 	}
-	return atRisk, nil
+	return fmt.Errorf("partition %d does not have its range yet", group.ID)
+}
+
+// callLeader uses the address at which the leader answered, which the map may lack.
+func callLeader[Client, Request, Reply any](ctx context.Context, r *recovery, group *groupPlan, newClient func(grpc.ClientConnInterface) Client,
+	method func(Client, context.Context, Request, ...grpc.CallOption) (Reply, error), request Request,
+) error {
+	_, err := transport.Call(ctx, r.pool, r.plan.nodes[clustermap.NodeID(group.Leader)].Target, recoveryCallTimeout, newClient,
+		func(ctx context.Context, client Client) (Reply, error) { return method(client, ctx, request) })
+	return err
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -25,7 +26,7 @@ func (m *member) DescribeNode(_ context.Context, request *pb.DescribeNodeRequest
 			groups = append(groups, group)
 		}
 	}
-	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering()}
+	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering(), MapVersion: m.getMapVersion()}
 	for _, group := range groups {
 		response.Groups = append(response.Groups, describeGroup(group))
 	}
@@ -47,16 +48,26 @@ func (m *member) Bootstrap(_ context.Context, request *pb.BootstrapRequest) (*pb
 	return &pb.BootstrapResponse{}, nil
 }
 
+// InspectNode implements pb.NodeServer.
+func (m *member) InspectNode(context.Context, *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
+	return &pb.InspectNodeResponse{
+		Node: m.getNodeInfo(), MapVersion: m.getMapVersion(), UptimeMilliseconds: uint64(time.Since(m.startTime).Milliseconds()),
+		Replicas: m.host.Load().InspectReplicas(), Partitions: m.replicas.InspectPartitions(),
+	}, nil
+}
+
 // RecoverNode implements pb.NodeServer.
 func (m *member) RecoverNode(ctx context.Context, request *pb.RecoverNodeRequest) (*pb.RecoverNodeResponse, error) {
-	m.Logger.Warn("continuing without lost nodes, by the operator's command", "lost_node_count", len(request.LostNodeIds))
-	recoveries, err := m.host.Load().RecoverGroups(ctx, convertIDs[changelog.NodeID](request.LostNodeIds))
-	for _, recovery := range recoveries {
-		if recovery.Action == changelog.RecoveryRefused {
-			return nil, apierror.New(apierror.Unavailable, "group %d still has a leader, although its majority is listed as lost", recovery.ID)
-		}
+	m.Logger.Warn("continuing without lost nodes, by the operator's command", "group_count", len(request.Memberships))
+	return &pb.RecoverNodeResponse{}, m.host.Load().RecoverGroups(ctx, request.RecoveryNumber, request.Memberships)
+}
+
+// getMapVersion returns 0 before the first map.
+func (m *member) getMapVersion() uint64 {
+	if current := m.watcher.GetMap(); current != nil {
+		return current.Version
 	}
-	return &pb.RecoverNodeResponse{}, err
+	return 0
 }
 
 func (m *member) getNodeInfo() *pb.NodeInfo {
@@ -71,7 +82,7 @@ func describeGroup(group *changelog.Group) *pb.GroupInfo {
 	status := group.GetStatus()
 	return &pb.GroupInfo{
 		Id: uint32(status.ID), LeaderNodeId: uint64(status.Leader),
-		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex,
+		Term: status.Term, CommitIndex: status.CommitIndex, AppliedIndex: status.AppliedIndex, RecoveryNumber: status.RecoveryNumber,
 		Voters: convertIDs[uint64](status.Voters), Learners: convertIDs[uint64](status.Learners),
 		Unproven: status.Unproven, AwaitedNodeIds: convertIDs[uint64](status.AwaitedNodes), ReadCount: status.ReadCount,
 		HasStaleMajority: status.HasStaleMajority, ProgressingLearners: convertIDs[uint64](status.ProgressingLearners),

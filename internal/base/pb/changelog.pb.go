@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{20, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{22, 0}
 }
 
 type RaftEmpty struct {
@@ -1168,6 +1168,10 @@ type RaftMembership struct {
 	// outgoing half is voters without added_voters. A quorum is a majority of each.
 	AddedVoters   []uint64 `protobuf:"fixed64,23,rep,packed,name=added_voters,json=addedVoters,proto3" json:"added_voters,omitempty"`
 	RemovedVoters []uint64 `protobuf:"fixed64,24,rep,packed,name=removed_voters,json=removedVoters,proto3" json:"removed_voters,omitempty"`
+	// Learners that a forced recovery made voters. They vote in every membership that contains them.
+	Promoted []uint64 `protobuf:"fixed64,40,rep,packed,name=promoted,proto3" json:"promoted,omitempty"`
+	// The last forced recovery of this group.
+	Recovery      *RaftRecovery `protobuf:"bytes,41,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,6 +1276,212 @@ func (x *RaftMembership) GetRemovedVoters() []uint64 {
 	return nil
 }
 
+func (x *RaftMembership) GetPromoted() []uint64 {
+	if x != nil {
+		return x.Promoted
+	}
+	return nil
+}
+
+func (x *RaftMembership) GetRecovery() *RaftRecovery {
+	if x != nil {
+		return x.Recovery
+	}
+	return nil
+}
+
+type RaftRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Greater than that of any earlier recovery of the cluster.
+	Number uint64 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"`
+	// The voters before the recovery, and those of them that survived with a proven disk.
+	VoterCount  uint32 `protobuf:"varint,2,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	ProvenCount uint32 `protobuf:"varint,3,opt,name=proven_count,json=provenCount,proto3" json:"proven_count,omitempty"`
+	// The last index that a remaining voter knew to be committed.
+	CommitIndex   uint64 `protobuf:"varint,4,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftRecovery) Reset() {
+	*x = RaftRecovery{}
+	mi := &file_changelog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftRecovery) ProtoMessage() {}
+
+func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftRecovery.ProtoReflect.Descriptor instead.
+func (*RaftRecovery) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RaftRecovery) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *RaftRecovery) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
+	}
+	return 0
+}
+
+func (x *RaftRecovery) GetProvenCount() uint32 {
+	if x != nil {
+		return x.ProvenCount
+	}
+	return 0
+}
+
+func (x *RaftRecovery) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+// What a recovery needs to know of one replica.
+type RaftReplicaReport struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	GroupId  uint32                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	MemberId uint64                 `protobuf:"fixed64,2,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
+	// The newest membership that the replica knows to be committed, and the members of the later ones in its log.
+	Membership      *RaftMembership `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	ProposedMembers []uint64        `protobuf:"fixed64,4,rep,packed,name=proposed_members,json=proposedMembers,proto3" json:"proposed_members,omitempty"`
+	// Both are 0 if the replica lacks the group's initial state.
+	LastTerm    uint64 `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex   uint64 `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	CommitIndex uint64 `protobuf:"varint,7,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	IsProven    bool   `protobuf:"varint,8,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
+	// The replica leads, or has heard from a leader within an election timeout.
+	HasLeader bool `protobuf:"varint,9,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
+	// The replica leads, and has applied all entries of earlier terms.
+	IsEstablishedLeader bool `protobuf:"varint,10,opt,name=is_established_leader,json=isEstablishedLeader,proto3" json:"is_established_leader,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *RaftReplicaReport) Reset() {
+	*x = RaftReplicaReport{}
+	mi := &file_changelog_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftReplicaReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftReplicaReport) ProtoMessage() {}
+
+func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftReplicaReport.ProtoReflect.Descriptor instead.
+func (*RaftReplicaReport) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RaftReplicaReport) GetGroupId() uint32 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *RaftReplicaReport) GetMemberId() uint64 {
+	if x != nil {
+		return x.MemberId
+	}
+	return 0
+}
+
+func (x *RaftReplicaReport) GetMembership() *RaftMembership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *RaftReplicaReport) GetProposedMembers() []uint64 {
+	if x != nil {
+		return x.ProposedMembers
+	}
+	return nil
+}
+
+func (x *RaftReplicaReport) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *RaftReplicaReport) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *RaftReplicaReport) GetCommitIndex() uint64 {
+	if x != nil {
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *RaftReplicaReport) GetIsProven() bool {
+	if x != nil {
+		return x.IsProven
+	}
+	return false
+}
+
+func (x *RaftReplicaReport) GetHasLeader() bool {
+	if x != nil {
+		return x.HasLeader
+	}
+	return false
+}
+
+func (x *RaftReplicaReport) GetIsEstablishedLeader() bool {
+	if x != nil {
+		return x.IsEstablishedLeader
+	}
+	return false
+}
+
 // A group that an entry of another group creates.
 type RaftFork struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1287,7 +1497,7 @@ type RaftFork struct {
 
 func (x *RaftFork) Reset() {
 	*x = RaftFork{}
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1509,7 @@ func (x *RaftFork) String() string {
 func (*RaftFork) ProtoMessage() {}
 
 func (x *RaftFork) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1522,7 @@ func (x *RaftFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftFork.ProtoReflect.Descriptor instead.
 func (*RaftFork) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15}
+	return file_changelog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftFork) GetGroupId() uint32 {
@@ -1354,7 +1564,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1366,7 +1576,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1379,7 +1589,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{16}
+	return file_changelog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1412,7 +1622,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1634,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1647,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{17}
+	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -1507,7 +1717,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1519,7 +1729,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1532,7 +1742,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{18}
+	return file_changelog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -1565,7 +1775,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1787,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1800,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{19}
+	return file_changelog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -1636,7 +1846,7 @@ type RaftReplicaState struct {
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1648,7 +1858,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1661,7 +1871,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{20}
+	return file_changelog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -1873,7 +2083,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_stale\x18\x06 \x01(\bR\aisStale\x12'\n" +
 	"\x0fproposed_voters\x18\a \x03(\x06R\x0eproposedVoters\x12*\n" +
-	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\xfc\x02\n" +
+	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\xd0\x03\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
@@ -1884,7 +2094,31 @@ const file_changelog_proto_rawDesc = "" +
 	"\fincarnations\x18\x15 \x03(\v2\x1d.genswitch.v1.RaftIncarnationR\fincarnations\x12,\n" +
 	"\x05forks\x18\x16 \x03(\v2\x16.genswitch.v1.RaftForkR\x05forks\x12!\n" +
 	"\fadded_voters\x18\x17 \x03(\x06R\vaddedVoters\x12%\n" +
-	"\x0eremoved_voters\x18\x18 \x03(\x06R\rremovedVoters\"g\n" +
+	"\x0eremoved_voters\x18\x18 \x03(\x06R\rremovedVoters\x12\x1a\n" +
+	"\bpromoted\x18( \x03(\x06R\bpromoted\x126\n" +
+	"\brecovery\x18) \x01(\v2\x1a.genswitch.v1.RaftRecoveryR\brecovery\"\x8d\x01\n" +
+	"\fRaftRecovery\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1f\n" +
+	"\vvoter_count\x18\x02 \x01(\rR\n" +
+	"voterCount\x12!\n" +
+	"\fproven_count\x18\x03 \x01(\rR\vprovenCount\x12!\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\x83\x03\n" +
+	"\x11RaftReplicaReport\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
+	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12<\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
+	"membership\x12)\n" +
+	"\x10proposed_members\x18\x04 \x03(\x06R\x0fproposedMembers\x12\x1b\n" +
+	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12!\n" +
+	"\fcommit_index\x18\a \x01(\x04R\vcommitIndex\x12\x1b\n" +
+	"\tis_proven\x18\b \x01(\bR\bisProven\x12\x1d\n" +
+	"\n" +
+	"has_leader\x18\t \x01(\bR\thasLeader\x122\n" +
+	"\x15is_established_leader\x18\n" +
+	" \x01(\bR\x13isEstablishedLeader\"g\n" +
 	"\bRaftFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1962,7 +2196,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
@@ -1980,12 +2214,14 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftStateQuery)(nil),            // 13: genswitch.v1.RaftStateQuery
 	(*RaftStateReply)(nil),            // 14: genswitch.v1.RaftStateReply
 	(*RaftMembership)(nil),            // 15: genswitch.v1.RaftMembership
-	(*RaftFork)(nil),                  // 16: genswitch.v1.RaftFork
-	(*RaftSnapshotChunk)(nil),         // 17: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 18: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 19: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 20: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 21: genswitch.v1.RaftReplicaState
+	(*RaftRecovery)(nil),              // 16: genswitch.v1.RaftRecovery
+	(*RaftReplicaReport)(nil),         // 17: genswitch.v1.RaftReplicaReport
+	(*RaftFork)(nil),                  // 18: genswitch.v1.RaftFork
+	(*RaftSnapshotChunk)(nil),         // 19: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 20: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 21: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 22: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 23: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
 	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
@@ -2006,29 +2242,31 @@ var file_changelog_proto_depIdxs = []int32{
 	8,  // 15: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
 	15, // 16: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
 	3,  // 17: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	16, // 18: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
-	18, // 19: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 20: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	15, // 21: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 22: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	15, // 23: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 24: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	15, // 25: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	15, // 26: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 27: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
-	17, // 28: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	19, // 29: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 30: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	9,  // 31: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
-	1,  // 32: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	20, // 33: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 34: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	1,  // 35: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
-	32, // [32:36] is the sub-list for method output_type
-	28, // [28:32] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	18, // 18: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
+	16, // 19: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
+	15, // 20: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
+	20, // 21: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 22: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	15, // 23: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 24: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	15, // 25: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 26: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	15, // 27: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	15, // 28: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 29: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	19, // 30: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	21, // 31: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 32: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 33: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 34: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	22, // 35: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 36: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 37: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	34, // [34:38] is the sub-list for method output_type
+	30, // [30:34] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -2049,7 +2287,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -440,6 +440,10 @@ type ClusterMap struct {
 	// Identities whose address and placements another has taken over. Until one is retired, groups may need its
 	// data, and it can register again.
 	ReplacedNodes []*NodeInfo `protobuf:"bytes,40,rep,name=replaced_nodes,json=replacedNodes,proto3" json:"replaced_nodes,omitempty"`
+	// The last recovery that ran to its end.
+	FinishedRecoveryNumber uint64 `protobuf:"varint,45,opt,name=finished_recovery_number,json=finishedRecoveryNumber,proto3" json:"finished_recovery_number,omitempty"`
+	// The new IDs that the unfinished recovery gave to partitions which it splits from an ancestor again.
+	RecreatedPartitionIds []uint32 `protobuf:"varint,46,rep,packed,name=recreated_partition_ids,json=recreatedPartitionIds,proto3" json:"recreated_partition_ids,omitempty"`
 	// The token registry, in ID order.
 	Tokens        []*TokenRecord `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -584,6 +588,20 @@ func (x *ClusterMap) GetSplitLimits() *SplitLimits {
 func (x *ClusterMap) GetReplacedNodes() []*NodeInfo {
 	if x != nil {
 		return x.ReplacedNodes
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetFinishedRecoveryNumber() uint64 {
+	if x != nil {
+		return x.FinishedRecoveryNumber
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetRecreatedPartitionIds() []uint32 {
+	if x != nil {
+		return x.RecreatedPartitionIds
 	}
 	return nil
 }
@@ -1120,8 +1138,10 @@ type GroupInfo struct {
 	OutgoingVoters []uint64 `protobuf:"fixed64,41,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	// From a leader: the learners that answer it, and are caught up or receiving data.
 	ProgressingLearners []uint64 `protobuf:"fixed64,42,rep,packed,name=progressing_learners,json=progressingLearners,proto3" json:"progressing_learners,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The last recovery that forced the group's membership, or 0.
+	RecoveryNumber uint64 `protobuf:"varint,45,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GroupInfo) Reset() {
@@ -1252,13 +1272,22 @@ func (x *GroupInfo) GetProgressingLearners() []uint64 {
 	return nil
 }
 
+func (x *GroupInfo) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
 type DescribeNodeResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Node   *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	Groups []*GroupInfo           `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The node has started, and has not caught up yet. It answers, but another node would do so sooner.
-	IsRecovering  bool     `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	Orgs          []string `protobuf:"bytes,11,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	IsRecovering bool     `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	Orgs         []string `protobuf:"bytes,11,rep,name=orgs,proto3" json:"orgs,omitempty"`
+	// 0 if the node has no map.
+	MapVersion    uint64 `protobuf:"varint,45,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1319,6 +1348,13 @@ func (x *DescribeNodeResponse) GetOrgs() []string {
 		return x.Orgs
 	}
 	return nil
+}
+
+func (x *DescribeNodeResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
 }
 
 type BootstrapRequest struct {
@@ -1401,16 +1437,193 @@ func (*BootstrapResponse) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{18}
 }
 
-type RecoverNodeRequest struct {
+type InspectNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	LostNodeIds   []uint64               `protobuf:"fixed64,1,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectNodeRequest) Reset() {
+	*x = InspectNodeRequest{}
+	mi := &file_control_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectNodeRequest) ProtoMessage() {}
+
+func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectNodeRequest.ProtoReflect.Descriptor instead.
+func (*InspectNodeRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{19}
+}
+
+type InspectNodeResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	// 0 if the node has no map.
+	MapVersion uint64 `protobuf:"varint,2,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// For how long the node has served under its identity.
+	UptimeMilliseconds uint64               `protobuf:"varint,3,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
+	Replicas           []*RaftReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The partitions that are loaded, by ID. They are at least as recent as replicas.
+	Partitions    map[uint32]*InspectedPartition `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *InspectNodeResponse) Reset() {
+	*x = InspectNodeResponse{}
+	mi := &file_control_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectNodeResponse) ProtoMessage() {}
+
+func (x *InspectNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectNodeResponse.ProtoReflect.Descriptor instead.
+func (*InspectNodeResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *InspectNodeResponse) GetNode() *NodeInfo {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *InspectNodeResponse) GetMapVersion() uint64 {
+	if x != nil {
+		return x.MapVersion
+	}
+	return 0
+}
+
+func (x *InspectNodeResponse) GetUptimeMilliseconds() uint64 {
+	if x != nil {
+		return x.UptimeMilliseconds
+	}
+	return 0
+}
+
+func (x *InspectNodeResponse) GetReplicas() []*RaftReplicaReport {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *InspectNodeResponse) GetPartitions() map[uint32]*InspectedPartition {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+type InspectedPartition struct {
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	Range                 *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	Splits                []*Split               `protobuf:"bytes,2,rep,name=splits,proto3" json:"splits,omitempty"`
+	ConfigurationRevision uint64                 `protobuf:"varint,3,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *InspectedPartition) Reset() {
+	*x = InspectedPartition{}
+	mi := &file_control_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InspectedPartition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InspectedPartition) ProtoMessage() {}
+
+func (x *InspectedPartition) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InspectedPartition.ProtoReflect.Descriptor instead.
+func (*InspectedPartition) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *InspectedPartition) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *InspectedPartition) GetSplits() []*Split {
+	if x != nil {
+		return x.Splits
+	}
+	return nil
+}
+
+func (x *InspectedPartition) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
+}
+
+type RecoverNodeRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryNumber uint64                 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	// By group ID.
+	Memberships   map[uint32]*RaftMembership `protobuf:"bytes,3,rep,name=memberships,proto3" json:"memberships,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverNodeRequest) Reset() {
 	*x = RecoverNodeRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1635,7 @@ func (x *RecoverNodeRequest) String() string {
 func (*RecoverNodeRequest) ProtoMessage() {}
 
 func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,12 +1648,19 @@ func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
-func (x *RecoverNodeRequest) GetLostNodeIds() []uint64 {
+func (x *RecoverNodeRequest) GetRecoveryNumber() uint64 {
 	if x != nil {
-		return x.LostNodeIds
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *RecoverNodeRequest) GetMemberships() map[uint32]*RaftMembership {
+	if x != nil {
+		return x.Memberships
 	}
 	return nil
 }
@@ -1453,7 +1673,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1685,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1698,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 type GenerationProgress struct {
@@ -1495,7 +1715,7 @@ type GenerationProgress struct {
 
 func (x *GenerationProgress) Reset() {
 	*x = GenerationProgress{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1727,7 @@ func (x *GenerationProgress) String() string {
 func (*GenerationProgress) ProtoMessage() {}
 
 func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1740,7 @@ func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationProgress.ProtoReflect.Descriptor instead.
 func (*GenerationProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GenerationProgress) GetDocumentsDone() uint64 {
@@ -1579,7 +1799,7 @@ type GenerationInfo struct {
 
 func (x *GenerationInfo) Reset() {
 	*x = GenerationInfo{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1591,7 +1811,7 @@ func (x *GenerationInfo) String() string {
 func (*GenerationInfo) ProtoMessage() {}
 
 func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1604,7 +1824,7 @@ func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationInfo.ProtoReflect.Descriptor instead.
 func (*GenerationInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GenerationInfo) GetId() uint64 {
@@ -1682,7 +1902,7 @@ type CreateGenerationRequest struct {
 
 func (x *CreateGenerationRequest) Reset() {
 	*x = CreateGenerationRequest{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1914,7 @@ func (x *CreateGenerationRequest) String() string {
 func (*CreateGenerationRequest) ProtoMessage() {}
 
 func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1927,7 @@ func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationRequest.ProtoReflect.Descriptor instead.
 func (*CreateGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CreateGenerationRequest) GetName() string {
@@ -1742,7 +1962,7 @@ type CreateGenerationResponse struct {
 
 func (x *CreateGenerationResponse) Reset() {
 	*x = CreateGenerationResponse{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1974,7 @@ func (x *CreateGenerationResponse) String() string {
 func (*CreateGenerationResponse) ProtoMessage() {}
 
 func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1987,7 @@ func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationResponse.ProtoReflect.Descriptor instead.
 func (*CreateGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CreateGenerationResponse) GetGeneration() *GenerationInfo {
@@ -1792,7 +2012,7 @@ type ListGenerationsRequest struct {
 
 func (x *ListGenerationsRequest) Reset() {
 	*x = ListGenerationsRequest{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +2024,7 @@ func (x *ListGenerationsRequest) String() string {
 func (*ListGenerationsRequest) ProtoMessage() {}
 
 func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +2037,7 @@ func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ListGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 type ListGenerationsResponse struct {
@@ -1829,7 +2049,7 @@ type ListGenerationsResponse struct {
 
 func (x *ListGenerationsResponse) Reset() {
 	*x = ListGenerationsResponse{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +2061,7 @@ func (x *ListGenerationsResponse) String() string {
 func (*ListGenerationsResponse) ProtoMessage() {}
 
 func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +2074,7 @@ func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*ListGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListGenerationsResponse) GetGenerations() []*GenerationInfo {
@@ -1873,7 +2093,7 @@ type GetGenerationRequest struct {
 
 func (x *GetGenerationRequest) Reset() {
 	*x = GetGenerationRequest{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2105,7 @@ func (x *GetGenerationRequest) String() string {
 func (*GetGenerationRequest) ProtoMessage() {}
 
 func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2118,7 @@ func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
 func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetGenerationRequest) GetName() string {
@@ -1918,7 +2138,7 @@ type SetGenerationPausedRequest struct {
 
 func (x *SetGenerationPausedRequest) Reset() {
 	*x = SetGenerationPausedRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2150,7 @@ func (x *SetGenerationPausedRequest) String() string {
 func (*SetGenerationPausedRequest) ProtoMessage() {}
 
 func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2163,7 @@ func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGenerationPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetGenerationPausedRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *SetGenerationPausedRequest) GetName() string {
@@ -1972,7 +2192,7 @@ type DropGenerationRequest struct {
 
 func (x *DropGenerationRequest) Reset() {
 	*x = DropGenerationRequest{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2204,7 @@ func (x *DropGenerationRequest) String() string {
 func (*DropGenerationRequest) ProtoMessage() {}
 
 func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2217,7 @@ func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationRequest.ProtoReflect.Descriptor instead.
 func (*DropGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *DropGenerationRequest) GetName() string {
@@ -2029,7 +2249,7 @@ type DropGenerationResponse struct {
 
 func (x *DropGenerationResponse) Reset() {
 	*x = DropGenerationResponse{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2041,7 +2261,7 @@ func (x *DropGenerationResponse) String() string {
 func (*DropGenerationResponse) ProtoMessage() {}
 
 func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2054,7 +2274,7 @@ func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationResponse.ProtoReflect.Descriptor instead.
 func (*DropGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 type VerifyGenerationRequest struct {
@@ -2066,7 +2286,7 @@ type VerifyGenerationRequest struct {
 
 func (x *VerifyGenerationRequest) Reset() {
 	*x = VerifyGenerationRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2078,7 +2298,7 @@ func (x *VerifyGenerationRequest) String() string {
 func (*VerifyGenerationRequest) ProtoMessage() {}
 
 func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2091,7 +2311,7 @@ func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyGenerationRequest.ProtoReflect.Descriptor instead.
 func (*VerifyGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VerifyGenerationRequest) GetName() string {
@@ -2117,7 +2337,7 @@ type GateCheck struct {
 
 func (x *GateCheck) Reset() {
 	*x = GateCheck{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2349,7 @@ func (x *GateCheck) String() string {
 func (*GateCheck) ProtoMessage() {}
 
 func (x *GateCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2362,7 @@ func (x *GateCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateCheck.ProtoReflect.Descriptor instead.
 func (*GateCheck) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GateCheck) GetName() string {
@@ -2197,7 +2417,7 @@ type GateResult struct {
 
 func (x *GateResult) Reset() {
 	*x = GateResult{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2429,7 @@ func (x *GateResult) String() string {
 func (*GateResult) ProtoMessage() {}
 
 func (x *GateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2442,7 @@ func (x *GateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GateResult.ProtoReflect.Descriptor instead.
 func (*GateResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GateResult) GetPassed() bool {
@@ -2251,7 +2471,7 @@ type CutoverRequest struct {
 
 func (x *CutoverRequest) Reset() {
 	*x = CutoverRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2263,7 +2483,7 @@ func (x *CutoverRequest) String() string {
 func (*CutoverRequest) ProtoMessage() {}
 
 func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2276,7 +2496,7 @@ func (x *CutoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverRequest.ProtoReflect.Descriptor instead.
 func (*CutoverRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *CutoverRequest) GetName() string {
@@ -2311,7 +2531,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2543,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
+	mi := &file_control_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2556,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
+	return file_control_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Stage) GetPercent() float64 {
@@ -2365,7 +2585,7 @@ type CutoverResponse struct {
 
 func (x *CutoverResponse) Reset() {
 	*x = CutoverResponse{}
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2597,7 @@ func (x *CutoverResponse) String() string {
 func (*CutoverResponse) ProtoMessage() {}
 
 func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
+	mi := &file_control_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2610,7 @@ func (x *CutoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CutoverResponse.ProtoReflect.Descriptor instead.
 func (*CutoverResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
+	return file_control_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *CutoverResponse) GetRoute() *RouteInfo {
@@ -2417,7 +2637,7 @@ type RollbackRequest struct {
 
 func (x *RollbackRequest) Reset() {
 	*x = RollbackRequest{}
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2649,7 @@ func (x *RollbackRequest) String() string {
 func (*RollbackRequest) ProtoMessage() {}
 
 func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[37]
+	mi := &file_control_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2662,7 @@ func (x *RollbackRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RollbackRequest.ProtoReflect.Descriptor instead.
 func (*RollbackRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{37}
+	return file_control_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RollbackRequest) GetFrom() string {
@@ -2467,7 +2687,7 @@ type GetRouteRequest struct {
 
 func (x *GetRouteRequest) Reset() {
 	*x = GetRouteRequest{}
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2699,7 @@ func (x *GetRouteRequest) String() string {
 func (*GetRouteRequest) ProtoMessage() {}
 
 func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[38]
+	mi := &file_control_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2712,7 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{38}
+	return file_control_proto_rawDescGZIP(), []int{41}
 }
 
 type SplitOrgRequest struct {
@@ -2505,7 +2725,7 @@ type SplitOrgRequest struct {
 
 func (x *SplitOrgRequest) Reset() {
 	*x = SplitOrgRequest{}
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2517,7 +2737,7 @@ func (x *SplitOrgRequest) String() string {
 func (*SplitOrgRequest) ProtoMessage() {}
 
 func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[39]
+	mi := &file_control_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2530,7 +2750,7 @@ func (x *SplitOrgRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgRequest.ProtoReflect.Descriptor instead.
 func (*SplitOrgRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{39}
+	return file_control_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SplitOrgRequest) GetOrg() string {
@@ -2557,7 +2777,7 @@ type SplitOrgResponse struct {
 
 func (x *SplitOrgResponse) Reset() {
 	*x = SplitOrgResponse{}
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2569,7 +2789,7 @@ func (x *SplitOrgResponse) String() string {
 func (*SplitOrgResponse) ProtoMessage() {}
 
 func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[40]
+	mi := &file_control_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2582,7 +2802,7 @@ func (x *SplitOrgResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitOrgResponse.ProtoReflect.Descriptor instead.
 func (*SplitOrgResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{40}
+	return file_control_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SplitOrgResponse) GetPartitionIds() []uint32 {
@@ -2611,7 +2831,7 @@ type RouteInfo struct {
 
 func (x *RouteInfo) Reset() {
 	*x = RouteInfo{}
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2623,7 +2843,7 @@ func (x *RouteInfo) String() string {
 func (*RouteInfo) ProtoMessage() {}
 
 func (x *RouteInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[41]
+	mi := &file_control_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2636,7 +2856,7 @@ func (x *RouteInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteInfo.ProtoReflect.Descriptor instead.
 func (*RouteInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{41}
+	return file_control_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RouteInfo) GetActive() string {
@@ -2700,7 +2920,7 @@ type AppendBatchRequest struct {
 
 func (x *AppendBatchRequest) Reset() {
 	*x = AppendBatchRequest{}
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2712,7 +2932,7 @@ func (x *AppendBatchRequest) String() string {
 func (*AppendBatchRequest) ProtoMessage() {}
 
 func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[42]
+	mi := &file_control_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2725,7 +2945,7 @@ func (x *AppendBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchRequest.ProtoReflect.Descriptor instead.
 func (*AppendBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{42}
+	return file_control_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *AppendBatchRequest) GetRecord() *AppendRequest {
@@ -2752,7 +2972,7 @@ type AppendBatchResponse struct {
 
 func (x *AppendBatchResponse) Reset() {
 	*x = AppendBatchResponse{}
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2764,7 +2984,7 @@ func (x *AppendBatchResponse) String() string {
 func (*AppendBatchResponse) ProtoMessage() {}
 
 func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[43]
+	mi := &file_control_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2777,7 +2997,7 @@ func (x *AppendBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AppendBatchResponse.ProtoReflect.Descriptor instead.
 func (*AppendBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{43}
+	return file_control_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *AppendBatchResponse) GetResponses() map[uint32]*AppendResponse {
@@ -2796,7 +3016,7 @@ type VerifyBatchRequest struct {
 
 func (x *VerifyBatchRequest) Reset() {
 	*x = VerifyBatchRequest{}
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2808,7 +3028,7 @@ func (x *VerifyBatchRequest) String() string {
 func (*VerifyBatchRequest) ProtoMessage() {}
 
 func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[44]
+	mi := &file_control_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2821,7 +3041,7 @@ func (x *VerifyBatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchRequest.ProtoReflect.Descriptor instead.
 func (*VerifyBatchRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{44}
+	return file_control_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
@@ -2842,7 +3062,7 @@ type VerifyResult struct {
 
 func (x *VerifyResult) Reset() {
 	*x = VerifyResult{}
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2854,7 +3074,7 @@ func (x *VerifyResult) String() string {
 func (*VerifyResult) ProtoMessage() {}
 
 func (x *VerifyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[45]
+	mi := &file_control_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2867,7 +3087,7 @@ func (x *VerifyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResult.ProtoReflect.Descriptor instead.
 func (*VerifyResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{45}
+	return file_control_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *VerifyResult) GetResponse() *VerifyResponse {
@@ -2894,7 +3114,7 @@ type VerifyBatchResponse struct {
 
 func (x *VerifyBatchResponse) Reset() {
 	*x = VerifyBatchResponse{}
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2906,7 +3126,7 @@ func (x *VerifyBatchResponse) String() string {
 func (*VerifyBatchResponse) ProtoMessage() {}
 
 func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[46]
+	mi := &file_control_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2919,7 +3139,7 @@ func (x *VerifyBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyBatchResponse.ProtoReflect.Descriptor instead.
 func (*VerifyBatchResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{46}
+	return file_control_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
@@ -2940,7 +3160,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2952,7 +3172,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[47]
+	mi := &file_control_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2965,7 +3185,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{47}
+	return file_control_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *DrainNodeRequest) GetNode() string {
@@ -2994,7 +3214,7 @@ type DrainStatus struct {
 
 func (x *DrainStatus) Reset() {
 	*x = DrainStatus{}
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3006,7 +3226,7 @@ func (x *DrainStatus) String() string {
 func (*DrainStatus) ProtoMessage() {}
 
 func (x *DrainStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[48]
+	mi := &file_control_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3019,7 +3239,7 @@ func (x *DrainStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainStatus.ProtoReflect.Descriptor instead.
 func (*DrainStatus) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{48}
+	return file_control_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *DrainStatus) GetNode() *NodeInfo {
@@ -3052,7 +3272,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3284,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[49]
+	mi := &file_control_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3297,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{49}
+	return file_control_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RegisterNodeRequest) GetNode() *NodeInfo {
@@ -3091,14 +3311,18 @@ type RemoveNodesRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	NodeIds []uint64               `protobuf:"fixed64,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// The newest map on any survivor, which the control group may have lost with its majority.
-	NewestMap     *ClusterMap `protobuf:"bytes,2,opt,name=newest_map,json=newestMap,proto3" json:"newest_map,omitempty"`
+	NewestMap      *ClusterMap `protobuf:"bytes,2,opt,name=newest_map,json=newestMap,proto3" json:"newest_map,omitempty"`
+	RecoveryNumber uint64      `protobuf:"varint,3,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	// The nodes that answered, with their present addresses.
+	Survivors     []*NodeInfo       `protobuf:"bytes,4,rep,name=survivors,proto3" json:"survivors,omitempty"`
+	Groups        []*RecoveredGroup `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RemoveNodesRequest) Reset() {
 	*x = RemoveNodesRequest{}
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3334,7 @@ func (x *RemoveNodesRequest) String() string {
 func (*RemoveNodesRequest) ProtoMessage() {}
 
 func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[50]
+	mi := &file_control_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3347,7 @@ func (x *RemoveNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodesRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodesRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{50}
+	return file_control_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RemoveNodesRequest) GetNodeIds() []uint64 {
@@ -3140,11 +3364,139 @@ func (x *RemoveNodesRequest) GetNewestMap() *ClusterMap {
 	return nil
 }
 
+func (x *RemoveNodesRequest) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *RemoveNodesRequest) GetSurvivors() []*NodeInfo {
+	if x != nil {
+		return x.Survivors
+	}
+	return nil
+}
+
+func (x *RemoveNodesRequest) GetGroups() []*RecoveredGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+// A group that continues without a majority.
+type RecoveredGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint32                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The nodes that have its state.
+	NodeIds []uint64 `protobuf:"fixed64,2,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// No replica survives, and the partition is to be split from an ancestor again.
+	NeedsNewId    bool `protobuf:"varint,3,opt,name=needs_new_id,json=needsNewId,proto3" json:"needs_new_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveredGroup) Reset() {
+	*x = RecoveredGroup{}
+	mi := &file_control_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveredGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveredGroup) ProtoMessage() {}
+
+func (x *RecoveredGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveredGroup.ProtoReflect.Descriptor instead.
+func (*RecoveredGroup) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *RecoveredGroup) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *RecoveredGroup) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *RecoveredGroup) GetNeedsNewId() bool {
+	if x != nil {
+		return x.NeedsNewId
+	}
+	return false
+}
+
+type FinishRecoveryRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RecoveryNumber uint64                 `protobuf:"varint,1,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinishRecoveryRequest) Reset() {
+	*x = FinishRecoveryRequest{}
+	mi := &file_control_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishRecoveryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishRecoveryRequest) ProtoMessage() {}
+
+func (x *FinishRecoveryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishRecoveryRequest.ProtoReflect.Descriptor instead.
+func (*FinishRecoveryRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *FinishRecoveryRequest) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
 var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\fgenswitch.v1\x1a\n" +
+	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\n" +
 	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"i\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -3174,7 +3526,7 @@ const file_control_proto_rawDesc = "" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\x82\a\n" +
+	"\t_if_epoch\"\xf4\a\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3196,7 +3548,9 @@ const file_control_proto_rawDesc = "" +
 	"\x10placement_policy\x18\x16 \x01(\v2\x1d.genswitch.v1.PlacementPolicyR\x0fplacementPolicy\x12*\n" +
 	"\x11last_partition_id\x18\x1e \x01(\rR\x0flastPartitionId\x12<\n" +
 	"\fsplit_limits\x18\x1f \x01(\v2\x19.genswitch.v1.SplitLimitsR\vsplitLimits\x12=\n" +
-	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x121\n" +
+	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x128\n" +
+	"\x18finished_recovery_number\x18- \x01(\x04R\x16finishedRecoveryNumber\x126\n" +
+	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x121\n" +
 	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
@@ -3236,7 +3590,7 @@ const file_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
-	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xe9\x03\n" +
+	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\x92\x04\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3252,18 +3606,42 @@ const file_control_proto_rawDesc = "" +
 	"\x12has_stale_majority\x18\x15 \x01(\bR\x10hasStaleMajority\x12'\n" +
 	"\x0fincoming_voters\x18( \x03(\x06R\x0eincomingVoters\x12'\n" +
 	"\x0foutgoing_voters\x18) \x03(\x06R\x0eoutgoingVoters\x121\n" +
-	"\x14progressing_learners\x18* \x03(\x06R\x13progressingLearners\"\xac\x01\n" +
+	"\x14progressing_learners\x18* \x03(\x06R\x13progressingLearners\x12'\n" +
+	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\"\xcd\x01\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
 	"\ris_recovering\x18\n" +
 	" \x01(\bR\fisRecovering\x12\x12\n" +
-	"\x04orgs\x18\v \x03(\tR\x04orgs\">\n" +
+	"\x04orgs\x18\v \x03(\tR\x04orgs\x12\x1f\n" +
+	"\vmap_version\x18- \x01(\x04R\n" +
+	"mapVersion\">\n" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"\x13\n" +
-	"\x11BootstrapResponse\"8\n" +
-	"\x12RecoverNodeRequest\x12\"\n" +
-	"\rlost_node_ids\x18\x01 \x03(\x06R\vlostNodeIds\"\x15\n" +
+	"\x11BootstrapResponse\"\x14\n" +
+	"\x12InspectNodeRequest\"\x84\x03\n" +
+	"\x13InspectNodeResponse\x12*\n" +
+	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1f\n" +
+	"\vmap_version\x18\x02 \x01(\x04R\n" +
+	"mapVersion\x12/\n" +
+	"\x13uptime_milliseconds\x18\x03 \x01(\x04R\x12uptimeMilliseconds\x12;\n" +
+	"\breplicas\x18\x04 \x03(\v2\x1f.genswitch.v1.RaftReplicaReportR\breplicas\x12Q\n" +
+	"\n" +
+	"partitions\x18\x05 \x03(\v21.genswitch.v1.InspectNodeResponse.PartitionsEntryR\n" +
+	"partitions\x1a_\n" +
+	"\x0fPartitionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .genswitch.v1.InspectedPartitionR\x05value:\x028\x01\"\xa6\x01\n" +
+	"\x12InspectedPartition\x12,\n" +
+	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12+\n" +
+	"\x06splits\x18\x02 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x125\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xf6\x01\n" +
+	"\x12RecoverNodeRequest\x12'\n" +
+	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12S\n" +
+	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x1a\\\n" +
+	"\x10MembershipsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\x15\n" +
 	"\x13RecoverNodeResponse\"\xda\x01\n" +
 	"\x12GenerationProgress\x12%\n" +
 	"\x0edocuments_done\x18\x01 \x01(\x04R\rdocumentsDone\x12'\n" +
@@ -3379,19 +3757,30 @@ const file_control_proto_rawDesc = "" +
 	"is_retired\x18\x02 \x01(\bR\tisRetired\x12#\n" +
 	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\"A\n" +
 	"\x13RegisterNodeRequest\x12*\n" +
-	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\"h\n" +
+	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\"\xfd\x01\n" +
 	"\x12RemoveNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x127\n" +
 	"\n" +
-	"newest_map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\tnewestMap2\xca\x02\n" +
+	"newest_map\x18\x02 \x01(\v2\x18.genswitch.v1.ClusterMapR\tnewestMap\x12'\n" +
+	"\x0frecovery_number\x18\x03 \x01(\x04R\x0erecoveryNumber\x124\n" +
+	"\tsurvivors\x18\x04 \x03(\v2\x16.genswitch.v1.NodeInfoR\tsurvivors\x124\n" +
+	"\x06groups\x18\x05 \x03(\v2\x1c.genswitch.v1.RecoveredGroupR\x06groups\"]\n" +
+	"\x0eRecoveredGroup\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\rR\x02id\x12\x19\n" +
+	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x12 \n" +
+	"\fneeds_new_id\x18\x03 \x01(\bR\n" +
+	"needsNewId\"@\n" +
+	"\x15FinishRecoveryRequest\x12'\n" +
+	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber2\x9e\x03\n" +
 	"\x04Node\x12I\n" +
 	"\bWatchMap\x12\x1d.genswitch.v1.WatchMapRequest\x1a\x1e.genswitch.v1.WatchMapResponse\x12U\n" +
 	"\fDescribeNode\x12!.genswitch.v1.DescribeNodeRequest\x1a\".genswitch.v1.DescribeNodeResponse\x12L\n" +
 	"\tBootstrap\x12\x1e.genswitch.v1.BootstrapRequest\x1a\x1f.genswitch.v1.BootstrapResponse\x12R\n" +
+	"\vInspectNode\x12 .genswitch.v1.InspectNodeRequest\x1a!.genswitch.v1.InspectNodeResponse\x12R\n" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\x95\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xe6\n" +
 	"\n" +
 	"\aControl\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
@@ -3406,7 +3795,8 @@ const file_control_proto_rawDesc = "" +
 	"\bSplitOrg\x12\x1d.genswitch.v1.SplitOrgRequest\x1a\x1e.genswitch.v1.SplitOrgResponse\x12K\n" +
 	"\fRegisterNode\x12!.genswitch.v1.RegisterNodeRequest\x1a\x18.genswitch.v1.ClusterMap\x12F\n" +
 	"\tDrainNode\x12\x1e.genswitch.v1.DrainNodeRequest\x1a\x19.genswitch.v1.DrainStatus\x12I\n" +
-	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMap\x12C\n" +
+	"\vRemoveNodes\x12 .genswitch.v1.RemoveNodesRequest\x1a\x18.genswitch.v1.ClusterMap\x12O\n" +
+	"\x0eFinishRecovery\x12#.genswitch.v1.FinishRecoveryRequest\x1a\x18.genswitch.v1.ClusterMap\x12C\n" +
 	"\vCreateToken\x12\x19.genswitch.v1.TokenRecord\x1a\x19.genswitch.v1.TokenRecord\x12O\n" +
 	"\n" +
 	"ListTokens\x12\x1f.genswitch.v1.ListTokensRequest\x1a .genswitch.v1.ListTokensResponse\x12R\n" +
@@ -3424,7 +3814,7 @@ func file_control_proto_rawDescGZIP() []byte {
 	return file_control_proto_rawDescData
 }
 
-var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_control_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_control_proto_goTypes = []any{
 	(*NodeInfo)(nil),                   // 0: genswitch.v1.NodeInfo
 	(*Placement)(nil),                  // 1: genswitch.v1.Placement
@@ -3445,68 +3835,78 @@ var file_control_proto_goTypes = []any{
 	(*DescribeNodeResponse)(nil),       // 16: genswitch.v1.DescribeNodeResponse
 	(*BootstrapRequest)(nil),           // 17: genswitch.v1.BootstrapRequest
 	(*BootstrapResponse)(nil),          // 18: genswitch.v1.BootstrapResponse
-	(*RecoverNodeRequest)(nil),         // 19: genswitch.v1.RecoverNodeRequest
-	(*RecoverNodeResponse)(nil),        // 20: genswitch.v1.RecoverNodeResponse
-	(*GenerationProgress)(nil),         // 21: genswitch.v1.GenerationProgress
-	(*GenerationInfo)(nil),             // 22: genswitch.v1.GenerationInfo
-	(*CreateGenerationRequest)(nil),    // 23: genswitch.v1.CreateGenerationRequest
-	(*CreateGenerationResponse)(nil),   // 24: genswitch.v1.CreateGenerationResponse
-	(*ListGenerationsRequest)(nil),     // 25: genswitch.v1.ListGenerationsRequest
-	(*ListGenerationsResponse)(nil),    // 26: genswitch.v1.ListGenerationsResponse
-	(*GetGenerationRequest)(nil),       // 27: genswitch.v1.GetGenerationRequest
-	(*SetGenerationPausedRequest)(nil), // 28: genswitch.v1.SetGenerationPausedRequest
-	(*DropGenerationRequest)(nil),      // 29: genswitch.v1.DropGenerationRequest
-	(*DropGenerationResponse)(nil),     // 30: genswitch.v1.DropGenerationResponse
-	(*VerifyGenerationRequest)(nil),    // 31: genswitch.v1.VerifyGenerationRequest
-	(*GateCheck)(nil),                  // 32: genswitch.v1.GateCheck
-	(*GateResult)(nil),                 // 33: genswitch.v1.GateResult
-	(*CutoverRequest)(nil),             // 34: genswitch.v1.CutoverRequest
-	(*Stage)(nil),                      // 35: genswitch.v1.Stage
-	(*CutoverResponse)(nil),            // 36: genswitch.v1.CutoverResponse
-	(*RollbackRequest)(nil),            // 37: genswitch.v1.RollbackRequest
-	(*GetRouteRequest)(nil),            // 38: genswitch.v1.GetRouteRequest
-	(*SplitOrgRequest)(nil),            // 39: genswitch.v1.SplitOrgRequest
-	(*SplitOrgResponse)(nil),           // 40: genswitch.v1.SplitOrgResponse
-	(*RouteInfo)(nil),                  // 41: genswitch.v1.RouteInfo
-	(*AppendBatchRequest)(nil),         // 42: genswitch.v1.AppendBatchRequest
-	(*AppendBatchResponse)(nil),        // 43: genswitch.v1.AppendBatchResponse
-	(*VerifyBatchRequest)(nil),         // 44: genswitch.v1.VerifyBatchRequest
-	(*VerifyResult)(nil),               // 45: genswitch.v1.VerifyResult
-	(*VerifyBatchResponse)(nil),        // 46: genswitch.v1.VerifyBatchResponse
-	(*DrainNodeRequest)(nil),           // 47: genswitch.v1.DrainNodeRequest
-	(*DrainStatus)(nil),                // 48: genswitch.v1.DrainStatus
-	(*RegisterNodeRequest)(nil),        // 49: genswitch.v1.RegisterNodeRequest
-	(*RemoveNodesRequest)(nil),         // 50: genswitch.v1.RemoveNodesRequest
-	nil,                                // 51: genswitch.v1.AppendBatchResponse.ResponsesEntry
-	(*KeyRange)(nil),                   // 52: genswitch.v1.KeyRange
-	(*Configuration)(nil),              // 53: genswitch.v1.Configuration
-	(*SplitLimits)(nil),                // 54: genswitch.v1.SplitLimits
-	(*TokenRecord)(nil),                // 55: genswitch.v1.TokenRecord
-	(*Rollout)(nil),                    // 56: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 57: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 58: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 59: genswitch.v1.VerifyResponse
-	(*AppendResponse)(nil),             // 60: genswitch.v1.AppendResponse
-	(*ListTokensRequest)(nil),          // 61: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 62: genswitch.v1.RevokeTokenRequest
-	(*ListTokensResponse)(nil),         // 63: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 64: genswitch.v1.RevokeTokenResponse
+	(*InspectNodeRequest)(nil),         // 19: genswitch.v1.InspectNodeRequest
+	(*InspectNodeResponse)(nil),        // 20: genswitch.v1.InspectNodeResponse
+	(*InspectedPartition)(nil),         // 21: genswitch.v1.InspectedPartition
+	(*RecoverNodeRequest)(nil),         // 22: genswitch.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),        // 23: genswitch.v1.RecoverNodeResponse
+	(*GenerationProgress)(nil),         // 24: genswitch.v1.GenerationProgress
+	(*GenerationInfo)(nil),             // 25: genswitch.v1.GenerationInfo
+	(*CreateGenerationRequest)(nil),    // 26: genswitch.v1.CreateGenerationRequest
+	(*CreateGenerationResponse)(nil),   // 27: genswitch.v1.CreateGenerationResponse
+	(*ListGenerationsRequest)(nil),     // 28: genswitch.v1.ListGenerationsRequest
+	(*ListGenerationsResponse)(nil),    // 29: genswitch.v1.ListGenerationsResponse
+	(*GetGenerationRequest)(nil),       // 30: genswitch.v1.GetGenerationRequest
+	(*SetGenerationPausedRequest)(nil), // 31: genswitch.v1.SetGenerationPausedRequest
+	(*DropGenerationRequest)(nil),      // 32: genswitch.v1.DropGenerationRequest
+	(*DropGenerationResponse)(nil),     // 33: genswitch.v1.DropGenerationResponse
+	(*VerifyGenerationRequest)(nil),    // 34: genswitch.v1.VerifyGenerationRequest
+	(*GateCheck)(nil),                  // 35: genswitch.v1.GateCheck
+	(*GateResult)(nil),                 // 36: genswitch.v1.GateResult
+	(*CutoverRequest)(nil),             // 37: genswitch.v1.CutoverRequest
+	(*Stage)(nil),                      // 38: genswitch.v1.Stage
+	(*CutoverResponse)(nil),            // 39: genswitch.v1.CutoverResponse
+	(*RollbackRequest)(nil),            // 40: genswitch.v1.RollbackRequest
+	(*GetRouteRequest)(nil),            // 41: genswitch.v1.GetRouteRequest
+	(*SplitOrgRequest)(nil),            // 42: genswitch.v1.SplitOrgRequest
+	(*SplitOrgResponse)(nil),           // 43: genswitch.v1.SplitOrgResponse
+	(*RouteInfo)(nil),                  // 44: genswitch.v1.RouteInfo
+	(*AppendBatchRequest)(nil),         // 45: genswitch.v1.AppendBatchRequest
+	(*AppendBatchResponse)(nil),        // 46: genswitch.v1.AppendBatchResponse
+	(*VerifyBatchRequest)(nil),         // 47: genswitch.v1.VerifyBatchRequest
+	(*VerifyResult)(nil),               // 48: genswitch.v1.VerifyResult
+	(*VerifyBatchResponse)(nil),        // 49: genswitch.v1.VerifyBatchResponse
+	(*DrainNodeRequest)(nil),           // 50: genswitch.v1.DrainNodeRequest
+	(*DrainStatus)(nil),                // 51: genswitch.v1.DrainStatus
+	(*RegisterNodeRequest)(nil),        // 52: genswitch.v1.RegisterNodeRequest
+	(*RemoveNodesRequest)(nil),         // 53: genswitch.v1.RemoveNodesRequest
+	(*RecoveredGroup)(nil),             // 54: genswitch.v1.RecoveredGroup
+	(*FinishRecoveryRequest)(nil),      // 55: genswitch.v1.FinishRecoveryRequest
+	nil,                                // 56: genswitch.v1.InspectNodeResponse.PartitionsEntry
+	nil,                                // 57: genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	nil,                                // 58: genswitch.v1.AppendBatchResponse.ResponsesEntry
+	(*KeyRange)(nil),                   // 59: genswitch.v1.KeyRange
+	(*Configuration)(nil),              // 60: genswitch.v1.Configuration
+	(*SplitLimits)(nil),                // 61: genswitch.v1.SplitLimits
+	(*TokenRecord)(nil),                // 62: genswitch.v1.TokenRecord
+	(*RaftReplicaReport)(nil),          // 63: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                      // 64: genswitch.v1.Split
+	(*Rollout)(nil),                    // 65: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 66: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 67: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 68: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),             // 69: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),             // 70: genswitch.v1.AppendResponse
+	(*ListTokensRequest)(nil),          // 71: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 72: genswitch.v1.RevokeTokenRequest
+	(*ListTokensResponse)(nil),         // 73: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 74: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
-	52, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
+	59, // 1: genswitch.v1.PartitionInfo.range:type_name -> genswitch.v1.KeyRange
 	1,  // 2: genswitch.v1.PartitionInfo.placement:type_name -> genswitch.v1.Placement
 	0,  // 3: genswitch.v1.ClusterMap.nodes:type_name -> genswitch.v1.NodeInfo
 	4,  // 4: genswitch.v1.ClusterMap.partitions:type_name -> genswitch.v1.PartitionInfo
 	1,  // 5: genswitch.v1.ClusterMap.control:type_name -> genswitch.v1.Placement
-	53, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
-	53, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
+	60, // 6: genswitch.v1.ClusterMap.configuration:type_name -> genswitch.v1.Configuration
+	60, // 7: genswitch.v1.ClusterMap.delivered_configuration:type_name -> genswitch.v1.Configuration
 	5,  // 8: genswitch.v1.ClusterMap.route_change:type_name -> genswitch.v1.RouteChange
 	0,  // 9: genswitch.v1.ClusterMap.drained_nodes:type_name -> genswitch.v1.NodeInfo
 	3,  // 10: genswitch.v1.ClusterMap.placement_policy:type_name -> genswitch.v1.PlacementPolicy
-	54, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
+	61, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	0,  // 12: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
-	55, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
+	62, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
 	6,  // 14: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
 	8,  // 15: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
 	8,  // 16: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
@@ -3518,73 +3918,87 @@ var file_control_proto_depIdxs = []int32{
 	0,  // 22: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
 	15, // 23: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
 	6,  // 24: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	21, // 25: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	22, // 26: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	22, // 27: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	32, // 28: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	35, // 29: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	41, // 30: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	33, // 31: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	56, // 32: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	57, // 33: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 34: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	51, // 35: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	58, // 36: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	59, // 37: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	45, // 38: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	0,  // 39: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 40: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 41: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	60, // 42: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 43: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 44: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 45: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	19, // 46: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	42, // 47: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	44, // 48: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	23, // 49: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	25, // 50: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	27, // 51: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	28, // 52: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	29, // 53: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	31, // 54: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	34, // 55: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	37, // 56: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	38, // 57: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	39, // 58: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	49, // 59: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	47, // 60: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	50, // 61: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 62: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	61, // 63: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	62, // 64: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 65: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 66: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 67: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	20, // 68: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	43, // 69: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	46, // 70: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	24, // 71: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	26, // 72: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	22, // 73: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	22, // 74: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	30, // 75: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	33, // 76: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	36, // 77: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	41, // 78: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	41, // 79: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	40, // 80: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 81: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	48, // 82: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 83: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	55, // 84: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	63, // 85: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	64, // 86: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	65, // [65:87] is the sub-list for method output_type
-	43, // [43:65] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	0,  // 25: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	63, // 26: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56, // 27: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	59, // 28: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	64, // 29: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	57, // 30: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	24, // 31: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	25, // 32: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	25, // 33: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	35, // 34: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
+	38, // 35: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	44, // 36: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	36, // 37: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	65, // 38: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	66, // 39: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 40: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 41: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	67, // 42: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	68, // 43: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 44: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	0,  // 45: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 46: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 47: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 48: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 49: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	21, // 50: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	69, // 51: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	70, // 52: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 53: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 54: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 55: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	19, // 56: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	22, // 57: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 58: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 59: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	26, // 60: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	28, // 61: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	30, // 62: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	31, // 63: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	32, // 64: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	34, // 65: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 66: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 67: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 68: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 69: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 70: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 71: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 72: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 73: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	62, // 74: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	71, // 75: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	72, // 76: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 77: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 78: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 79: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	20, // 80: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	23, // 81: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 82: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 83: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	27, // 84: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	29, // 85: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	25, // 86: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	25, // 87: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	33, // 88: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	36, // 89: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 90: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 91: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 92: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 93: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 94: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 95: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 96: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 97: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	62, // 98: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	73, // 99: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	74, // 100: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	77, // [77:101] is the sub-list for method output_type
+	53, // [53:77] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -3592,21 +4006,22 @@ func file_control_proto_init() {
 	if File_control_proto != nil {
 		return
 	}
+	file_changelog_proto_init()
 	file_data_proto_init()
 	file_record_proto_init()
 	file_token_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
-	file_control_proto_msgTypes[21].OneofWrappers = []any{}
-	file_control_proto_msgTypes[32].OneofWrappers = []any{}
-	file_control_proto_msgTypes[34].OneofWrappers = []any{}
+	file_control_proto_msgTypes[24].OneofWrappers = []any{}
+	file_control_proto_msgTypes[35].OneofWrappers = []any{}
 	file_control_proto_msgTypes[37].OneofWrappers = []any{}
+	file_control_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_control_proto_rawDesc), len(file_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

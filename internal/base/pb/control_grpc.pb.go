@@ -22,6 +22,7 @@ const (
 	Node_WatchMap_FullMethodName     = "/genswitch.v1.Node/WatchMap"
 	Node_DescribeNode_FullMethodName = "/genswitch.v1.Node/DescribeNode"
 	Node_Bootstrap_FullMethodName    = "/genswitch.v1.Node/Bootstrap"
+	Node_InspectNode_FullMethodName  = "/genswitch.v1.Node/InspectNode"
 	Node_RecoverNode_FullMethodName  = "/genswitch.v1.Node/RecoverNode"
 )
 
@@ -35,8 +36,10 @@ type NodeClient interface {
 	WatchMap(ctx context.Context, in *WatchMapRequest, opts ...grpc.CallOption) (*WatchMapResponse, error)
 	// Returns the node's identity and the Raft status of its replicas.
 	DescribeNode(ctx context.Context, in *DescribeNodeRequest, opts ...grpc.CallOption) (*DescribeNodeResponse, error)
-	// Hands a new cluster's first map to a node that it names. Idempotent.
+	// Hands the node a new cluster's first map, or a committed one. Idempotent.
 	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error)
+	// Returns what a recovery needs to know of the node.
+	InspectNode(ctx context.Context, in *InspectNodeRequest, opts ...grpc.CallOption) (*InspectNodeResponse, error)
 	// Makes the node's replicas continue without the lost nodes.
 	RecoverNode(ctx context.Context, in *RecoverNodeRequest, opts ...grpc.CallOption) (*RecoverNodeResponse, error)
 }
@@ -79,6 +82,16 @@ func (c *nodeClient) Bootstrap(ctx context.Context, in *BootstrapRequest, opts .
 	return out, nil
 }
 
+func (c *nodeClient) InspectNode(ctx context.Context, in *InspectNodeRequest, opts ...grpc.CallOption) (*InspectNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(InspectNodeResponse)
+	err := c.cc.Invoke(ctx, Node_InspectNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeClient) RecoverNode(ctx context.Context, in *RecoverNodeRequest, opts ...grpc.CallOption) (*RecoverNodeResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverNodeResponse)
@@ -99,8 +112,10 @@ type NodeServer interface {
 	WatchMap(context.Context, *WatchMapRequest) (*WatchMapResponse, error)
 	// Returns the node's identity and the Raft status of its replicas.
 	DescribeNode(context.Context, *DescribeNodeRequest) (*DescribeNodeResponse, error)
-	// Hands a new cluster's first map to a node that it names. Idempotent.
+	// Hands the node a new cluster's first map, or a committed one. Idempotent.
 	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error)
+	// Returns what a recovery needs to know of the node.
+	InspectNode(context.Context, *InspectNodeRequest) (*InspectNodeResponse, error)
 	// Makes the node's replicas continue without the lost nodes.
 	RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error)
 	mustEmbedUnimplementedNodeServer()
@@ -121,6 +136,9 @@ func (UnimplementedNodeServer) DescribeNode(context.Context, *DescribeNodeReques
 }
 func (UnimplementedNodeServer) Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
+}
+func (UnimplementedNodeServer) InspectNode(context.Context, *InspectNodeRequest) (*InspectNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method InspectNode not implemented")
 }
 func (UnimplementedNodeServer) RecoverNode(context.Context, *RecoverNodeRequest) (*RecoverNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverNode not implemented")
@@ -200,6 +218,24 @@ func _Node_Bootstrap_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Node_InspectNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(InspectNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).InspectNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_InspectNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).InspectNode(ctx, req.(*InspectNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Node_RecoverNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverNodeRequest)
 	if err := dec(in); err != nil {
@@ -236,6 +272,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Bootstrap",
 			Handler:    _Node_Bootstrap_Handler,
+		},
+		{
+			MethodName: "InspectNode",
+			Handler:    _Node_InspectNode_Handler,
 		},
 		{
 			MethodName: "RecoverNode",
@@ -404,6 +444,7 @@ const (
 	Control_RegisterNode_FullMethodName        = "/genswitch.v1.Control/RegisterNode"
 	Control_DrainNode_FullMethodName           = "/genswitch.v1.Control/DrainNode"
 	Control_RemoveNodes_FullMethodName         = "/genswitch.v1.Control/RemoveNodes"
+	Control_FinishRecovery_FullMethodName      = "/genswitch.v1.Control/FinishRecovery"
 	Control_CreateToken_FullMethodName         = "/genswitch.v1.Control/CreateToken"
 	Control_ListTokens_FullMethodName          = "/genswitch.v1.Control/ListTokens"
 	Control_RevokeToken_FullMethodName         = "/genswitch.v1.Control/RevokeToken"
@@ -435,6 +476,8 @@ type ControlClient interface {
 	DrainNode(ctx context.Context, in *DrainNodeRequest, opts ...grpc.CallOption) (*DrainStatus, error)
 	// Retires lost nodes and assigns their replicas to others.
 	RemoveNodes(ctx context.Context, in *RemoveNodesRequest, opts ...grpc.CallOption) (*ClusterMap, error)
+	// Succeeds once every partition serves its range after RemoveNodes.
+	FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*ClusterMap, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error)
 	ListTokens(ctx context.Context, in *ListTokensRequest, opts ...grpc.CallOption) (*ListTokensResponse, error)
@@ -580,6 +623,16 @@ func (c *controlClient) RemoveNodes(ctx context.Context, in *RemoveNodesRequest,
 	return out, nil
 }
 
+func (c *controlClient) FinishRecovery(ctx context.Context, in *FinishRecoveryRequest, opts ...grpc.CallOption) (*ClusterMap, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ClusterMap)
+	err := c.cc.Invoke(ctx, Control_FinishRecovery_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *controlClient) CreateToken(ctx context.Context, in *TokenRecord, opts ...grpc.CallOption) (*TokenRecord, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(TokenRecord)
@@ -636,6 +689,8 @@ type ControlServer interface {
 	DrainNode(context.Context, *DrainNodeRequest) (*DrainStatus, error)
 	// Retires lost nodes and assigns their replicas to others.
 	RemoveNodes(context.Context, *RemoveNodesRequest) (*ClusterMap, error)
+	// Succeeds once every partition serves its range after RemoveNodes.
+	FinishRecovery(context.Context, *FinishRecoveryRequest) (*ClusterMap, error)
 	// Registers a token under the ID that the caller drew.
 	CreateToken(context.Context, *TokenRecord) (*TokenRecord, error)
 	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
@@ -689,6 +744,9 @@ func (UnimplementedControlServer) DrainNode(context.Context, *DrainNodeRequest) 
 }
 func (UnimplementedControlServer) RemoveNodes(context.Context, *RemoveNodesRequest) (*ClusterMap, error) {
 	return nil, status.Error(codes.Unimplemented, "method RemoveNodes not implemented")
+}
+func (UnimplementedControlServer) FinishRecovery(context.Context, *FinishRecoveryRequest) (*ClusterMap, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishRecovery not implemented")
 }
 func (UnimplementedControlServer) CreateToken(context.Context, *TokenRecord) (*TokenRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateToken not implemented")
@@ -954,6 +1012,24 @@ func _Control_RemoveNodes_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Control_FinishRecovery_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishRecoveryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).FinishRecovery(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_FinishRecovery_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).FinishRecovery(ctx, req.(*FinishRecoveryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Control_CreateToken_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(TokenRecord)
 	if err := dec(in); err != nil {
@@ -1066,6 +1142,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RemoveNodes",
 			Handler:    _Control_RemoveNodes_Handler,
+		},
+		{
+			MethodName: "FinishRecovery",
+			Handler:    _Control_FinishRecovery_Handler,
 		},
 		{
 			MethodName: "CreateToken",

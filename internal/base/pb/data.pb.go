@@ -1050,8 +1050,12 @@ type SplitPartitionRequest struct {
 	ExpectedRange *KeyRange              `protobuf:"bytes,2,opt,name=expected_range,json=expectedRange,proto3" json:"expected_range,omitempty"`
 	ChildId       uint32                 `protobuf:"varint,3,opt,name=child_id,json=childId,proto3" json:"child_id,omitempty"`
 	// The child's first key. If unset, the leader halves the size, or the load if by_load is set.
-	FirstKey      *Key `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
-	ByLoad        bool `protobuf:"varint,5,opt,name=by_load,json=byLoad,proto3" json:"by_load,omitempty"`
+	FirstKey *Key `protobuf:"bytes,4,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	ByLoad   bool `protobuf:"varint,5,opt,name=by_load,json=byLoad,proto3" json:"by_load,omitempty"`
+	// The split repeats one that a recovery undid. It does not wait for the placement, whose nodes may hold the child.
+	IsRecovery bool `protobuf:"varint,40,opt,name=is_recovery,json=isRecovery,proto3" json:"is_recovery,omitempty"`
+	// The child exists elsewhere, so this partition only deletes its keys.
+	DiscardsChild bool `protobuf:"varint,41,opt,name=discards_child,json=discardsChild,proto3" json:"discards_child,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1117,6 +1121,20 @@ func (x *SplitPartitionRequest) GetFirstKey() *Key {
 func (x *SplitPartitionRequest) GetByLoad() bool {
 	if x != nil {
 		return x.ByLoad
+	}
+	return false
+}
+
+func (x *SplitPartitionRequest) GetIsRecovery() bool {
+	if x != nil {
+		return x.IsRecovery
+	}
+	return false
+}
+
+func (x *SplitPartitionRequest) GetDiscardsChild() bool {
+	if x != nil {
+		return x.DiscardsChild
 	}
 	return false
 }
@@ -1887,13 +1905,16 @@ const file_data_proto_rawDesc = "" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
 	"\achanges\x18\x03 \x03(\v2\x14.genswitch.v1.ChangeR\achanges\x12+\n" +
 	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\x121\n" +
-	"\x14membership_timestamp\x18\x05 \x01(\x06R\x13membershipTimestamp\"\xdd\x01\n" +
+	"\x14membership_timestamp\x18\x05 \x01(\x06R\x13membershipTimestamp\"\xa5\x02\n" +
 	"\x15SplitPartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12=\n" +
 	"\x0eexpected_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\rexpectedRange\x12\x19\n" +
 	"\bchild_id\x18\x03 \x01(\rR\achildId\x12.\n" +
 	"\tfirst_key\x18\x04 \x01(\v2\x11.genswitch.v1.KeyR\bfirstKey\x12\x17\n" +
-	"\aby_load\x18\x05 \x01(\bR\x06byLoad\"6\n" +
+	"\aby_load\x18\x05 \x01(\bR\x06byLoad\x12\x1f\n" +
+	"\vis_recovery\x18( \x01(\bR\n" +
+	"isRecovery\x12%\n" +
+	"\x0ediscards_child\x18) \x01(\bR\rdiscardsChild\"6\n" +
 	"\x11ListSplitsRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"8\n" +
 	"\tSplitList\x12+\n" +

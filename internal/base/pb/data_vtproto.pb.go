@@ -318,6 +318,8 @@ func (m *SplitPartitionRequest) CloneVT() *SplitPartitionRequest {
 	r.ChildId = m.ChildId
 	r.FirstKey = m.FirstKey.CloneVT()
 	r.ByLoad = m.ByLoad
+	r.IsRecovery = m.IsRecovery
+	r.DiscardsChild = m.DiscardsChild
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -977,6 +979,12 @@ func (this *SplitPartitionRequest) EqualVT(that *SplitPartitionRequest) bool {
 		return false
 	}
 	if this.ByLoad != that.ByLoad {
+		return false
+	}
+	if this.IsRecovery != that.IsRecovery {
+		return false
+	}
+	if this.DiscardsChild != that.DiscardsChild {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2130,6 +2138,30 @@ func (m *SplitPartitionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiscardsChild {
+		i--
+		if m.DiscardsChild {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.IsRecovery {
+		i--
+		if m.IsRecovery {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ByLoad {
 		i--
 		if m.ByLoad {
@@ -3102,6 +3134,12 @@ func (m *SplitPartitionRequest) SizeVT() (n int) {
 	}
 	if m.ByLoad {
 		n += 2
+	}
+	if m.IsRecovery {
+		n += 3
+	}
+	if m.DiscardsChild {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5326,6 +5364,46 @@ func (m *SplitPartitionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ByLoad = bool(v != 0)
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecovery", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecovery = bool(v != 0)
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardsChild", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DiscardsChild = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -875,8 +875,10 @@ type Configuration struct {
 	Route       *Route                 `protobuf:"bytes,3,opt,name=route,proto3" json:"route,omitempty"`
 	// An ID at or below this one that is absent from generations has been dropped.
 	LastGenerationId uint64 `protobuf:"varint,4,opt,name=last_generation_id,json=lastGenerationId,proto3" json:"last_generation_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Identifies the last recovery of the cluster, or is 0. It is at most revision.
+	RecoveryNumber uint64 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -933,6 +935,13 @@ func (x *Configuration) GetRoute() *Route {
 func (x *Configuration) GetLastGenerationId() uint64 {
 	if x != nil {
 		return x.LastGenerationId
+	}
+	return 0
+}
+
+func (x *Configuration) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
 	}
 	return 0
 }
@@ -1319,12 +1328,13 @@ const file_record_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
 	"\apercent\x18\x03 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xc0\x01\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xe9\x01\n" +
 	"\rConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
 	"\x05route\x18\x03 \x01(\v2\x13.genswitch.v1.RouteR\x05route\x12,\n" +
-	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\"\x83\x03\n" +
+	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\x12'\n" +
+	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\"\x83\x03\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +

@@ -271,6 +271,7 @@ func (m *Configuration) CloneVT() *Configuration {
 	r.Revision = m.Revision
 	r.Route = m.Route.CloneVT()
 	r.LastGenerationId = m.LastGenerationId
+	r.RecoveryNumber = m.RecoveryNumber
 	if rhs := m.Generations; rhs != nil {
 		tmpContainer := make([]*Generation, len(rhs))
 		for k, v := range rhs {
@@ -745,6 +746,9 @@ func (this *Configuration) EqualVT(that *Configuration) bool {
 		return false
 	}
 	if this.LastGenerationId != that.LastGenerationId {
+		return false
+	}
+	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1591,6 +1595,13 @@ func (m *Configuration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.LastGenerationId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastGenerationId))
 		i--
@@ -2182,6 +2193,9 @@ func (m *Configuration) SizeVT() (n int) {
 	}
 	if m.LastGenerationId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastGenerationId))
+	}
+	if m.RecoveryNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4092,6 +4106,25 @@ func (m *Configuration) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastGenerationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNumber", wireType)
+			}
+			m.RecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6575,6 +6608,25 @@ func (m *Configuration) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastGenerationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNumber", wireType)
+			}
+			m.RecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -160,15 +160,6 @@ func (m *Map) IsReplaced(id NodeID) bool {
 	return slices.ContainsFunc(m.Encoded.ReplacedNodes, func(node *pb.NodeInfo) bool { return NodeID(node.Id) == id })
 }
 
-// ListFormerNodes returns the retired and the replaced identities.
-func (m *Map) ListFormerNodes() []uint64 {
-	ids := slices.Clone(m.Encoded.RetiredNodeIds)
-	for _, node := range m.Encoded.ReplacedNodes {
-		ids = append(ids, node.Id)
-	}
-	return ids
-}
-
 // IsRetired reports whether the identity can never be a member again.
 func (m *Map) IsRetired(id NodeID) bool { return slices.Contains(m.Encoded.RetiredNodeIds, uint64(id)) }
 

@@ -3,12 +3,14 @@ package clustermap
 import (
 	"slices"
 	"strings"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 // suggestRecovery returns the command that ends the outage of the groups that wait for missing or old
-// disks, or "" if none does.
+// disks, or that finishes an interrupted recovery. It returns "" if neither is needed.
 func (m *Map) suggestRecovery(descriptions Descriptions) string {
-	if !slices.ContainsFunc(m.GetGroups(), func(group *Partition) bool { return needsRecovery(group, descriptions) }) {
+	if !slices.ContainsFunc(m.GetGroups(), func(group *Partition) bool { return m.needsRecovery(group, descriptions) }) {
 		return ""
 	}
 	var answering, lost []string
@@ -27,16 +29,30 @@ func (m *Map) suggestRecovery(descriptions Descriptions) string {
 }
 
 // needsRecovery is false if no replica answers, since there is nothing to recover from.
-func needsRecovery(group *Partition, descriptions Descriptions) bool {
-	isSilent := func(id uint64) bool { return descriptions[NodeID(id)] == nil }
-	voterCount, usableCount := 0, 0
-	for id, groups := range descriptions {
-		if info := groups[group.ID]; slices.Contains(info.GetVoters(), uint64(id)) {
-			voterCount = max(voterCount, len(info.Voters))
-			if !info.HasStaleMajority && !slices.ContainsFunc(info.AwaitedNodeIds, isSilent) {
-				usableCount++
-			}
+func (m *Map) needsRecovery(group *Partition, descriptions Descriptions) bool {
+	// A replica that was removed while its node was down still counts itself as a voter.
+	var newest *pb.GroupInfo
+	for _, groups := range descriptions {
+		info := groups[group.ID]
+		if max(info.GetRecoveryNumber(), m.Configuration.GetRecoveryNumber()) > m.Encoded.FinishedRecoveryNumber {
+			return true
+		}
+		if len(info.GetVoters()) > 0 && info.CommitIndex >= newest.GetCommitIndex() {
+			newest = info
 		}
 	}
-	return voterCount > 0 && usableCount <= voterCount/2
+	isSilent := func(id uint64) bool { return descriptions[NodeID(id)] == nil }
+	lacksMajority := func(voters []uint64) bool {
+		usable := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(voters))), func(id uint64) bool {
+			info := descriptions[NodeID(id)][group.ID]
+			// A proof that has all replies still waits for the entries that a silent voter reported.
+			return !slices.Contains(info.GetVoters(), id) || info.HasStaleMajority || slices.ContainsFunc(info.AwaitedNodeIds, isSilent) ||
+				info.Unproven && info.LeaderNodeId == 0 && slices.ContainsFunc(info.Voters, isSilent)
+		})
+		return len(voters) > 0 && len(usable) <= len(voters)/2
+	}
+	if len(newest.GetIncomingVoters()) > 0 {
+		return lacksMajority(newest.IncomingVoters) || lacksMajority(newest.OutgoingVoters)
+	}
+	return lacksMajority(newest.GetVoters())
 }

@@ -129,6 +129,9 @@ func (w *Watcher) ServeMap(ctx context.Context, request *pb.WatchMapRequest) *pb
 
 // Run polls one node after another until ctx ends.
 func (w *Watcher) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { w.updateSeeds(ctx) })
 	for round, failureCount := rand.IntN(1<<20), 0; ctx.Err() == nil; round++ {
 		if address := w.chooseAddress(round, failureCount); address != "" && w.pollNode(ctx, address) {
 			failureCount = 0

@@ -2,7 +2,6 @@ package changelog
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,9 +140,7 @@ func TestMajorityOfStaleDisksNeedsRecovery(t *testing.T) {
 	c.waitUntil("the status names the cause", func() bool {
 		return c.getStatus(nodeA, 1).HasStaleMajority && c.getStatus(nodeB, 1).HasStaleMajority
 	})
-	if actions := c.recoverGroups(nodeA); !slices.Equal(actions, []RecoveryAction{RecoveryStoppedWaiting}) {
-		t.Fatalf("actions are %v, expected %s", actions, RecoveryStoppedWaiting)
-	}
+	c.recoverGroup(1, nodeA, nodeB, nodeC)
 	c.requireValues(1, earlier, nodeA, nodeB, nodeC)
 }
 

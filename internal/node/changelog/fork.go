@@ -41,7 +41,10 @@ type ForkFounders struct {
 	// Term is the term of the entry.
 	Term uint64
 	// Voters are the parent's voters. The first is its leader, which campaigns at once in the fork.
+	// Without any, the fork's state is discarded.
 	Voters []uint64
+	// IgnoresPlacement permits the fork while the voters are not the placement yet.
+	IgnoresPlacement bool
 }
 
 // GetForkFounders returns the founders of a fork that this replica would propose now.
@@ -65,7 +68,8 @@ func (g *Group) listForkVoters() []uint64 {
 // Forks and membership changes exclude each other, so the majority that commits the entry consists of founders.
 func (g *Group) ProposeFork(ctx context.Context, data []byte, founders ForkFounders) (any, error) {
 	return g.runProposal(ctx, ClassUrgent, func() (*proposal, error) {
-		if founders.Term != g.state.Term || !slices.Equal(founders.Voters, g.listForkVoters()) || !g.hasSettledVoters() {
+		isCurrent := founders.Term == g.state.Term && (len(founders.Voters) == 0 || slices.Equal(founders.Voters, g.listForkVoters()))
+		if !isCurrent || !g.isMembershipStable() || !founders.IgnoresPlacement && !g.hasSettledVoters() {
 			return nil, g.newNotReadyError("is changing its voters")
 		}
 		appended, err := g.appendProposal(data, ClassUrgent)
@@ -97,7 +101,6 @@ func (g *Group) reserveSnapshot(stream io.Reader) error {
 // forkParent is what a fork inherits from the local replica of its parent.
 type forkParent struct {
 	memberID uint64
-	excluded []uint64
 	// lineage is the parent and its ancestors.
 	lineage []uint32
 	// A disk that this node has lost may have applied the entries up to provenIndex, created their
@@ -109,7 +112,7 @@ type forkParent struct {
 
 func newForkParent(id GroupID, state *pb.RaftReplicaState, provenIndex uint64) forkParent {
 	parent := forkParent{
-		memberID: state.MemberId, excluded: state.Membership.GetExcluded(),
+		memberID:    state.MemberId,
 		lineage:     append([]uint32{uint32(id)}, state.Membership.GetAncestors()...),
 		provenIndex: provenIndex, staleIndex: state.StaleIndex,
 	}
@@ -190,8 +193,8 @@ func (h *Host) createFork(fork Fork, parent forkParent) error {
 	if group != nil {
 		return nil
 	}
-	founders := &pb.RaftMembership{Index: bootstrapIndex, Voters: fork.Voters, Ancestors: parent.lineage}
-	membership := mergeMemberships(founders, &pb.RaftMembership{Excluded: parent.excluded})
+	// A recovery of the parent does not extend to the fork, which may have continued on other nodes.
+	membership := &pb.RaftMembership{Index: bootstrapIndex, Voters: fork.Voters, Ancestors: parent.lineage}
 	if tombstone == nil && slices.Contains(membership.Voters, parent.memberID) {
 		// Without the state, the member still votes, so that the fork has the majority that its parent has.
 		state := &pb.RaftReplicaState{
@@ -202,6 +205,10 @@ func (h *Host) createFork(fork Fork, parent forkParent) error {
 			state.TruncatedTerm, state.TruncatedIndex, state.LastIndex, state.CommitIndex = 1, bootstrapIndex, bootstrapIndex, bootstrapIndex
 		}
 		return h.createGroup(fork.ID, state)
+	}
+	if tombstone == nil && len(fork.Voters) == 0 {
+		// The group may count the parent's member from the entry that a recovery lost. See isForkPending.
+		h.writeTombstone(fork.ID, &pb.RaftReplicaState{}, pb.RaftReplicaState_LIFECYCLE_DESTROYED)
 	}
 	if !fork.HasState {
 		return nil

@@ -83,6 +83,8 @@ type Group struct {
 	transfers transferPacer
 	// proof is set while state.Unproven or state.ShutdownToken is.
 	proof *diskProof
+	// recoveryNumber identifies the last recovery that started a proof since the replica was opened.
+	recoveryNumber uint64
 }
 
 func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlot, stateMachine StateMachine, appliedIndex uint64) (*Group, error) {
@@ -220,8 +222,8 @@ func (g *Group) GetStatus() GroupStatus {
 		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
 		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
 		ProgressingLearners: g.listProgressingLearners(),
-		PlacementVersion:    membership.GetPlacementVersion(),
-		Unproven:            g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
+		PlacementVersion:    membership.GetPlacementVersion(), RecoveryNumber: membership.GetRecovery().GetNumber(),
+		Unproven: g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
 		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
 	}
 	if isJoint(membership) {

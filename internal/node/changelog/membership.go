@@ -57,8 +57,8 @@ func subtractMembers(members []uint64, removed ...uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(members), func(member uint64) bool { return slices.Contains(removed, member) })
 }
 
-// mergeMemberships returns the newer of two committed memberships, without the members that either
-// excludes. It returns current if that leaves no voter.
+// mergeMemberships returns the newer of two committed memberships, with the recoveries
+// of both. It returns current if that leaves no voter.
 func mergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
 	merged := current.CloneVT()
 	if other.GetIndex() > current.Index {
@@ -66,8 +66,7 @@ func mergeMemberships(current, other *pb.RaftMembership) *pb.RaftMembership {
 		merged.Forks = mergeForks(current.Forks, merged.Forks)
 	}
 	merged.Incarnations = nil
-	merged.Excluded = append(slices.Clone(current.Excluded), subtractMembers(other.GetExcluded(), current.Excluded...)...)
-	if removeExcluded(merged); len(merged.Voters) == 0 {
+	if mergeRecoveries(merged, current, other); len(merged.Voters) == 0 {
 		return current
 	}
 	return merged

@@ -26,8 +26,6 @@ type diskProof struct {
 	// nonce rejects replies to queries from before the proof started.
 	nonce   uint64
 	replies map[memberID]*pb.RaftStateReply
-	// lostNodes are nodes that the operator has declared lost. They need not reply.
-	lostNodes []NodeID
 	// acceptsLoss means that the operator lets the proof end even if a majority of the disks is stale.
 	acceptsLoss   bool
 	hasAllReplies bool
@@ -116,7 +114,7 @@ func (g *Group) findAwaitedVoters() []uint64 {
 	return slices.DeleteFunc(g.listPossibleVoters(), func(voter uint64) bool {
 		member := memberID(voter)
 		// Another voter on this node is one that this disk has forgotten.
-		return member.getNodeID() == g.host.config.NodeID || g.proof.replies[member] != nil || slices.Contains(g.proof.lostNodes, member.getNodeID())
+		return member.getNodeID() == g.host.config.NodeID || g.proof.replies[member] != nil
 	})
 }
 
@@ -196,7 +194,7 @@ func (g *Group) buildStateReply() *pb.RaftStateReply {
 
 func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 	g.learnMembership(reply.Membership)
-	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce {
+	if !g.isStopped && g.proof != nil && reply.Nonce == g.proof.nonce && !g.precedesRecovery(reply) {
 		g.proof.replies[sender] = reply
 		for _, voter := range g.listPossibleVoters() {
 			// A node has one member at a time, and the reply's membership has dropped those that it removed.

@@ -1,8 +1,6 @@
 package changelog
 
 import (
-	"context"
-	"math"
 	"os"
 	"slices"
 	"testing"
@@ -107,76 +105,6 @@ func TestFullPowerCutRecoversByItself(t *testing.T) {
 			c.startNode(allNodes...)
 			c.requireValues(1, acknowledged, allNodes...)
 		}
-	}
-}
-
-func (c *testCluster) recoverGroups(nodeIndex int, lostIndexes ...int) (actions []RecoveryAction) {
-	report, err := c.getHost(nodeIndex).RecoverGroups(context.Background(), c.collectNodeIDs(lostIndexes...))
-	c.requireNoError(err)
-	for _, recovery := range report {
-		actions = append(actions, recovery.Action)
-	}
-	return actions
-}
-
-func TestRecoveryEndsWaitForLostVoter(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, 3, 3, 1, nil)
-	acknowledged := c.appendValues(1, 3, 0)
-	c.cutPower(nodeA, nodeB, nodeC)
-	c.startNode(nodeB, nodeC)
-	c.requireNoService(1, nodeB, nodeC)
-	for _, nodeIndex := range []int{nodeB, nodeC} {
-		if actions := c.recoverGroups(nodeIndex, nodeA); !slices.Equal(actions, []RecoveryAction{RecoveryStoppedWaiting}) {
-			t.Fatalf("actions are %v, expected %s", actions, RecoveryStoppedWaiting)
-		}
-	}
-	c.requireValues(1, acknowledged, nodeB, nodeC)
-}
-
-func TestRecoveryReplacesLostMajority(t *testing.T) {
-	for _, replicaCount := range []int{3, 5} {
-		c := startCluster(t, 1, replicaCount, replicaCount, 1, nil)
-		allNodes := []int{0, 1, 2, 3, 4}[:replicaCount]
-		survivors, lost := allNodes[:replicaCount/2], allNodes[replicaCount/2:]
-		acknowledged := c.appendValues(1, 3, 0)
-		c.requireValues(1, acknowledged, allNodes...)
-		c.stopNode(lost...)
-		for _, nodeIndex := range survivors {
-			c.waitUntil("the group has no leader", func() bool {
-				return !slices.Contains(c.recoverGroups(nodeIndex, lost...), RecoveryRefused)
-			})
-		}
-		acknowledged = append(acknowledged, c.appendValues(1, 3, 0)...)
-		c.stopNode(survivors...)
-		for _, nodeIndex := range lost {
-			c.eraseDisk(nodeIndex)
-		}
-		c.startNode(allNodes...)
-		c.setPlacement(allNodes...)
-		c.waitUntilPlaced(allNodes...)
-		c.requireValues(1, acknowledged, allNodes...)
-	}
-}
-
-// The second survivor has voted for the first and follows it before the command reaches it.
-func TestRecoveryEndsOnSurvivorThatFollowsRecoveredLeader(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, 1, 5, 5, 1, nil)
-	c.requireValues(1, c.appendValues(1, 3, 0), 0, 1, 2, 3, 4)
-	c.stopNode(2, 3, 4)
-	recoverSurvivor := func(nodeIndex int) {
-		c.waitUntil("the recovery is not refused", func() bool { return !slices.Contains(c.recoverGroups(nodeIndex, 2, 3, 4), RecoveryRefused) })
-	}
-	// A replica asks for the membership by itself only long after its last contact with a leader.
-	second, _ := c.findReplica(1, 1)
-	c.waitUntil("both survivors have lost the leader", func() bool { return c.getStatus(0, 1).Leader == 0 && second.GetStatus().Leader == 0 })
-	second.update(func() { second.leaderContactTick = math.MaxInt32 })
-	recoverSurvivor(0)
-	c.appendValues(1, 1, 0)
-	recoverSurvivor(1)
-	if voters := second.GetStatus().Voters; len(voters) != 2 {
-		t.Fatalf("voters = %v, expected the two survivors", voters)
 	}
 }
 

@@ -7,92 +7,90 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// RecoveryAction is what RecoverGroups did to one replica.
-type RecoveryAction string
+// A recovery makes a group continue without a majority, which may lose acknowledged entries. Its coordinator
+// collects InspectReplicas from every surviving node, calls PlanRecovery for each group, and passes the resulting
+// memberships to RecoverGroups. It repeats that until every group is ready.
 
-const (
-	// RecoveryStoppedWaiting means that an unproven replica no longer waits for the lost nodes, or for a
-	// current disk. Entries that only lost nodes and old disks had acknowledged are lost.
-	RecoveryStoppedWaiting RecoveryAction = "stopped_waiting"
-	// RecoveryForcedMembership means that the majority was lost, and that the surviving voters now form
-	// the group. Entries that only the lost nodes held are lost.
-	RecoveryForcedMembership RecoveryAction = "forced_membership"
-	// RecoveryRefused means that the majority was declared lost, but that the group has a leader.
-	RecoveryRefused RecoveryAction = "refused"
-	// RecoveryNoVoter means that no voter survives, so the group cannot be recovered.
-	RecoveryNoVoter RecoveryAction = "no_voter"
-)
-
-// GroupRecovery reports on one replica that RecoverGroups found affected.
-type GroupRecovery struct {
-	ID     GroupID
-	Action RecoveryAction
-	// LastIndex is the end of this replica's log. The group resumes from the greatest surviving log.
-	LastIndex uint64
-	// Voters are the surviving voters.
-	Voters []NodeID
+// InspectReplicas describes the initialized replicas. It wakes them, so that they notice a lost leader.
+func (h *Host) InspectReplicas() (reports []*pb.RaftReplicaReport) {
+	for _, g := range h.GetGroups() {
+		g.update(func() {
+			if g.wakeAllReplicas(); !g.isInitialized() {
+				return
+			}
+			last := g.log.getLastID()
+			report := &pb.RaftReplicaReport{
+				GroupId: uint32(g.id), MemberId: uint64(g.memberID), Membership: h.attachIncarnations(g.findCommittedMembership()),
+				LastTerm: last.term, LastIndex: last.index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil,
+				HasLeader: g.hasRecentLeader(), IsEstablishedLeader: g.isLeader() && g.log.getTerm(g.appliedIndex) == g.state.Term,
+			}
+			for _, proposed := range g.log.readMemberships(report.Membership.Index, last.index) {
+				report.ProposedMembers = uniteMembers(report.ProposedMembers, listMembers(proposed))
+			}
+			reports = append(reports, report)
+		})
+	}
+	return reports
 }
 
-// RecoverGroups makes this node's replicas carry on without the lost nodes, which may lose
-// acknowledged entries. Call it on every surviving node. The lost nodes must never run again with
-// their old data: a majority of them would form a second group.
-func (h *Host) RecoverGroups(ctx context.Context, lost []NodeID) ([]GroupRecovery, error) {
-	var report []GroupRecovery
-	for _, group := range h.GetGroups() {
-		group.update(func() {
-			group.wakeAllReplicas()
-			if recovery := group.recoverReplica(lost); recovery.Action != "" {
-				group.logger.Warn("operator recovery", "action", recovery.Action, "lost_nodes", lost)
-				report = append(report, recovery)
-			}
-		})
+func (g *Group) hasRecentLeader() bool {
+	return g.isLeader() || g.leader != 0 && g.tick-g.leaderContactTick < electionTicks
+}
+
+// RecoverGroups makes this node's replicas durably adopt the memberships that PlanRecovery returned for the recovery
+// with this number. The excluded members must never run again: a majority of them would form a second group.
+func (h *Host) RecoverGroups(ctx context.Context, number uint64, memberships map[uint32]*pb.RaftMembership) error {
+	for _, g := range h.GetGroups() {
+		if membership := memberships[uint32(g.id)]; membership != nil {
+			g.update(func() { g.recoverReplica(number, membership) })
+		}
 	}
 	select {
 	case <-h.appendRecords():
-		return report, nil
+		return nil
 	case <-h.context.Done():
-		return report, errHostStopped
+		return errHostStopped
 	case <-ctx.Done():
-		return report, ctx.Err()
+		return ctx.Err()
 	}
 }
 
-func (g *Group) recoverReplica(lost []NodeID) GroupRecovery {
-	if g.learnMembership(g.findCommittedMembership()); g.isStopped || !g.isInitialized() {
-		return GroupRecovery{}
+func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
+	if !g.isInitialized() {
+		return
 	}
-	isLost := func(member uint64) bool { return slices.Contains(lost, memberID(member).getNodeID()) }
-	membership := g.state.Membership
-	survivors := slices.DeleteFunc(slices.Clone(membership.Voters), isLost)
-	recovery := GroupRecovery{ID: g.id, LastIndex: g.state.LastIndex, Voters: collectNodeIDs(survivors)}
-	switch {
-	case hasMajority(membership, func(voter uint64) bool { return !isLost(voter) }):
-		if slices.ContainsFunc(g.findAwaitedVoters(), isLost) || g.hasStaleMajority() {
-			recovery.Action, g.proof.acceptsLoss = RecoveryStoppedWaiting, true
-			g.proof.lostNodes = append(g.proof.lostNodes, lost...)
+	merged := mergeMemberships(g.state.Membership, membership)
+	isNew := g.recoveryNumber != number || len(merged.Excluded) != len(g.state.Membership.Excluded)
+	if isNew && membership.Recovery.GetNumber() == number && containsMember(merged, g.memberID) && !g.hasRecentLeader() {
+		g.logger.Warn("operator recovery", "voters", collectNodeIDs(merged.Voters), "last_index", g.state.LastIndex)
+		// A new proof drops the replies of lost members, and makes the survivors elect one with the greatest log.
+		g.startProof()
+		g.recoveryNumber, g.proof.acceptsLoss = number, true
+		if !slices.Contains(collectNodeIDs(merged.Voters), NodeID(g.state.ShutdownToken.GetHolderNodeId())) {
+			g.state.ShutdownToken = nil
 		}
-	case len(survivors) == 0:
-		recovery.Action = RecoveryNoVoter
-	case isLost(uint64(g.memberID)) || g.isLeader() || g.leader != 0 && g.tick-g.leaderContactTick < electionTicks:
-		recovery.Action = RecoveryRefused
-		// The leader may be a survivor that has recovered. No entry holds the membership that it forced.
-		g.sendStateQuery(&pb.RaftStateQuery{})
-	default:
-		recovery.Action = RecoveryForcedMembership
-		g.forceMembership(survivors)
 	}
-	return recovery
+	g.adoptMembership(membership)
 }
 
-// forceMembership excludes all members but survivors, including those that uncommitted entries would
-// add. Learners are excluded too, because they may have applied entries that no survivor holds.
-func (g *Group) forceMembership(survivors []uint64) {
-	members := listMembers(g.state.Membership)
-	for _, uncommitted := range g.log.readMemberships(g.state.Membership.Index, g.state.LastIndex) {
-		members = append(members, subtractMembers(listMembers(uncommitted), members...)...)
+// precedesRecovery reports whether reply is from a voter that the recovery of this replica has not reached.
+// The proof ignores it, so that no member can be elected without knowing of the recovery.
+func (g *Group) precedesRecovery(reply *pb.RaftStateReply) bool {
+	return g.proof.acceptsLoss && reply.Membership.GetRecovery().GetNumber() < g.recoveryNumber
+}
+
+// mergeRecoveries gives merged the effects of all recoveries that either of two memberships has.
+func mergeRecoveries(merged, first, second *pb.RaftMembership) {
+	merged.Excluded, merged.Promoted = uniteMembers(first.Excluded, second.GetExcluded()), uniteMembers(first.Promoted, second.GetPromoted())
+	if merged.Recovery = first.Recovery; second.GetRecovery().GetNumber() > first.Recovery.GetNumber() {
+		merged.Recovery = second.Recovery
 	}
-	// The proof makes the survivors compare all their logs before they elect a leader.
-	g.startProof()
-	g.proof.acceptsLoss, g.state.ShutdownToken = true, nil
-	g.adoptMembership(&pb.RaftMembership{Excluded: subtractMembers(members, survivors...)})
+	learners := subtractMembers(merged.Learners, merged.Promoted...)
+	merged.Voters, merged.Learners = subtractMembers(listMembers(merged), learners...), learners
+	removeExcluded(merged)
+}
+
+// uniteMembers returns a copy of members, followed by those of others that it lacks.
+func uniteMembers(members, others []uint64) []uint64 {
+	return slices.Concat(members, subtractMembers(others, members...))
 }

@@ -165,8 +165,7 @@ func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeRes
 // token valid for a copy of this disk.
 func (g *Group) isAwaitingTokenHolder() bool {
 	token := g.state.ShutdownToken
-	lostNodes := slices.Concat(g.proof.lostNodes, collectNodeIDs(g.state.Membership.Excluded))
-	return token != nil && !slices.Contains(lostNodes, NodeID(token.HolderNodeId))
+	return token != nil && !slices.Contains(collectNodeIDs(g.state.Membership.Excluded), NodeID(token.HolderNodeId))
 }
 
 // settleToken handles a reply to this replica's proof.

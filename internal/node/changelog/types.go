@@ -96,6 +96,8 @@ type GroupStatus struct {
 	AwaitedNodes []NodeID
 	// HasStaleMajority means that a majority of the voters have old disks, so the proof needs RecoverGroups.
 	HasStaleMajority bool
+	// RecoveryNumber identifies the last recovery that forced the membership, or is 0.
+	RecoveryNumber uint64
 	// LogBytes is the size of the retained log entries.
 	LogBytes int64
 	// ReadCount is the number of read barriers since the replica was opened.

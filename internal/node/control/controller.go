@@ -123,6 +123,9 @@ func (c *controller) swapMap(ctx context.Context, expected, next *pb.ClusterMap)
 	}
 	command := &pb.ControlCommand{Map: next}
 	if expected != nil {
+		if err := c.checkHistory(ctx, next); err != nil {
+			return false, err
+		}
 		next.Nonce = rand.Uint64()
 		command = &pb.ControlCommand{ExpectedVersion: expected.Version, Delta: clustermap.ComputeDelta(expected, next)}
 	}

@@ -4,17 +4,11 @@ import (
 	"context"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
-
-// recoveryGap is added to each counter after a forced recovery. It exceeds whatever the lost
-// majority may have committed and published without the survivors' knowledge.
-const recoveryGap = 1 << 16
 
 // RegisterNode returns the map that names the node as a member or as retired.
 func (s *Service) RegisterNode(ctx context.Context, request *pb.RegisterNodeRequest) (*pb.ClusterMap, error) {
@@ -31,24 +25,6 @@ func (s *Service) RegisterNode(ctx context.Context, request *pb.RegisterNodeRequ
 		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
 			registerNode(next, request.Node)
 			return nil
-		})
-	})
-}
-
-// RemoveNodes completes a recovery.
-func (s *Service) RemoveNodes(ctx context.Context, request *pb.RemoveNodesRequest) (*pb.ClusterMap, error) {
-	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ClusterMap, error) {
-		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
-			// next.Version is one past the committed version.
-			if newest := request.NewestMap; newest.GetClusterId() == next.ClusterId && newest.Version >= next.Version {
-				next.Reset()
-				proto.Merge(next, newest)
-			}
-			next.Version += recoveryGap
-			next.Configuration.Revision += recoveryGap
-			next.Configuration.LastGenerationId += recoveryGap
-			next.LastPartitionId = getLastPartitionID(next) + recoveryGap
-			return removeNodes(next, request.NodeIds)
 		})
 	})
 }

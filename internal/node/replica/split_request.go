@@ -36,6 +36,9 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 			return nil, apierror.New(apierror.InvalidRequest, "no key divides partition %d", r.id)
 		}
 		founders := group.GetForkFounders()
+		if founders.IgnoresPlacement = request.IsRecovery; request.DiscardsChild {
+			founders.Voters = nil
+		}
 		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: founders.Term, Voters: founders.Voters}
 		result, err := submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) { return group.ProposeFork(ctx, data, founders) })
 		if err != nil {

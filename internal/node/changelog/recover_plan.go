@@ -1,0 +1,102 @@
+package changelog
+
+import (
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// RecoveryPlan is the next step of one group's recovery.
+type RecoveryPlan struct {
+	// Membership is what the group continues with. Its Recovery is the last one that may have lost entries, or nil.
+	Membership *pb.RaftMembership
+	// Recipients are the nodes that need Membership.
+	Recipients []NodeID
+	// Source is the surviving voter with the greatest log.
+	Source *pb.RaftReplicaReport
+	// Voters are the nodes of the surviving voters.
+	Voters []NodeID
+	// HasObsoleteLeader means that a replica still knows a leader, although a majority is missing. That ends
+	// after an election timeout, unless the missing nodes are running.
+	HasObsoleteLeader bool
+	// Leader is 0 until a proven majority has a leader that has applied all entries of earlier terms.
+	Leader NodeID
+}
+
+// PlanRecovery returns nil if no member among reports, which are all surviving replicas of one group, has its state.
+// number identifies this recovery, and finishedNumber the last one that was completed.
+func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64) *RecoveryPlan {
+	if len(reports) == 0 {
+		return nil
+	}
+	membership, survivors, hasLeader := reports[0].Membership, survivorSet{}, false
+	for _, report := range reports {
+		membership = mergeMemberships(membership, report.Membership)
+	}
+	for _, report := range reports {
+		if containsMember(membership, memberID(report.MemberId)) {
+			survivors[report.MemberId], hasLeader = report, hasLeader || report.HasLeader
+		}
+	}
+	if survivors.findGreatestLog(listMembers(membership)) == nil {
+		return nil
+	}
+	plan := &RecoveryPlan{Membership: membership, HasObsoleteLeader: hasLeader && !hasMajority(membership, survivors.hasMember)}
+	isIntact := hasMajority(membership, survivors.isProven) && survivors.findGreatestLog(membership.Voters) != nil
+	if !isIntact {
+		plan.Membership = survivors.forceMembership(membership, number, finishedNumber)
+	}
+	plan.Source = survivors.findGreatestLog(plan.Membership.Voters)
+	for _, report := range reports {
+		nodeID := memberID(report.MemberId).getNodeID()
+		// With a leader, unproven voters catch up by themselves unless they wait for a lost one, and then it steps down.
+		if !isIntact && !hasLeader || isIntact && report.Membership.Recovery.GetNumber() < membership.Recovery.GetNumber() {
+			plan.Recipients = append(plan.Recipients, nodeID)
+		}
+		if slices.Contains(plan.Membership.Voters, report.MemberId) {
+			if plan.Voters = append(plan.Voters, nodeID); isIntact && report.IsEstablishedLeader {
+				plan.Leader = nodeID
+			}
+		}
+	}
+	return plan
+}
+
+// survivorSet holds the reports of a group's members, by member ID.
+type survivorSet map[uint64]*pb.RaftReplicaReport
+
+func (s survivorSet) hasMember(member uint64) bool { return s[member] != nil }
+
+func (s survivorSet) isProven(member uint64) bool { return s[member].GetIsProven() }
+
+// findGreatestLog returns the first of members with the greatest log, or nil if all are missing or empty.
+func (s survivorSet) findGreatestLog(members []uint64) (greatest *pb.RaftReplicaReport) {
+	for _, member := range members {
+		if (entryID{greatest.GetLastTerm(), greatest.GetLastIndex()}).isBefore(entryID{s[member].GetLastTerm(), s[member].GetLastIndex()}) {
+			greatest = s[member]
+		}
+	}
+	return greatest
+}
+
+// forceMembership keeps the surviving voters, and promotes a learner whose log is greater than all of theirs.
+// It excludes all other members, and those that uncommitted entries would add.
+func (s survivorSet) forceMembership(current *pb.RaftMembership, number, finishedNumber uint64) *pb.RaftMembership {
+	forced := &pb.RaftMembership{
+		Excluded: listMembers(current), Promoted: subtractMembers([]uint64{s.findGreatestLog(listMembers(current)).MemberId}, current.Voters...),
+		Recovery: &pb.RaftRecovery{VoterCount: uint32(len(current.Voters))},
+	}
+	voters := slices.DeleteFunc(slices.Concat(current.Voters, forced.Promoted), func(voter uint64) bool { return !s.hasMember(voter) })
+	for _, voter := range voters {
+		forced.Excluded = uniteMembers(forced.Excluded, s[voter].ProposedMembers)
+		forced.Recovery.CommitIndex = max(forced.Recovery.CommitIndex, s[voter].CommitIndex)
+		if s.isProven(voter) && slices.Contains(current.Voters, voter) {
+			forced.Recovery.ProvenCount++
+		}
+	}
+	if current.Recovery.GetNumber() > finishedNumber {
+		forced.Recovery = current.Recovery.CloneVT()
+	}
+	forced.Excluded, forced.Recovery.Number = subtractMembers(forced.Excluded, voters...), number
+	return mergeMemberships(current, forced)
+}

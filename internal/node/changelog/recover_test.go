@@ -1,0 +1,148 @@
+package changelog
+
+import (
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const testRecoveryNumber = 7
+
+func (c *testCluster) planRecovery(groupID GroupID, survivors ...int) *RecoveryPlan {
+	var reports []*pb.RaftReplicaReport
+	for _, nodeIndex := range survivors {
+		for _, report := range c.getHost(nodeIndex).InspectReplicas() {
+			if GroupID(report.GroupId) == groupID {
+				reports = append(reports, report)
+			}
+		}
+	}
+	return PlanRecovery(reports, testRecoveryNumber, 0)
+}
+
+func (c *testCluster) sendRecovery(nodeIndex int, groupID GroupID, plan *RecoveryPlan) {
+	c.requireNoError(c.getHost(nodeIndex).RecoverGroups(c.t.Context(), testRecoveryNumber, map[uint32]*pb.RaftMembership{uint32(groupID): plan.Membership}))
+}
+
+// recoverGroup returns the plan of the round in which the group has a leader.
+func (c *testCluster) recoverGroup(groupID GroupID, survivors ...int) (plan *RecoveryPlan) {
+	c.t.Helper()
+	c.waitUntil("the group is recovered", func() bool {
+		plan = c.planRecovery(groupID, survivors...)
+		for _, nodeIndex := range survivors {
+			if len(plan.Recipients) > 0 {
+				c.sendRecovery(nodeIndex, groupID, plan)
+			}
+		}
+		return plan.Leader != 0
+	})
+	return plan
+}
+
+func TestRecoveryEndsWaitForLostVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	acknowledged := c.appendValues(1, 3, 0)
+	c.cutPower(nodeA, nodeB, nodeC)
+	c.startNode(nodeB, nodeC)
+	c.requireNoService(1, nodeB, nodeC)
+	c.recoverGroup(1, nodeB, nodeC)
+	c.requireValues(1, acknowledged, nodeB, nodeC)
+}
+
+func TestRecoveryReplacesLostMajority(t *testing.T) {
+	for _, replicaCount := range []int{3, 5} {
+		c := startCluster(t, 1, replicaCount, replicaCount, 1, nil)
+		allNodes := []int{0, 1, 2, 3, 4}[:replicaCount]
+		survivors, lost := allNodes[:replicaCount/2], allNodes[replicaCount/2:]
+		acknowledged := c.appendValues(1, 3, 0)
+		c.requireValues(1, acknowledged, allNodes...)
+		c.stopNode(lost...)
+		c.recoverGroup(1, survivors...)
+		acknowledged = append(acknowledged, c.appendValues(1, 3, 0)...)
+		c.stopNode(survivors...)
+		for _, nodeIndex := range lost {
+			c.eraseDisk(nodeIndex)
+		}
+		c.startNode(allNodes...)
+		c.setPlacement(allNodes...)
+		c.waitUntilPlaced(allNodes...)
+		c.requireValues(1, acknowledged, allNodes...)
+	}
+}
+
+func TestRecoveryElectsNoSurvivorThatItHasNotReached(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 5, 5, 1, nil)
+	acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), 0, 1, 2, 3, 4)
+	c.stopNode(2, 3, 4)
+	c.waitUntil("both survivors have lost the leader", func() bool { return len(c.planRecovery(1, 0, 1).Recipients) > 0 && c.getStatus(1, 1).Leader == 0 })
+	// A replica asks for the membership by itself only long after its last contact with a leader.
+	second, _ := c.findReplica(1, 1)
+	second.update(func() { second.leaderContactTick = math.MaxInt32 })
+	c.sendRecovery(0, 1, c.planRecovery(1, 0, 1))
+	c.requireNoService(1, 0)
+	c.recoverGroup(1, 0, 1)
+	c.requireValues(1, acknowledged, 0, 1)
+	require.Len(t, second.GetStatus().Voters, 2)
+	require.EqualValues(t, testRecoveryNumber, second.GetStatus().RecoveryNumber)
+}
+
+func TestRecoveryDropsReplyOfLostVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 3, 1, nil)
+	acknowledged := c.appendValues(1, 3, 0)
+	c.cutPower(nodeA, nodeB)
+	c.startNode(nodeB)
+	rebooted, _ := c.findReplica(nodeB, 1)
+	rebooted.update(func() {
+		term := rebooted.state.Term + 100
+		rebooted.receiveStateReply(newMemberID(c.nodes[nodeA].id, 0), &pb.RaftStateReply{Nonce: rebooted.proof.nonce, Term: term, LastTerm: term, LastIndex: 100})
+	})
+	c.requireNoService(1, nodeB, nodeC)
+	c.recoverGroup(1, nodeB, nodeC)
+	c.requireValues(1, acknowledged, nodeB, nodeC)
+}
+
+func TestRecoveryExcludesVoterThatItsNodeLacks(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 3, 2, 1, nil)
+	oldDisk := c.copyDisk(nodeC)
+	c.setPlacement(nodeA, nodeB, nodeC)
+	c.waitUntilPlaced(nodeA, nodeB, nodeC)
+	acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA)
+	c.stopNode(nodeB, nodeC)
+	c.nodes[nodeC].disk = oldDisk
+	c.startNode(nodeC)
+	c.recoverGroup(1, nodeA, nodeC)
+	c.requireValues(1, acknowledged, nodeA, nodeC)
+}
+
+func TestRecoveryKeepsEntriesThatOnlyLearnerHas(t *testing.T) {
+	const learner = 3
+	for name, survivors := range map[string][]int{"a lagging voter": {nodeC, learner}, "no voter": {learner}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 4, 3, 1, nil)
+			c.addLearner(learner)
+			c.stopNode(nodeC)
+			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), learner)
+			c.stopNode(nodeA, nodeB, learner)
+			c.startNode(survivors...)
+			c.recoverGroup(1, survivors...)
+			c.requireValues(1, acknowledged, survivors...)
+			c.cutPower(survivors...)
+			c.startNode(survivors...)
+			c.requireValues(1, acknowledged, survivors...)
+		})
+	}
+}
+
+func TestPlanRecoveryCountsNoEmptyOrRemovedReplica(t *testing.T) {
+	empty := &pb.RaftReplicaReport{MemberId: 1, IsProven: true, Membership: &pb.RaftMembership{Index: 5, Voters: []uint64{1, 2, 3}}}
+	removed := &pb.RaftReplicaReport{MemberId: 4, IsProven: true, LastTerm: 1, LastIndex: 2, Membership: &pb.RaftMembership{Index: 1, Voters: []uint64{2, 3, 4}}}
+	require.Nil(t, PlanRecovery([]*pb.RaftReplicaReport{removed, empty}, 1, 0))
+}

@@ -1,0 +1,107 @@
+package control
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+const (
+	// RecoveryGap exceeds the changes that a lost majority may have committed and published without the survivors' knowledge.
+	RecoveryGap = 1 << 16
+
+	recoveryDeliveryTimeout = time.Second
+)
+
+// checkHistory refuses next if the control group may have lost committed maps, until RemoveNodes has skipped their
+// versions. A router that holds such a map would ignore next, and with it a token's revocation.
+func (c *controller) checkHistory(ctx context.Context, next *pb.ClusterMap) error {
+	if c.log.GetStatus().RecoveryNumber > next.Configuration.RecoveryNumber {
+		return apierror.New(apierror.Unavailable, "the recovery of the control group is unfinished: run `genswitch recover` again")
+	}
+	publishedVersion := c.Watcher.GetMap().Version
+	if publishedVersion < next.Version {
+		return nil
+	}
+	current, err := c.readMap(ctx)
+	if err == nil && current.Version < publishedVersion {
+		err = apierror.New(apierror.Unavailable, "the control group has map version %d, but version %d was committed, so its disks are old: run `genswitch recover`",
+			current.Version, publishedVersion)
+	}
+	return err
+}
+
+// RemoveNodes commits the map with which a recovered cluster continues.
+func (s *Service) RemoveNodes(ctx context.Context, request *pb.RemoveNodesRequest) (*pb.ClusterMap, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ClusterMap, error) {
+		return c.updateMap(ctx, func(next *pb.ClusterMap) error { return applyRecovery(next, request) })
+	})
+}
+
+func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
+	// next.Version is one past the committed version.
+	if newest := request.NewestMap; newest.GetClusterId() == next.ClusterId && newest.Version >= next.Version {
+		next.Reset()
+		proto.Merge(next, newest)
+	}
+	skipLostCounters(next, request.RecoveryNumber)
+	for _, survivor := range request.Survivors {
+		if i := slices.IndexFunc(next.Nodes, func(member *pb.NodeInfo) bool { return member.Id == survivor.Id }); i >= 0 {
+			next.Nodes[i].Address = survivor.Address
+		} else {
+			registerNode(next, survivor)
+		}
+	}
+	for _, group := range request.Groups {
+		placeRecoveredGroup(next, group)
+	}
+	return removeNodes(next, request.NodeIds)
+}
+
+// skipLostCounters raises every counter above the values that a lost history may have used. A gap alone would give
+// the same values to two recoveries from the same disks.
+func skipLostCounters(next *pb.ClusterMap, recoveryNumber uint64) {
+	configuration := next.Configuration
+	for _, counter := range []*uint64{&next.Version, &configuration.Revision, &configuration.LastGenerationId, &configuration.Route.Epoch} {
+		*counter = max(*counter+RecoveryGap, recoveryNumber)
+	}
+	configuration.RecoveryNumber = max(configuration.RecoveryNumber, recoveryNumber)
+	next.LastPartitionId = getLastPartitionID(next) + RecoveryGap
+}
+
+// placeRecoveredGroup puts the nodes that have the group's state first in its placement, where routers look for it.
+func placeRecoveredGroup(next *pb.ClusterMap, group *pb.RecoveredGroup) {
+	placement := next.Control
+	if group.Id != 0 {
+		index := slices.IndexFunc(next.Partitions, func(partition *pb.PartitionInfo) bool { return partition.Id == group.Id })
+		if index < 0 {
+			return // recordMissingSplits adds it.
+		}
+		if placement = next.Partitions[index].Placement; group.NeedsNewId {
+			next.LastPartitionId++
+			next.Partitions[index].Id = next.LastPartitionId
+			next.RecreatedPartitionIds = append(next.RecreatedPartitionIds, next.LastPartitionId)
+		}
+	}
+	others := slices.DeleteFunc(slices.Clone(placement.NodeIds), func(id uint64) bool { return slices.Contains(group.NodeIds, id) })
+	placement.NodeIds = slices.Concat(group.NodeIds, others)[:len(placement.NodeIds)]
+}
+
+// FinishRecovery records the end of a recovery, once every partition has committed its configuration for exactly
+// the range that the map has.
+func (s *Service) FinishRecovery(ctx context.Context, request *pb.FinishRecoveryRequest) (*pb.ClusterMap, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.ClusterMap, error) {
+		if _, err := c.waitForDelivery(ctx, request.RecoveryNumber, recoveryDeliveryTimeout); err != nil {
+			return nil, err
+		}
+		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
+			next.FinishedRecoveryNumber, next.RecreatedPartitionIds = max(next.FinishedRecoveryNumber, request.RecoveryNumber), nil
+			return nil
+		})
+	})
+}

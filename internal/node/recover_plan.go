@@ -1,0 +1,137 @@
+package node
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+)
+
+// recoveryPlan is what one round of a recovery has to do.
+type recoveryPlan struct {
+	*recoverySurvey
+	// groups has the control group, and then the partitions in key order.
+	groups []*groupPlan
+}
+
+type groupPlan struct {
+	*clustermap.Partition
+	*changelog.RecoveryPlan
+	// isRecreated means that no replica survives, and that RecoveryPlan is that of an ancestor from before the split.
+	isRecreated bool
+}
+
+func (g *groupPlan) checkLeader() error {
+	if g.Leader == 0 {
+		return fmt.Errorf("group %d has no leader yet", g.Source.GroupId)
+	}
+	return nil
+}
+
+// planRecovery fails if no survivor has some keys, which no command can repair.
+func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) {
+	reports := map[keyspace.PartitionID][]*pb.RaftReplicaReport{}
+	for _, id := range slices.Sorted(maps.Keys(survey.nodes)) {
+		for _, report := range survey.nodes[id].Replicas {
+			reports[keyspace.PartitionID(report.GroupId)] = append(reports[keyspace.PartitionID(report.GroupId)], report)
+		}
+	}
+	// The survivors can have splits that the map lacks. A child's ID is greater than its parent's.
+	encoded, plans := survey.clusterMap.Encoded.CloneVT(), map[keyspace.PartitionID]*changelog.RecoveryPlan{}
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		if plans[id] = changelog.PlanRecovery(reports[id], number, encoded.FinishedRecoveryNumber); plans[id] != nil {
+			if splits := survey.findLatestState(plans[id]).GetSplits(); len(splits) > 0 {
+				clustermap.ApplySplits(encoded, id, splits)
+			}
+		}
+	}
+	expected, err := clustermap.Decode(encoded)
+	if err != nil {
+		return nil, err
+	}
+	p := &recoveryPlan{recoverySurvey: survey}
+	for _, partition := range expected.GetGroups() {
+		group := &groupPlan{Partition: partition, RecoveryPlan: plans[partition.ID]}
+		if group.RecoveryPlan == nil {
+			group.RecoveryPlan, group.isRecreated = p.findCoveringAncestor(partition.Range), true
+		}
+		if group.RecoveryPlan == nil {
+			return nil, newRefusalError("no replica of group %d survives with its data: restore the data directory of one of its nodes", partition.ID)
+		}
+		p.groups = append(p.groups, group)
+	}
+	return p, nil
+}
+
+// findLatestState returns the state of the voter that has applied the most splits, or nil if none has loaded a state.
+func (s *recoverySurvey) findLatestState(plan *changelog.RecoveryPlan) (latest *pb.InspectedPartition) {
+	for _, nodeID := range plan.Voters {
+		if state := s.nodes[clustermap.NodeID(nodeID)].Partitions[plan.Source.GroupId]; latest == nil || len(state.GetSplits()) > len(latest.Splits) {
+			latest = state
+		}
+	}
+	return latest
+}
+
+// findCoveringAncestor returns the nearest of the groups planned so far that still has keys, or nil.
+func (p *recoveryPlan) findCoveringAncestor(keys keyspace.Range) *changelog.RecoveryPlan {
+	for _, group := range slices.Backward(p.groups) {
+		if state := p.findLatestState(group.RecoveryPlan); !group.isRecreated && state != nil && keyspace.DecodeRange(state.Range).Contains(keys.Last) {
+			return group.RecoveryPlan
+		}
+	}
+	return nil
+}
+
+func (p *recoveryPlan) isAtRisk(group *groupPlan) bool {
+	return group.isRecreated || p.hasNewID(group) || group.Membership.Recovery.GetNumber() > p.clusterMap.Encoded.FinishedRecoveryNumber
+}
+
+func (p *recoveryPlan) hasNewID(group *groupPlan) bool {
+	return slices.Contains(p.clusterMap.Encoded.RecreatedPartitionIds, uint32(group.ID))
+}
+
+// buildRemoval returns nil if the map has all changes of the recovery with this number. A recreated partition needs
+// a new ID, because survivors can have a tombstone or an empty replica under the old one.
+func (p *recoveryPlan) buildRemoval(lostIDs []uint64, number uint64) *pb.RemoveNodesRequest {
+	request := &pb.RemoveNodesRequest{NodeIds: lostIDs, NewestMap: p.clusterMap.Encoded, RecoveryNumber: number}
+	for _, node := range p.nodes {
+		request.Survivors = append(request.Survivors, node.Node)
+	}
+	for _, group := range p.groups {
+		if p.isAtRisk(group) {
+			request.Groups = append(request.Groups, &pb.RecoveredGroup{
+				Id: uint32(group.ID), NodeIds: convertIDs[uint64](group.Voters), NeedsNewId: group.isRecreated && !p.hasNewID(group),
+			})
+		}
+	}
+	if p.clusterMap.Configuration.RecoveryNumber >= number && !slices.ContainsFunc(request.Groups, (*pb.RecoveredGroup).GetNeedsNewId) {
+		return nil
+	}
+	return request
+}
+
+// planSplit returns nil unless parent is wider than the map says. The split then cuts off the end of its range: one
+// partition that is recreated from parent, or all adjacent ones whose keys survive elsewhere.
+func (p *recoveryPlan) planSplit(parent *groupPlan) (request *pb.SplitPartitionRequest) {
+	state := p.findLatestState(parent.RecoveryPlan)
+	if parent.isRecreated || state == nil || keyspace.DecodeRange(state.Range) == parent.Range {
+		return nil
+	}
+	for _, child := range p.groups[slices.Index(p.groups, parent)+1:] {
+		if !keyspace.DecodeRange(state.Range).Contains(child.Range.First) {
+			break
+		}
+		if discardsChild := child.RecoveryPlan != parent.RecoveryPlan; !discardsChild || !request.GetDiscardsChild() {
+			request = &pb.SplitPartitionRequest{
+				PartitionId: uint32(parent.ID), ExpectedRange: state.Range, ChildId: uint32(child.ID), FirstKey: child.Range.First.Encode(),
+				IsRecovery: true, DiscardsChild: discardsChild,
+			}
+		}
+	}
+	return request
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+// RecoveryReport says what a recovery gave up, together with the unfinished runs before it.
+type RecoveryReport struct {
+	// RemovedAddresses belong to the identities that are now retired.
+	RemovedAddresses []string
+	// AtRisk lists the groups that may have lost acknowledged records.
+	AtRisk []GroupAtRisk
+}
+
+// GroupAtRisk is a group whose surviving, proven replicas were no majority.
+type GroupAtRisk struct {
+	ID keyspace.PartitionID
+	// Range is zero for the control group.
+	Range keyspace.Range
+	// IsRecreated means that no replica survived, and that the keys return to a state from before the partition was
+	// split off. The next three fields are then 0.
+	IsRecreated             bool
+	ProvenCount, VoterCount int
+	// CommitIndex is the last log index that a survivor knew to be committed.
+	CommitIndex uint64
+	// Orgs are the organizations that the survivors have in Range.
+	Orgs []string
+}
+
+// addGroupsAtRisk keeps the entries of earlier rounds, in which more of the loss was visible.
+func (r *RecoveryReport) addGroupsAtRisk(ctx context.Context, pool *transport.Pool, plan *recoveryPlan) {
+	isListed := map[keyspace.Range]bool{}
+	for _, group := range r.AtRisk {
+		isListed[group.Range] = true
+	}
+	for _, group := range plan.groups {
+		if isListed[group.Range] || !plan.isAtRisk(group) {
+			continue
+		}
+		risk := GroupAtRisk{ID: group.ID, Range: group.Range, IsRecreated: group.isRecreated || plan.hasNewID(group)}
+		if loss := group.Membership.Recovery; !risk.IsRecreated {
+			risk.ProvenCount, risk.VoterCount, risk.CommitIndex = int(loss.ProvenCount), int(loss.VoterCount), loss.CommitIndex
+		}
+		if group.ID != clustermap.ControlGroupID {
+			risk.Orgs = plan.fetchOrgNames(ctx, pool, group)
+		}
+		r.AtRisk = append(r.AtRisk, risk)
+	}
+}
+
+func (p *recoveryPlan) fetchOrgNames(ctx context.Context, pool *transport.Pool, group *groupPlan) (names []string) {
+	for _, nodeID := range group.Voters {
+		// A survivor that is loading a snapshot lists nothing, which must not prevent the recovery.
+		request := &pb.DescribeNodeRequest{OrgPartitionIds: []uint32{group.Source.GroupId}}
+		response, _ := clustermap.DescribeNode(ctx, pool, p.nodes[clustermap.NodeID(nodeID)].Target, request)
+		names = append(names, response.GetOrgs()...)
+	}
+	slices.Sort(names)
+	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return !keyspace.GetOrgRange(name).Overlaps(group.Range) })
+}
+
+func (g GroupAtRisk) String() string {
+	subject := fmt.Sprintf("Partition %d (keys %s)", g.ID, g.Range)
+	changes := "edits, deletes, revocations, repairs and erasures"
+	scope := "Organizations: " + strings.Join(append(slices.Clone(g.Orgs), "any in these keys that no survivor can list"), ", ")
+	if g.ID == clustermap.ControlGroupID {
+		subject, scope = "The control group", "This concerns all organizations"
+		changes = "token revocations, new tokens, generations, cutovers and rollbacks"
+	}
+	if g.IsRecreated {
+		return fmt.Sprintf("%s: only a copy from before its split survived.\n  Acknowledged %s after that copy may be undone.\n  %s.", subject, changes, scope)
+	}
+	return fmt.Sprintf("%s: %d of %d voters survived with a proven disk.\n  Acknowledged %s after log index %d may be undone.\n  %s.",
+		subject, g.ProvenCount, g.VoterCount, changes, g.CommitIndex, scope)
+}
+
+func (r *RecoveryReport) String() string {
+	lines := []string{"Nodes that the recovery removes: " + strings.Join(r.RemovedAddresses, ", ")}
+	if len(r.RemovedAddresses) == 0 {
+		lines[0] += "none that were still members"
+	}
+	if len(r.AtRisk) == 0 {
+		return lines[0] + "\nEvery group has a proven majority: this recovery undoes no acknowledged write."
+	}
+	for _, group := range r.AtRisk {
+		lines = append(lines, group.String())
+	}
+	advice := "After the recovery, repeat recent token revocations, erasures, permission changes and edits, and check the route."
+	return strings.Join(append(lines, advice), "\n")
+}

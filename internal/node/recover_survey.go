@@ -1,0 +1,170 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/node/control"
+)
+
+const inspectionTimeout = 3 * time.Second
+
+// survivor is a node that answered at Target.
+type survivor struct {
+	transport.Target
+	*pb.InspectNodeResponse
+}
+
+// recoverySurvey holds the newest map on any node, and the nodes in it that answer, members or replaced.
+type recoverySurvey struct {
+	clusterMap *clustermap.Map
+	nodes      map[clustermap.NodeID]*survivor
+}
+
+// surveySurvivors asks the seeds, and then every address that an answer names, except those of lostIDs. The map cannot
+// follow a change of address without the control group, so nodes are recognized by their IDs.
+func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, lostIDs []uint64) (*recoverySurvey, error) {
+	s := &recoverySurvey{nodes: map[clustermap.NodeID]*survivor{}}
+	var answers []*survivor
+	isAsked := map[string]bool{}
+	for addresses := seeds; len(addresses) > 0; {
+		// The lost nodes are expected to fail.
+		responses, err := callEachAddress(addresses, func(address string) (*pb.InspectNodeResponse, error) {
+			return transport.Call(ctx, pool, transport.Target{Address: address}, inspectionTimeout, pb.NewNodeClient,
+				func(ctx context.Context, client pb.NodeClient) (*pb.InspectNodeResponse, error) {
+					return client.InspectNode(ctx, &pb.InspectNodeRequest{})
+				})
+		})
+		var mapAddresses []string
+		for i, response := range responses {
+			if isAsked[addresses[i]] = true; response == nil {
+				continue
+			}
+			answers = append(answers, &survivor{transport.Target{Address: addresses[i], NodeID: response.Node.GetId()}, response})
+			if s.clusterMap == nil || response.MapVersion > s.clusterMap.Version {
+				mapAddresses = append(mapAddresses, addresses[i])
+			}
+		}
+		if len(answers) == 0 || ctx.Err() != nil {
+			return nil, fmt.Errorf("inspect the nodes: %w: %w", ErrNoAnswer, cmp.Or(err, ctx.Err()))
+		}
+		if len(mapAddresses) > 0 {
+			if s.clusterMap, err = fetchClusterMap(ctx, pool, mapAddresses); err != nil {
+				return nil, err
+			}
+		}
+		addresses = slices.DeleteFunc(s.listKnownAddresses(answers, lostIDs), func(address string) bool { return isAsked[address] })
+	}
+	for _, answer := range answers {
+		id := clustermap.NodeID(answer.NodeID)
+		if other := s.nodes[id]; other != nil && other.Node.Address != answer.Node.Address {
+			return nil, newRefusalError("copies of node %s run at %s and %s: stop one", id, other.Address, answer.Address)
+		}
+		if slices.ContainsFunc(s.listCandidates(lostIDs), func(node *pb.NodeInfo) bool { return node.Id == answer.NodeID }) {
+			s.nodes[id] = answer
+		}
+	}
+	return s, nil
+}
+
+// fetchClusterMap returns the newest map at addresses, and binds pool to its cluster.
+func fetchClusterMap(ctx context.Context, pool *transport.Pool, addresses []string) (*clustermap.Map, error) {
+	newest, err := fetchNewestMap(ctx, pool, addresses)
+	if err != nil {
+		return nil, fmt.Errorf("fetch the cluster map: %w", err)
+	}
+	if newest == nil {
+		return nil, newRefusalError("none of the nodes %v knows a cluster", addresses)
+	}
+	if err := pool.BindCluster(newest.ClusterId); err != nil {
+		return nil, err
+	}
+	return clustermap.Decode(newest)
+}
+
+func (s *recoverySurvey) listCandidates(lostIDs []uint64) []*pb.NodeInfo {
+	return slices.DeleteFunc(slices.Concat(s.clusterMap.Encoded.Nodes, s.clusterMap.Encoded.ReplacedNodes), func(node *pb.NodeInfo) bool {
+		return slices.Contains(lostIDs, node.Id)
+	})
+}
+
+// listKnownAddresses returns the addresses that the map and the replicas have for the nodes that have not answered.
+func (s *recoverySurvey) listKnownAddresses(answers []*survivor, lostIDs []uint64) (addresses []string) {
+	isSilent := map[uint64]bool{}
+	for _, node := range s.listCandidates(lostIDs) {
+		if !slices.ContainsFunc(answers, func(answer *survivor) bool { return answer.NodeID == node.Id }) {
+			addresses, isSilent[node.Id] = append(addresses, node.Address), true
+		}
+	}
+	for _, answer := range answers {
+		for _, replica := range answer.Replicas {
+			for _, incarnation := range replica.Membership.Incarnations {
+				if isSilent[incarnation.NodeId] {
+					addresses = append(addresses, incarnation.Address)
+				}
+			}
+		}
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}
+
+func (s *recoverySurvey) listAddresses() (addresses []string) {
+	for _, node := range s.nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
+// getAnnouncementWait returns for how long a node that the map lacks may still bring a newer one.
+func (s *recoverySurvey) getAnnouncementWait() time.Duration {
+	wait := clustermap.AnnouncementDelay
+	for _, node := range s.nodes {
+		wait = min(wait, clustermap.AnnouncementDelay-time.Duration(node.UptimeMilliseconds)*time.Millisecond)
+	}
+	return wait
+}
+
+// findLostNodes returns the members at lostAddresses that do not answer. One that does is an empty disk which has
+// replaced the lost identity, unless it has all its data and no earlier run can have given it that.
+func (s *recoverySurvey) findLostNodes(lostAddresses []string) (lost []clustermap.Node, _ error) {
+	isResumed := s.clusterMap.Configuration.RecoveryNumber > s.clusterMap.Encoded.FinishedRecoveryNumber
+	for _, node := range s.clusterMap.Nodes {
+		switch answer := s.nodes[node.ID]; {
+		case !slices.Contains(lostAddresses, node.Address):
+		case answer == nil:
+			lost = append(lost, node)
+		case answer.Node.Address != node.Address || !isResumed && answer.isVoterEverywhere(s.clusterMap):
+			return nil, newRefusalError("node %s is listed as lost, but it answers at %s and has its data", node.Address, answer.Address)
+		}
+	}
+	return lost, nil
+}
+
+func (s *survivor) isVoterEverywhere(current *clustermap.Map) bool {
+	isVoter := map[uint32]bool{}
+	for _, replica := range s.Replicas {
+		isVoter[replica.GroupId] = slices.Contains(replica.Membership.Voters, replica.MemberId)
+	}
+	return !slices.ContainsFunc(current.GetGroups(), func(group *clustermap.Partition) bool {
+		return group.HasReplica(clustermap.NodeID(s.NodeID)) && !isVoter[uint32(group.ID)]
+	})
+}
+
+// chooseRecoveryNumber exceeds what the survivors know. Only the time, in milliseconds, distinguishes it from the number
+// of an earlier recovery of which they have no trace. No counter rises that fast.
+func (s *recoverySurvey) chooseRecoveryNumber(now time.Time) uint64 {
+	greatest := max(s.clusterMap.Version, s.clusterMap.Configuration.Revision)
+	for _, node := range s.nodes {
+		for _, replica := range node.Replicas {
+			greatest = max(greatest, replica.Membership.Recovery.GetNumber(), node.Partitions[replica.GroupId].GetConfigurationRevision())
+		}
+	}
+	return max(greatest+control.RecoveryGap, uint64(max(now.UnixMilli(), 0)))
+}
