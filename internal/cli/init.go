@@ -70,11 +70,12 @@ disks never bootstrap by themselves. A cluster that is already initialized is le
 
 // classifyMemberError attaches the exit code for an error of a command that calls the nodes directly.
 func classifyMemberError(err error) error {
+	// The last attempt before a timeout can be a refusal, although earlier ones have acted.
+	if errors.Is(err, node.ErrNoAnswer) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+		return &exitError{exitIncomplete, err}
+	}
 	if _, ok := errors.AsType[*node.RefusalError](err); ok {
 		return &exitError{exitRefused, err}
 	}
-	if errors.Is(err, node.ErrNoAnswer) {
-		return &exitError{exitIncomplete, err}
-	}
-	return classifyClientError(err)
+	return err
 }

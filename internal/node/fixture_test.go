@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -78,6 +79,7 @@ type testCluster struct {
 	addresses   []string
 	pool        *transport.Pool
 	watcher     *clustermap.Watcher
+	stopWatcher func()
 	dispatcher  *dispatch.Dispatcher
 	// groupCount is the number of acknowledged writes, each of which adds a user to another group.
 	groupCount int
@@ -105,11 +107,22 @@ func startNodes(t *testing.T, nodeCount int) *testCluster {
 	}
 	c.pool = transport.NewPool(c.credentials)
 	t.Cleanup(c.pool.Close)
-	c.watcher = clustermap.NewWatcher(c.pool, c.addresses, slog.New(slog.DiscardHandler))
-	go c.watcher.Run(t.Context())
-	c.dispatcher = dispatch.New(c.pool, c.watcher.GetMap)
-	t.Cleanup(c.dispatcher.Close)
+	c.startWatcher()
 	return c
+}
+
+// startWatcher gives the test a new view of the cluster, as the start of a router does.
+func (c *testCluster) startWatcher() {
+	watcher := clustermap.NewWatcher(c.pool, c.addresses, slog.New(slog.DiscardHandler))
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var watching sync.WaitGroup
+	watching.Go(func() { watcher.Run(ctx) })
+	c.stopWatcher = func() {
+		cancel()
+		watching.Wait()
+	}
+	c.watcher, c.dispatcher = watcher, dispatch.New(c.pool, watcher.GetMap)
+	c.t.Cleanup(c.dispatcher.Close)
 }
 
 // startCluster returns a healthy cluster with one acknowledged write.

@@ -151,7 +151,7 @@ func (m *member) keepRegistered(ctx context.Context) error {
 // only member: the dispatcher would use the address in current, which may be the old one.
 func (m *member) registerNode(ctx context.Context, current *clustermap.Map) (*pb.ClusterMap, error) {
 	register := func(ctx context.Context, client pb.ControlClient) (*pb.ClusterMap, error) {
-		return client.RegisterNode(ctx, &pb.RegisterNodeRequest{Node: m.getNodeInfo()})
+		return client.RegisterNode(ctx, &pb.RegisterNodeRequest{Node: m.getNodeInfo(), HasReplicas: len(m.host.Load().GetGroups()) > 0})
 	}
 	if group := m.getGroup(changelog.ControlGroupID); group != nil && (group.GetStatus().IsLeader || len(current.Control.Replicas) == 1 && current.Control.HasReplica(m.id)) {
 		return transport.Call(ctx, m.pool, transport.Target{Address: m.Advertise, NodeID: uint64(m.id)}, dispatch.CallTimeout, pb.NewControlClient, register)

@@ -68,11 +68,7 @@ func RecoverCluster(ctx context.Context, config RecoverConfig) (*RecoveryReport,
 		return nil, err
 	}
 	err = ctxtime.RetryUntilSuccess(ctx, recoveryRoundDelay, func() error {
-		survey, err := surveySurvivors(ctx, r.pool, r.plan.listAddresses(), r.lostIDs)
-		if err == nil {
-			err = r.planRound(ctx, survey)
-		}
-		if err != nil {
+		if err := r.planNextRound(ctx); err != nil {
 			return err
 		}
 		return r.runRound(ctx)
@@ -105,6 +101,14 @@ func (r *recovery) planFirstRound(ctx context.Context, config RecoverConfig) err
 		}
 	}
 	r.number = survey.chooseRecoveryNumber(time.Now())
+	return r.planRound(ctx, survey)
+}
+
+func (r *recovery) planNextRound(ctx context.Context) error {
+	survey, err := surveySurvivors(ctx, r.pool, r.plan.listAddresses(), r.lostIDs)
+	if err != nil {
+		return err
+	}
 	return r.planRound(ctx, survey)
 }
 

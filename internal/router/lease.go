@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -23,19 +24,23 @@ func (s *server) confirmRegistry(ctx context.Context) error {
 		return err
 	}
 	revision, err := s.readAnyRevision(ctx, current.Partitions)
-	for err == nil && current.Configuration.GetRevision() < revision {
+	for err == nil && current.Configuration.GetRevision() < revision.ConfigurationRevision {
 		current, err = s.watcher.WaitForMap(ctx, current.Version)
+	}
+	// Revisions of different recoveries are not comparable.
+	if err == nil && current.Configuration.GetRecoveryNumber() != revision.RecoveryNumber {
+		return fmt.Errorf("the cluster map is from recovery %d, but a partition is from recovery %d", current.Configuration.GetRecoveryNumber(), revision.RecoveryNumber)
 	}
 	return err
 }
 
 // readAnyRevision returns the configuration revision of the first partition to answer.
-func (s *server) readAnyRevision(ctx context.Context, partitions []*clustermap.Partition) (uint64, error) {
+func (s *server) readAnyRevision(ctx context.Context, partitions []*clustermap.Partition) (*pb.GetRevisionResponse, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	defer cancel()
-	revisions := make(chan uint64, len(partitions))
+	revisions := make(chan *pb.GetRevisionResponse, len(partitions))
 	remaining := rand.Perm(len(partitions))
 	for batchSize := 1; ; batchSize *= 2 {
 		batchSize = min(batchSize, len(remaining))
@@ -46,7 +51,7 @@ func (s *server) readAnyRevision(ctx context.Context, partitions []*clustermap.P
 					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id)})
 				})
 				if err == nil {
-					revisions <- reply.ConfigurationRevision
+					revisions <- reply
 				}
 			})
 		}
@@ -56,7 +61,7 @@ func (s *server) readAnyRevision(ctx context.Context, partitions []*clustermap.P
 			return revision, nil
 		case <-time.After(revisionHedgeDelay):
 		case <-ctx.Done():
-			return 0, ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
 }

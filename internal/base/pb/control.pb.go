@@ -3266,6 +3266,7 @@ func (x *DrainStatus) GetReplicaCount() uint32 {
 type RegisterNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	HasReplicas   bool                   `protobuf:"varint,40,opt,name=has_replicas,json=hasReplicas,proto3" json:"has_replicas,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3305,6 +3306,13 @@ func (x *RegisterNodeRequest) GetNode() *NodeInfo {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *RegisterNodeRequest) GetHasReplicas() bool {
+	if x != nil {
+		return x.HasReplicas
+	}
+	return false
 }
 
 type RemoveNodesRequest struct {
@@ -3755,9 +3763,10 @@ const file_control_proto_rawDesc = "" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x02 \x01(\bR\tisRetired\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\"A\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\"d\n" +
 	"\x13RegisterNodeRequest\x12*\n" +
-	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\"\xfd\x01\n" +
+	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12!\n" +
+	"\fhas_replicas\x18( \x01(\bR\vhasReplicas\"\xfd\x01\n" +
 	"\x12RemoveNodesRequest\x12\x19\n" +
 	"\bnode_ids\x18\x01 \x03(\x06R\anodeIds\x127\n" +
 	"\n" +

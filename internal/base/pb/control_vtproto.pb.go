@@ -1219,6 +1219,7 @@ func (m *RegisterNodeRequest) CloneVT() *RegisterNodeRequest {
 	}
 	r := new(RegisterNodeRequest)
 	r.Node = m.Node.CloneVT()
+	r.HasReplicas = m.HasReplicas
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2992,6 +2993,9 @@ func (this *RegisterNodeRequest) EqualVT(that *RegisterNodeRequest) bool {
 		return false
 	}
 	if !this.Node.EqualVT(that.Node) {
+		return false
+	}
+	if this.HasReplicas != that.HasReplicas {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6293,6 +6297,18 @@ func (m *RegisterNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasReplicas {
+		i--
+		if m.HasReplicas {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Node != nil {
 		size, err := m.Node.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7650,6 +7666,9 @@ func (m *RegisterNodeRequest) SizeVT() (n int) {
 	if m.Node != nil {
 		l = m.Node.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HasReplicas {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15345,6 +15364,26 @@ func (m *RegisterNodeRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasReplicas", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasReplicas = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

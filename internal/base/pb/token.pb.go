@@ -503,6 +503,7 @@ func (x *GetRevisionRequest) GetPartitionId() uint32 {
 type GetRevisionResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	ConfigurationRevision uint64                 `protobuf:"varint,1,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	RecoveryNumber        uint64                 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -540,6 +541,13 @@ func (*GetRevisionResponse) Descriptor() ([]byte, []int) {
 func (x *GetRevisionResponse) GetConfigurationRevision() uint64 {
 	if x != nil {
 		return x.ConfigurationRevision
+	}
+	return 0
+}
+
+func (x *GetRevisionResponse) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
 	}
 	return 0
 }
@@ -582,9 +590,10 @@ const file_token_proto_rawDesc = "" +
 	"\x06record\x18\x01 \x01(\v2\x19.genswitch.v1.TokenRecordR\x06record\x12L\n" +
 	"\x14possible_descendants\x18\x02 \x03(\v2\x19.genswitch.v1.TokenRecordR\x13possibleDescendants\"7\n" +
 	"\x12GetRevisionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"L\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"u\n" +
 	"\x13GetRevisionResponse\x125\n" +
-	"\x16configuration_revision\x18\x01 \x01(\x04R\x15configurationRevision*M\n" +
+	"\x16configuration_revision\x18\x01 \x01(\x04R\x15configurationRevision\x12'\n" +
+	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber*M\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_SEARCH\x10\x01\x12\x0e\n" +

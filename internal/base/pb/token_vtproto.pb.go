@@ -178,6 +178,7 @@ func (m *GetRevisionResponse) CloneVT() *GetRevisionResponse {
 	}
 	r := new(GetRevisionResponse)
 	r.ConfigurationRevision = m.ConfigurationRevision
+	r.RecoveryNumber = m.RecoveryNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -408,6 +409,9 @@ func (this *GetRevisionResponse) EqualVT(that *GetRevisionResponse) bool {
 		return false
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
+	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -831,6 +835,13 @@ func (m *GetRevisionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.ConfigurationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
 		i--
@@ -997,6 +1008,9 @@ func (m *GetRevisionResponse) SizeVT() (n int) {
 	_ = l
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
+	if m.RecoveryNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1943,6 +1957,25 @@ func (m *GetRevisionResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecoveryNumber", wireType)
+			}
+			m.RecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RecoveryNumber |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -23,6 +23,9 @@ func (s *Service) RegisterNode(ctx context.Context, request *pb.RegisterNodeRequ
 			return nil, apierror.New(apierror.InvalidRequest, "the advertised address %q belongs to node %s", address, clustermap.NodeID(described.Node.GetId()))
 		}
 		return c.updateMap(ctx, func(next *pb.ClusterMap) error {
+			if request.HasReplicas {
+				retireIfUnknown(next, request.Node.Id)
+			}
 			registerNode(next, request.Node)
 			return nil
 		})

@@ -105,3 +105,12 @@ func (s *Service) FinishRecovery(ctx context.Context, request *pb.FinishRecovery
 		})
 	})
 }
+
+// retireIfUnknown is for a node that has replicas. If the map lacks it, it joined in a history that a recovery has lost,
+// and its logs contradict those of the groups.
+func retireIfUnknown(next *pb.ClusterMap, nodeID uint64) {
+	isKnown := slices.ContainsFunc(slices.Concat(next.Nodes, next.ReplacedNodes), func(node *pb.NodeInfo) bool { return node.Id == nodeID })
+	if !isKnown && !slices.Contains(next.RetiredNodeIds, nodeID) {
+		next.RetiredNodeIds = append(next.RetiredNodeIds, nodeID)
+	}
+}

@@ -1,0 +1,22 @@
+package router
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestMapOfAnotherRecoveryConfirmsNothing(t *testing.T) {
+	f := startFixture(t, &fakeNode{onGetRevision: func(*pb.GetRevisionRequest) (*pb.GetRevisionResponse, error) {
+		return &pb.GetRevisionResponse{RecoveryNumber: 1}, nil
+	}})
+	f.useClaims(claimsByCaller["search"])
+	f.expectProblem("GET /v1/openapi.json", nil, 503, "cannot confirm")
+	next := f.server.watcher.GetMap().Encoded.CloneVT()
+	next.Version, next.Configuration.RecoveryNumber = 3, 1
+	require.NoError(t, f.server.watcher.OfferMap(next))
+	require.True(t, f.server.lease.WaitUntilValid(t.Context(), time.Minute))
+}
