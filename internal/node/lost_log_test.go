@@ -22,11 +22,15 @@ func TestStoreWithoutItsLogIsReplaced(t *testing.T) {
 
 // splitTestOrg also flushes the store of every replica.
 func (c *testCluster) splitTestOrg() {
+	c.requestSplit()
+	c.checkReplicas()
+}
+
+func (c *testCluster) requestSplit() {
 	c.waitUntil(func() error {
 		_, err := dispatch.CallControl(c.t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.SplitOrgResponse, error) {
 			return client.SplitOrg(ctx, &pb.SplitOrgRequest{Org: testOrg, PartitionCount: 2})
 		})
 		return err
 	})
-	c.checkReplicas()
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"testing"
 
@@ -57,6 +58,20 @@ func TestRecoveryRepeatsSplitThatSurvivorMissed(t *testing.T) {
 	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_SUPERSEDED}, c.deleteDocuments(1))
 	c.groupCount = groupCount
 	c.checkReplicas()
+}
+
+func TestRecoveryReachesChildThatSurvivorCreatesLater(t *testing.T) {
+	c := startCluster(t, 3)
+	lost, rebooted := c.nodes[1], c.nodes[2]
+	rebooted.stopNode()
+	require.NoError(t, os.RemoveAll(rebooted.MarkDirectory))
+	c.requestSplit()
+	c.deleteDocuments(2)
+	lost.stopNode()
+	rebooted.startNode()
+	c.waitUntilAnswering(rebooted)
+	c.recoverWithout(lost)
+	require.Equal(t, []pb.Outcome{pb.Outcome_OUTCOME_SUPERSEDED}, c.deleteDocuments(1))
 }
 
 func (c *testCluster) waitUntilPartitionCount(count int) {
