@@ -43,6 +43,8 @@ func TestBootstrapIsIdempotent(t *testing.T) {
 	c.requireNoError(c.getHost(nodeA).Bootstrap(groups))
 	c.setPlacement(nodeB)
 	c.waitUntilPlaced(nodeB)
+	// A crash before the tombstone's sync would undo the removal.
+	<-c.getHost(nodeA).appendRecords()
 	c.stopNode(nodeA)
 	c.startNode(nodeA)
 	c.requireNoError(c.getHost(nodeA).Bootstrap(groups))
