@@ -354,11 +354,13 @@ func (x *PartitionInfo) GetPlacement() *Placement {
 type RouteChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first configuration revision with this route epoch.
-	Revision      uint64  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	IsRollback    bool    `protobuf:"varint,2,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
-	IfEpoch       *uint64 `protobuf:"varint,3,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Revision   uint64  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	IsRollback bool    `protobuf:"varint,2,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
+	IfEpoch    *uint64 `protobuf:"varint,3,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	// The rollback target is unchanged, and was left by an earlier rollback.
+	KeepsRejectedTarget bool `protobuf:"varint,4,opt,name=keeps_rejected_target,json=keepsRejectedTarget,proto3" json:"keeps_rejected_target,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RouteChange) Reset() {
@@ -412,6 +414,13 @@ func (x *RouteChange) GetIfEpoch() uint64 {
 	return 0
 }
 
+func (x *RouteChange) GetKeepsRejectedTarget() bool {
+	if x != nil {
+		return x.KeepsRejectedTarget
+	}
+	return false
+}
+
 // The whole state of the control group. Every node holds a committed version of it.
 type ClusterMap struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -445,7 +454,8 @@ type ClusterMap struct {
 	// The new IDs that the unfinished recovery gave to partitions which it splits from an ancestor again.
 	RecreatedPartitionIds []uint32 `protobuf:"varint,46,rep,packed,name=recreated_partition_ids,json=recreatedPartitionIds,proto3" json:"recreated_partition_ids,omitempty"`
 	// The token registry, in ID order.
-	Tokens        []*TokenRecord `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Tokens        []*TokenRecord  `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Commands      *CommandHistory `protobuf:"bytes,60,opt,name=commands,proto3" json:"commands,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +619,13 @@ func (x *ClusterMap) GetRecreatedPartitionIds() []uint32 {
 func (x *ClusterMap) GetTokens() []*TokenRecord {
 	if x != nil {
 		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetCommands() *CommandHistory {
+	if x != nil {
+		return x.Commands
 	}
 	return nil
 }
@@ -1894,8 +1911,9 @@ type CreateGenerationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// JSON that analysis.ParseScheme accepts.
-	Scheme        []byte `protobuf:"bytes,2,opt,name=scheme,proto3" json:"scheme,omitempty"`
-	Paused        bool   `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
+	Scheme        []byte           `protobuf:"bytes,2,opt,name=scheme,proto3" json:"scheme,omitempty"`
+	Paused        bool             `protobuf:"varint,3,opt,name=paused,proto3" json:"paused,omitempty"`
+	Identity      *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1949,6 +1967,13 @@ func (x *CreateGenerationRequest) GetPaused() bool {
 		return x.Paused
 	}
 	return false
+}
+
+func (x *CreateGenerationRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
 }
 
 type CreateGenerationResponse struct {
@@ -2132,6 +2157,7 @@ type SetGenerationPausedRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Paused        bool                   `protobuf:"varint,2,opt,name=paused,proto3" json:"paused,omitempty"`
+	Identity      *CommandIdentity       `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2180,12 +2206,20 @@ func (x *SetGenerationPausedRequest) GetPaused() bool {
 	return false
 }
 
+func (x *SetGenerationPausedRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 type DropGenerationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Force bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	// If not 0, the ID that the generation must have.
-	IfId          uint64 `protobuf:"varint,3,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
+	IfId          uint64           `protobuf:"varint,3,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
+	Identity      *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2239,6 +2273,13 @@ func (x *DropGenerationRequest) GetIfId() uint64 {
 		return x.IfId
 	}
 	return 0
+}
+
+func (x *DropGenerationRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
 }
 
 type DropGenerationResponse struct {
@@ -2464,7 +2505,10 @@ type CutoverRequest struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	IfEpoch *uint64                `protobuf:"varint,2,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	// Unset to move all organizations.
-	Stage         *Stage `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	Stage    *Stage           `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
+	Identity *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
+	// If not 0, the ID that the generation must have.
+	IfId          uint64 `protobuf:"varint,61,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2520,6 +2564,20 @@ func (x *CutoverRequest) GetStage() *Stage {
 	return nil
 }
 
+func (x *CutoverRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *CutoverRequest) GetIfId() uint64 {
+	if x != nil {
+		return x.IfId
+	}
+	return 0
+}
+
 // The organizations that a cutover adds to a rollout.
 type Stage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2573,12 +2631,13 @@ func (x *Stage) GetOrgs() []string {
 	return nil
 }
 
-// Exactly one field is set.
+// Either route or the other fields are set.
 type CutoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *RouteInfo             `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// The result of a gate that refused: gate_failed.
 	FailedGate    *GateResult `protobuf:"bytes,2,opt,name=failed_gate,json=failedGate,proto3" json:"failed_gate,omitempty"`
+	FailureDetail string      `protobuf:"bytes,3,opt,name=failure_detail,json=failureDetail,proto3" json:"failure_detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2627,10 +2686,18 @@ func (x *CutoverResponse) GetFailedGate() *GateResult {
 	return nil
 }
 
+func (x *CutoverResponse) GetFailureDetail() string {
+	if x != nil {
+		return x.FailureDetail
+	}
+	return ""
+}
+
 type RollbackRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
 	IfEpoch       *uint64                `protobuf:"varint,2,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	Identity      *CommandIdentity       `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2679,10 +2746,18 @@ func (x *RollbackRequest) GetIfEpoch() uint64 {
 	return 0
 }
 
+func (x *RollbackRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 type GetRouteRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	IncludesSequence bool                   `protobuf:"varint,1,opt,name=includes_sequence,json=includesSequence,proto3" json:"includes_sequence,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GetRouteRequest) Reset() {
@@ -2713,6 +2788,13 @@ func (x *GetRouteRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetRouteRequest.ProtoReflect.Descriptor instead.
 func (*GetRouteRequest) Descriptor() ([]byte, []int) {
 	return file_control_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GetRouteRequest) GetIncludesSequence() bool {
+	if x != nil {
+		return x.IncludesSequence
+	}
+	return false
 }
 
 type SplitOrgRequest struct {
@@ -2823,8 +2905,12 @@ type RouteInfo struct {
 	Rollout           *Rollout `protobuf:"bytes,5,opt,name=rollout,proto3" json:"rollout,omitempty"`
 	// Where a rollback from the active generation leads, or empty.
 	RollbackTarget string `protobuf:"bytes,6,opt,name=rollback_target,json=rollbackTarget,proto3" json:"rollback_target,omitempty"`
-	// The last route change was a rollback.
-	IsRolledBack  bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// The last route change was a rollback from previous.
+	IsRolledBack bool `protobuf:"varint,7,opt,name=is_rolled_back,json=isRolledBack,proto3" json:"is_rolled_back,omitempty"`
+	// rollback_target was left by a rollback.
+	IsTargetRejected bool `protobuf:"varint,8,opt,name=is_target_rejected,json=isTargetRejected,proto3" json:"is_target_rejected,omitempty"`
+	// CommandHistory.sequence, if it was requested.
+	Sequence      uint64 `protobuf:"varint,9,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2906,6 +2992,20 @@ func (x *RouteInfo) GetIsRolledBack() bool {
 		return x.IsRolledBack
 	}
 	return false
+}
+
+func (x *RouteInfo) GetIsTargetRejected() bool {
+	if x != nil {
+		return x.IsTargetRejected
+	}
+	return false
+}
+
+func (x *RouteInfo) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type AppendBatchRequest struct {
@@ -3051,11 +3151,13 @@ func (x *VerifyBatchRequest) GetRequests() []*VerifyRequest {
 	return nil
 }
 
-// Exactly one field is set.
+// Either response or error is set.
 type VerifyResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Response      *VerifyResponse        `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
-	Error         string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Response *VerifyResponse        `protobuf:"bytes,1,opt,name=response,proto3" json:"response,omitempty"`
+	Error    string                 `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// The replica serves, but its audit ended with error.
+	IsAuditError  bool `protobuf:"varint,3,opt,name=is_audit_error,json=isAuditError,proto3" json:"is_audit_error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3102,6 +3204,13 @@ func (x *VerifyResult) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *VerifyResult) GetIsAuditError() bool {
+	if x != nil {
+		return x.IsAuditError
+	}
+	return false
 }
 
 type VerifyBatchResponse struct {
@@ -3152,8 +3261,9 @@ func (x *VerifyBatchResponse) GetResults() []*VerifyResult {
 type DrainNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An address or a hexadecimal ID.
-	Node          string `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Cancel        bool   `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Node          string           `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Cancel        bool             `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Identity      *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3202,12 +3312,21 @@ func (x *DrainNodeRequest) GetCancel() bool {
 	return false
 }
 
+func (x *DrainNodeRequest) GetIdentity() *CommandIdentity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
 type DrainStatus struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Node      *NodeInfo              `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	IsRetired bool                   `protobuf:"varint,2,opt,name=is_retired,json=isRetired,proto3" json:"is_retired,omitempty"`
 	// The groups that the map still places on the node, the control group included.
-	ReplicaCount  uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	ReplicaCount uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// CommandHistory.sequence of this status.
+	Sequence      uint64 `protobuf:"varint,60,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3259,6 +3378,13 @@ func (x *DrainStatus) GetIsRetired() bool {
 func (x *DrainStatus) GetReplicaCount() uint32 {
 	if x != nil {
 		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *DrainStatus) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
 	}
 	return 0
 }
@@ -3504,7 +3630,7 @@ var File_control_proto protoreflect.FileDescriptor
 
 const file_control_proto_rawDesc = "" +
 	"\n" +
-	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\n" +
+	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
 	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"i\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
@@ -3528,13 +3654,14 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"w\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"\xab\x01\n" +
 	"\vRouteChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
-	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\xf4\a\n" +
+	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
+	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
+	"\t_if_epoch\"\xae\b\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3559,7 +3686,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0ereplaced_nodes\x18( \x03(\v2\x16.genswitch.v1.NodeInfoR\rreplacedNodes\x128\n" +
 	"\x18finished_recovery_number\x18- \x01(\x04R\x16finishedRecoveryNumber\x126\n" +
 	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x121\n" +
-	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\"\x97\x02\n" +
+	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\x128\n" +
+	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +
@@ -3672,11 +3800,12 @@ const file_control_proto_rawDesc = "" +
 	"lagSeconds\x12<\n" +
 	"\bprogress\x18\b \x01(\v2 .genswitch.v1.GenerationProgressR\bprogress\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\"]\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\"\x98\x01\n" +
 	"\x17CreateGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\fR\x06scheme\x12\x16\n" +
-	"\x06paused\x18\x03 \x01(\bR\x06paused\"r\n" +
+	"\x06paused\x18\x03 \x01(\bR\x06paused\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"r\n" +
 	"\x18CreateGenerationResponse\x12<\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\v2\x1c.genswitch.v1.GenerationInfoR\n" +
@@ -3686,14 +3815,16 @@ const file_control_proto_rawDesc = "" +
 	"\x17ListGenerationsResponse\x12>\n" +
 	"\vgenerations\x18\x01 \x03(\v2\x1c.genswitch.v1.GenerationInfoR\vgenerations\"*\n" +
 	"\x14GetGenerationRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"H\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x83\x01\n" +
 	"\x1aSetGenerationPausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06paused\x18\x02 \x01(\bR\x06paused\"V\n" +
+	"\x06paused\x18\x02 \x01(\bR\x06paused\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\x91\x01\n" +
 	"\x15DropGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\x12\x13\n" +
-	"\x05if_id\x18\x03 \x01(\x04R\x04ifId\"\x18\n" +
+	"\x05if_id\x18\x03 \x01(\x04R\x04ifId\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\x18\n" +
 	"\x16DropGenerationResponse\"-\n" +
 	"\x17VerifyGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\xaf\x01\n" +
@@ -3708,29 +3839,34 @@ const file_control_proto_rawDesc = "" +
 	"\n" +
 	"GateResult\x12\x16\n" +
 	"\x06passed\x18\x01 \x01(\bR\x06passed\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.genswitch.v1.GateCheckR\x06checks\"|\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.genswitch.v1.GateCheckR\x06checks\"\xcc\x01\n" +
 	"\x0eCutoverRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12)\n" +
-	"\x05stage\x18\x03 \x01(\v2\x13.genswitch.v1.StageR\x05stageB\v\n" +
+	"\x05stage\x18\x03 \x01(\v2\x13.genswitch.v1.StageR\x05stage\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\x12\x13\n" +
+	"\x05if_id\x18= \x01(\x04R\x04ifIdB\v\n" +
 	"\t_if_epoch\"5\n" +
 	"\x05Stage\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x02 \x03(\tR\x04orgs\"{\n" +
+	"\x04orgs\x18\x02 \x03(\tR\x04orgs\"\xa2\x01\n" +
 	"\x0fCutoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.genswitch.v1.RouteInfoR\x05route\x129\n" +
 	"\vfailed_gate\x18\x02 \x01(\v2\x18.genswitch.v1.GateResultR\n" +
-	"failedGate\"R\n" +
+	"failedGate\x12%\n" +
+	"\x0efailure_detail\x18\x03 \x01(\tR\rfailureDetail\"\x8d\x01\n" +
 	"\x0fRollbackRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1e\n" +
-	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01B\v\n" +
-	"\t_if_epoch\"\x11\n" +
-	"\x0fGetRouteRequest\"L\n" +
+	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentityB\v\n" +
+	"\t_if_epoch\">\n" +
+	"\x0fGetRouteRequest\x12+\n" +
+	"\x11includes_sequence\x18\x01 \x01(\bR\x10includesSequence\"L\n" +
 	"\x0fSplitOrgRequest\x12\x10\n" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12'\n" +
 	"\x0fpartition_count\x18\x02 \x01(\rR\x0epartitionCount\"7\n" +
 	"\x10SplitOrgResponse\x12#\n" +
-	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\x84\x02\n" +
+	"\rpartition_ids\x18\x01 \x03(\rR\fpartitionIds\"\xce\x02\n" +
 	"\tRouteInfo\x12\x16\n" +
 	"\x06active\x18\x01 \x01(\tR\x06active\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\tR\bprevious\x12\x14\n" +
@@ -3738,7 +3874,9 @@ const file_control_proto_rawDesc = "" +
 	"\x12pending_partitions\x18\x04 \x03(\rR\x11pendingPartitions\x12/\n" +
 	"\arollout\x18\x05 \x01(\v2\x15.genswitch.v1.RolloutR\arollout\x12'\n" +
 	"\x0frollback_target\x18\x06 \x01(\tR\x0erollbackTarget\x12$\n" +
-	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\"\x86\x01\n" +
+	"\x0eis_rolled_back\x18\a \x01(\bR\fisRolledBack\x12,\n" +
+	"\x12is_target_rejected\x18\b \x01(\bR\x10isTargetRejected\x12\x1a\n" +
+	"\bsequence\x18\t \x01(\x04R\bsequence\"\x86\x01\n" +
 	"\x12AppendBatchRequest\x123\n" +
 	"\x06record\x18\x01 \x01(\v2\x1b.genswitch.v1.AppendRequestR\x06record\x12;\n" +
 	"\n" +
@@ -3750,20 +3888,23 @@ const file_control_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.AppendResponseR\x05value:\x028\x01\"M\n" +
 	"\x12VerifyBatchRequest\x127\n" +
-	"\brequests\x18\x01 \x03(\v2\x1b.genswitch.v1.VerifyRequestR\brequests\"^\n" +
+	"\brequests\x18\x01 \x03(\v2\x1b.genswitch.v1.VerifyRequestR\brequests\"\x84\x01\n" +
 	"\fVerifyResult\x128\n" +
 	"\bresponse\x18\x01 \x01(\v2\x1c.genswitch.v1.VerifyResponseR\bresponse\x12\x14\n" +
-	"\x05error\x18\x02 \x01(\tR\x05error\"K\n" +
+	"\x05error\x18\x02 \x01(\tR\x05error\x12$\n" +
+	"\x0eis_audit_error\x18\x03 \x01(\bR\fisAuditError\"K\n" +
 	"\x13VerifyBatchResponse\x124\n" +
-	"\aresults\x18\x01 \x03(\v2\x1a.genswitch.v1.VerifyResultR\aresults\">\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.genswitch.v1.VerifyResultR\aresults\"y\n" +
 	"\x10DrainNodeRequest\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"}\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x129\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\x99\x01\n" +
 	"\vDrainStatus\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1d\n" +
 	"\n" +
 	"is_retired\x18\x02 \x01(\bR\tisRetired\x12#\n" +
-	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\"d\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\x1a\n" +
+	"\bsequence\x18< \x01(\x04R\bsequence\"d\n" +
 	"\x13RegisterNodeRequest\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12!\n" +
 	"\fhas_replicas\x18( \x01(\bR\vhasReplicas\"\xfd\x01\n" +
@@ -3789,9 +3930,9 @@ const file_control_proto_rawDesc = "" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
 	"\x05Batch\x12R\n" +
 	"\vAppendBatch\x12 .genswitch.v1.AppendBatchRequest\x1a!.genswitch.v1.AppendBatchResponse\x12R\n" +
-	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xe6\n" +
-	"\n" +
-	"\aControl\x12a\n" +
+	"\vVerifyBatch\x12 .genswitch.v1.VerifyBatchRequest\x1a!.genswitch.v1.VerifyBatchResponse2\xba\v\n" +
+	"\aControl\x12R\n" +
+	"\vGetSequence\x12 .genswitch.v1.GetSequenceRequest\x1a!.genswitch.v1.GetSequenceResponse\x12a\n" +
 	"\x10CreateGeneration\x12%.genswitch.v1.CreateGenerationRequest\x1a&.genswitch.v1.CreateGenerationResponse\x12^\n" +
 	"\x0fListGenerations\x12$.genswitch.v1.ListGenerationsRequest\x1a%.genswitch.v1.ListGenerationsResponse\x12Q\n" +
 	"\rGetGeneration\x12\".genswitch.v1.GetGenerationRequest\x1a\x1c.genswitch.v1.GenerationInfo\x12]\n" +
@@ -3888,18 +4029,22 @@ var file_control_proto_goTypes = []any{
 	(*Configuration)(nil),              // 60: genswitch.v1.Configuration
 	(*SplitLimits)(nil),                // 61: genswitch.v1.SplitLimits
 	(*TokenRecord)(nil),                // 62: genswitch.v1.TokenRecord
-	(*RaftReplicaReport)(nil),          // 63: genswitch.v1.RaftReplicaReport
-	(*Split)(nil),                      // 64: genswitch.v1.Split
-	(*Rollout)(nil),                    // 65: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 66: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 67: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 68: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),             // 69: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),             // 70: genswitch.v1.AppendResponse
-	(*ListTokensRequest)(nil),          // 71: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 72: genswitch.v1.RevokeTokenRequest
-	(*ListTokensResponse)(nil),         // 73: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 74: genswitch.v1.RevokeTokenResponse
+	(*CommandHistory)(nil),             // 63: genswitch.v1.CommandHistory
+	(*RaftReplicaReport)(nil),          // 64: genswitch.v1.RaftReplicaReport
+	(*Split)(nil),                      // 65: genswitch.v1.Split
+	(*CommandIdentity)(nil),            // 66: genswitch.v1.CommandIdentity
+	(*Rollout)(nil),                    // 67: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 68: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 69: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 70: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),             // 71: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),             // 72: genswitch.v1.AppendResponse
+	(*GetSequenceRequest)(nil),         // 73: genswitch.v1.GetSequenceRequest
+	(*ListTokensRequest)(nil),          // 74: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 75: genswitch.v1.RevokeTokenRequest
+	(*GetSequenceResponse)(nil),        // 76: genswitch.v1.GetSequenceResponse
+	(*ListTokensResponse)(nil),         // 77: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 78: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -3916,98 +4061,107 @@ var file_control_proto_depIdxs = []int32{
 	61, // 11: genswitch.v1.ClusterMap.split_limits:type_name -> genswitch.v1.SplitLimits
 	0,  // 12: genswitch.v1.ClusterMap.replaced_nodes:type_name -> genswitch.v1.NodeInfo
 	62, // 13: genswitch.v1.ClusterMap.tokens:type_name -> genswitch.v1.TokenRecord
-	6,  // 14: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
-	8,  // 15: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
-	8,  // 16: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
-	6,  // 17: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 18: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
-	6,  // 19: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
-	6,  // 20: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
-	7,  // 21: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 22: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 23: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	6,  // 24: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,  // 25: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	63, // 26: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56, // 27: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	59, // 28: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	64, // 29: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	57, // 30: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	24, // 31: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	25, // 32: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	25, // 33: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	35, // 34: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	38, // 35: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	44, // 36: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	36, // 37: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	65, // 38: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	66, // 39: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 40: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 41: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	67, // 42: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	68, // 43: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 44: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	0,  // 45: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 46: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 47: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 48: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	54, // 49: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	21, // 50: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	69, // 51: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	70, // 52: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 53: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 54: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 55: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	19, // 56: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	22, // 57: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	45, // 58: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 59: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	26, // 60: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	28, // 61: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	30, // 62: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	31, // 63: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	32, // 64: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	34, // 65: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 66: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 67: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 68: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 69: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 70: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 71: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 72: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 73: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	62, // 74: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	71, // 75: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	72, // 76: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 77: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 78: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 79: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	20, // 80: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	23, // 81: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	46, // 82: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 83: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	27, // 84: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	29, // 85: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	25, // 86: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	25, // 87: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	33, // 88: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	36, // 89: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 90: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 91: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 92: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 93: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 94: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 95: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 96: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 97: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	62, // 98: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	73, // 99: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	74, // 100: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	77, // [77:101] is the sub-list for method output_type
-	53, // [53:77] is the sub-list for method input_type
-	53, // [53:53] is the sub-list for extension type_name
-	53, // [53:53] is the sub-list for extension extendee
-	0,  // [0:53] is the sub-list for field type_name
+	63, // 14: genswitch.v1.ClusterMap.commands:type_name -> genswitch.v1.CommandHistory
+	6,  // 15: genswitch.v1.MapDelta.values:type_name -> genswitch.v1.ClusterMap
+	8,  // 16: genswitch.v1.MapDelta.node_runs:type_name -> genswitch.v1.ListRun
+	8,  // 17: genswitch.v1.MapDelta.partition_runs:type_name -> genswitch.v1.ListRun
+	6,  // 18: genswitch.v1.ControlCommand.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 19: genswitch.v1.ControlCommand.delta:type_name -> genswitch.v1.MapDelta
+	6,  // 20: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
+	6,  // 21: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
+	7,  // 22: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
+	0,  // 23: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 24: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	6,  // 25: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,  // 26: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	64, // 27: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56, // 28: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	59, // 29: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	65, // 30: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	57, // 31: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	24, // 32: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	66, // 33: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	25, // 34: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	25, // 35: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	66, // 36: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	66, // 37: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	35, // 38: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
+	38, // 39: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	66, // 40: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 41: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	36, // 42: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	66, // 43: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	67, // 44: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	68, // 45: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 46: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 47: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	69, // 48: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	70, // 49: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 50: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	66, // 51: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 52: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 53: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 54: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 55: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 56: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	21, // 57: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	71, // 58: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	72, // 59: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 60: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 61: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 62: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	19, // 63: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	22, // 64: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 65: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 66: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	73, // 67: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	26, // 68: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	28, // 69: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	30, // 70: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	31, // 71: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	32, // 72: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	34, // 73: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 74: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 75: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 76: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 77: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 78: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 79: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 80: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 81: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	62, // 82: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	74, // 83: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	75, // 84: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 85: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 86: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 87: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	20, // 88: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	23, // 89: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 90: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 91: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	76, // 92: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	27, // 93: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	29, // 94: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	25, // 95: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	25, // 96: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	33, // 97: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	36, // 98: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 99: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 100: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 101: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 102: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 103: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 104: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 105: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 106: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	62, // 107: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	77, // 108: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	78, // 109: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	85, // [85:110] is the sub-list for method output_type
+	60, // [60:85] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4016,6 +4170,7 @@ func file_control_proto_init() {
 		return
 	}
 	file_changelog_proto_init()
+	file_command_proto_init()
 	file_data_proto_init()
 	file_record_proto_init()
 	file_token_proto_init()

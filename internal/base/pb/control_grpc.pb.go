@@ -431,6 +431,7 @@ var Batch_ServiceDesc = grpc.ServiceDesc{
 }
 
 const (
+	Control_GetSequence_FullMethodName         = "/genswitch.v1.Control/GetSequence"
 	Control_CreateGeneration_FullMethodName    = "/genswitch.v1.Control/CreateGeneration"
 	Control_ListGenerations_FullMethodName     = "/genswitch.v1.Control/ListGenerations"
 	Control_GetGeneration_FullMethodName       = "/genswitch.v1.Control/GetGeneration"
@@ -457,6 +458,8 @@ const (
 // Control is served by the leader of the control group. Every call is linearizable and safe to
 // retry. Failures are apierror values.
 type ControlClient interface {
+	// Returns the sequence for a CommandIdentity.
+	GetSequence(ctx context.Context, in *GetSequenceRequest, opts ...grpc.CallOption) (*GetSequenceResponse, error)
 	CreateGeneration(ctx context.Context, in *CreateGenerationRequest, opts ...grpc.CallOption) (*CreateGenerationResponse, error)
 	ListGenerations(ctx context.Context, in *ListGenerationsRequest, opts ...grpc.CallOption) (*ListGenerationsResponse, error)
 	GetGeneration(ctx context.Context, in *GetGenerationRequest, opts ...grpc.CallOption) (*GenerationInfo, error)
@@ -491,6 +494,16 @@ type controlClient struct {
 
 func NewControlClient(cc grpc.ClientConnInterface) ControlClient {
 	return &controlClient{cc}
+}
+
+func (c *controlClient) GetSequence(ctx context.Context, in *GetSequenceRequest, opts ...grpc.CallOption) (*GetSequenceResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSequenceResponse)
+	err := c.cc.Invoke(ctx, Control_GetSequence_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
 }
 
 func (c *controlClient) CreateGeneration(ctx context.Context, in *CreateGenerationRequest, opts ...grpc.CallOption) (*CreateGenerationResponse, error) {
@@ -670,6 +683,8 @@ func (c *controlClient) RevokeToken(ctx context.Context, in *RevokeTokenRequest,
 // Control is served by the leader of the control group. Every call is linearizable and safe to
 // retry. Failures are apierror values.
 type ControlServer interface {
+	// Returns the sequence for a CommandIdentity.
+	GetSequence(context.Context, *GetSequenceRequest) (*GetSequenceResponse, error)
 	CreateGeneration(context.Context, *CreateGenerationRequest) (*CreateGenerationResponse, error)
 	ListGenerations(context.Context, *ListGenerationsRequest) (*ListGenerationsResponse, error)
 	GetGeneration(context.Context, *GetGenerationRequest) (*GenerationInfo, error)
@@ -706,6 +721,9 @@ type ControlServer interface {
 // pointer dereference when methods are called.
 type UnimplementedControlServer struct{}
 
+func (UnimplementedControlServer) GetSequence(context.Context, *GetSequenceRequest) (*GetSequenceResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSequence not implemented")
+}
 func (UnimplementedControlServer) CreateGeneration(context.Context, *CreateGenerationRequest) (*CreateGenerationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateGeneration not implemented")
 }
@@ -776,6 +794,24 @@ func RegisterControlServer(s grpc.ServiceRegistrar, srv ControlServer) {
 		t.testEmbeddedByValue()
 	}
 	s.RegisterService(&Control_ServiceDesc, srv)
+}
+
+func _Control_GetSequence_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSequenceRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServer).GetSequence(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Control_GetSequence_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServer).GetSequence(ctx, req.(*GetSequenceRequest))
+	}
+	return interceptor(ctx, in, info, handler)
 }
 
 func _Control_CreateGeneration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
@@ -1091,6 +1127,10 @@ var Control_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "genswitch.v1.Control",
 	HandlerType: (*ControlServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "GetSequence",
+			Handler:    _Control_GetSequence_Handler,
+		},
 		{
 			MethodName: "CreateGeneration",
 			Handler:    _Control_CreateGeneration_Handler,

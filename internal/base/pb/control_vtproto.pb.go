@@ -133,6 +133,7 @@ func (m *RouteChange) CloneVT() *RouteChange {
 	r := new(RouteChange)
 	r.Revision = m.Revision
 	r.IsRollback = m.IsRollback
+	r.KeepsRejectedTarget = m.KeepsRejectedTarget
 	if rhs := m.IfEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.IfEpoch = &tmpVal
@@ -165,6 +166,7 @@ func (m *ClusterMap) CloneVT() *ClusterMap {
 	r.LastPartitionId = m.LastPartitionId
 	r.SplitLimits = m.SplitLimits.CloneVT()
 	r.FinishedRecoveryNumber = m.FinishedRecoveryNumber
+	r.Commands = m.Commands.CloneVT()
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeInfo, len(rhs))
 		for k, v := range rhs {
@@ -691,6 +693,7 @@ func (m *CreateGenerationRequest) CloneVT() *CreateGenerationRequest {
 	r := new(CreateGenerationRequest)
 	r.Name = m.Name
 	r.Paused = m.Paused
+	r.Identity = m.Identity.CloneVT()
 	if rhs := m.Scheme; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -788,6 +791,7 @@ func (m *SetGenerationPausedRequest) CloneVT() *SetGenerationPausedRequest {
 	r := new(SetGenerationPausedRequest)
 	r.Name = m.Name
 	r.Paused = m.Paused
+	r.Identity = m.Identity.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -807,6 +811,7 @@ func (m *DropGenerationRequest) CloneVT() *DropGenerationRequest {
 	r.Name = m.Name
 	r.Force = m.Force
 	r.IfId = m.IfId
+	r.Identity = m.Identity.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -907,6 +912,8 @@ func (m *CutoverRequest) CloneVT() *CutoverRequest {
 	r := new(CutoverRequest)
 	r.Name = m.Name
 	r.Stage = m.Stage.CloneVT()
+	r.Identity = m.Identity.CloneVT()
+	r.IfId = m.IfId
 	if rhs := m.IfEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.IfEpoch = &tmpVal
@@ -951,6 +958,7 @@ func (m *CutoverResponse) CloneVT() *CutoverResponse {
 	r := new(CutoverResponse)
 	r.Route = m.Route.CloneVT()
 	r.FailedGate = m.FailedGate.CloneVT()
+	r.FailureDetail = m.FailureDetail
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -968,6 +976,7 @@ func (m *RollbackRequest) CloneVT() *RollbackRequest {
 	}
 	r := new(RollbackRequest)
 	r.From = m.From
+	r.Identity = m.Identity.CloneVT()
 	if rhs := m.IfEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.IfEpoch = &tmpVal
@@ -988,6 +997,7 @@ func (m *GetRouteRequest) CloneVT() *GetRouteRequest {
 		return (*GetRouteRequest)(nil)
 	}
 	r := new(GetRouteRequest)
+	r.IncludesSequence = m.IncludesSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1049,6 +1059,8 @@ func (m *RouteInfo) CloneVT() *RouteInfo {
 	r.Rollout = m.Rollout.CloneVT()
 	r.RollbackTarget = m.RollbackTarget
 	r.IsRolledBack = m.IsRolledBack
+	r.IsTargetRejected = m.IsTargetRejected
+	r.Sequence = m.Sequence
 	if rhs := m.PendingPartitions; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1142,6 +1154,7 @@ func (m *VerifyResult) CloneVT() *VerifyResult {
 	r := new(VerifyResult)
 	r.Response = m.Response.CloneVT()
 	r.Error = m.Error
+	r.IsAuditError = m.IsAuditError
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1183,6 +1196,7 @@ func (m *DrainNodeRequest) CloneVT() *DrainNodeRequest {
 	r := new(DrainNodeRequest)
 	r.Node = m.Node
 	r.Cancel = m.Cancel
+	r.Identity = m.Identity.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1202,6 +1216,7 @@ func (m *DrainStatus) CloneVT() *DrainStatus {
 	r.Node = m.Node.CloneVT()
 	r.IsRetired = m.IsRetired
 	r.ReplicaCount = m.ReplicaCount
+	r.Sequence = m.Sequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1466,6 +1481,9 @@ func (this *RouteChange) EqualVT(that *RouteChange) bool {
 	if p, q := this.IfEpoch, that.IfEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.KeepsRejectedTarget != that.KeepsRejectedTarget {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1620,6 +1638,9 @@ func (this *ClusterMap) EqualVT(that *ClusterMap) bool {
 				return false
 			}
 		}
+	}
+	if !this.Commands.EqualVT(that.Commands) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2324,6 +2345,9 @@ func (this *CreateGenerationRequest) EqualVT(that *CreateGenerationRequest) bool
 	if this.Paused != that.Paused {
 		return false
 	}
+	if !this.Identity.EqualVT(that.Identity) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2436,6 +2460,9 @@ func (this *SetGenerationPausedRequest) EqualVT(that *SetGenerationPausedRequest
 	if this.Paused != that.Paused {
 		return false
 	}
+	if !this.Identity.EqualVT(that.Identity) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2459,6 +2486,9 @@ func (this *DropGenerationRequest) EqualVT(that *DropGenerationRequest) bool {
 		return false
 	}
 	if this.IfId != that.IfId {
+		return false
+	}
+	if !this.Identity.EqualVT(that.Identity) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2591,6 +2621,12 @@ func (this *CutoverRequest) EqualVT(that *CutoverRequest) bool {
 	if !this.Stage.EqualVT(that.Stage) {
 		return false
 	}
+	if !this.Identity.EqualVT(that.Identity) {
+		return false
+	}
+	if this.IfId != that.IfId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2641,6 +2677,9 @@ func (this *CutoverResponse) EqualVT(that *CutoverResponse) bool {
 	if !this.FailedGate.EqualVT(that.FailedGate) {
 		return false
 	}
+	if this.FailureDetail != that.FailureDetail {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2663,6 +2702,9 @@ func (this *RollbackRequest) EqualVT(that *RollbackRequest) bool {
 	if p, q := this.IfEpoch, that.IfEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if !this.Identity.EqualVT(that.Identity) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2677,6 +2719,9 @@ func (this *GetRouteRequest) EqualVT(that *GetRouteRequest) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.IncludesSequence != that.IncludesSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2767,6 +2812,12 @@ func (this *RouteInfo) EqualVT(that *RouteInfo) bool {
 		return false
 	}
 	if this.IsRolledBack != that.IsRolledBack {
+		return false
+	}
+	if this.IsTargetRejected != that.IsTargetRejected {
+		return false
+	}
+	if this.Sequence != that.Sequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2896,6 +2947,9 @@ func (this *VerifyResult) EqualVT(that *VerifyResult) bool {
 	if this.Error != that.Error {
 		return false
 	}
+	if this.IsAuditError != that.IsAuditError {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2951,6 +3005,9 @@ func (this *DrainNodeRequest) EqualVT(that *DrainNodeRequest) bool {
 	if this.Cancel != that.Cancel {
 		return false
 	}
+	if !this.Identity.EqualVT(that.Identity) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2974,6 +3031,9 @@ func (this *DrainStatus) EqualVT(that *DrainStatus) bool {
 		return false
 	}
 	if this.ReplicaCount != that.ReplicaCount {
+		return false
+	}
+	if this.Sequence != that.Sequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3451,6 +3511,16 @@ func (m *RouteChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KeepsRejectedTarget {
+		i--
+		if m.KeepsRejectedTarget {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.IfEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfEpoch))
 		i--
@@ -3503,6 +3573,18 @@ func (m *ClusterMap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Commands != nil {
+		size, err := m.Commands.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if len(m.Tokens) > 0 {
 		for iNdEx := len(m.Tokens) - 1; iNdEx >= 0; iNdEx-- {
@@ -4973,6 +5055,18 @@ func (m *CreateGenerationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Paused {
 		i--
 		if m.Paused {
@@ -5201,6 +5295,18 @@ func (m *SetGenerationPausedRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Paused {
 		i--
 		if m.Paused {
@@ -5250,6 +5356,18 @@ func (m *DropGenerationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.IfId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfId))
@@ -5510,6 +5628,25 @@ func (m *CutoverRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IfId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IfId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
+	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Stage != nil {
 		size, err := m.Stage.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5613,6 +5750,13 @@ func (m *CutoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FailureDetail) > 0 {
+		i -= len(m.FailureDetail)
+		copy(dAtA[i:], m.FailureDetail)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailureDetail)))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.FailedGate != nil {
 		size, err := m.FailedGate.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5666,6 +5810,18 @@ func (m *RollbackRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.IfEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfEpoch))
 		i--
@@ -5710,6 +5866,16 @@ func (m *GetRouteRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludesSequence {
+		i--
+		if m.IncludesSequence {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -5841,6 +6007,21 @@ func (m *RouteInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsTargetRejected {
+		i--
+		if m.IsTargetRejected {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsRolledBack {
 		i--
@@ -6094,6 +6275,16 @@ func (m *VerifyResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsAuditError {
+		i--
+		if m.IsAuditError {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
 		copy(dAtA[i:], m.Error)
@@ -6189,6 +6380,18 @@ func (m *DrainNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Identity != nil {
+		size, err := m.Identity.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.Cancel {
 		i--
 		if m.Cancel {
@@ -6238,6 +6441,13 @@ func (m *DrainStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.ReplicaCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplicaCount))
@@ -6619,6 +6829,9 @@ func (m *RouteChange) SizeVT() (n int) {
 	if m.IfEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfEpoch))
 	}
+	if m.KeepsRejectedTarget {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6710,6 +6923,10 @@ func (m *ClusterMap) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Commands != nil {
+		l = m.Commands.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7197,6 +7414,10 @@ func (m *CreateGenerationRequest) SizeVT() (n int) {
 	if m.Paused {
 		n += 2
 	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7271,6 +7492,10 @@ func (m *SetGenerationPausedRequest) SizeVT() (n int) {
 	if m.Paused {
 		n += 2
 	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7290,6 +7515,10 @@ func (m *DropGenerationRequest) SizeVT() (n int) {
 	}
 	if m.IfId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IfId))
+	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7386,6 +7615,13 @@ func (m *CutoverRequest) SizeVT() (n int) {
 		l = m.Stage.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IfId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IfId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7423,6 +7659,10 @@ func (m *CutoverResponse) SizeVT() (n int) {
 		l = m.FailedGate.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.FailureDetail)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7440,6 +7680,10 @@ func (m *RollbackRequest) SizeVT() (n int) {
 	if m.IfEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfEpoch))
 	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7450,6 +7694,9 @@ func (m *GetRouteRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.IncludesSequence {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7522,6 +7769,12 @@ func (m *RouteInfo) SizeVT() (n int) {
 	}
 	if m.IsRolledBack {
 		n += 2
+	}
+	if m.IsTargetRejected {
+		n += 2
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7600,6 +7853,9 @@ func (m *VerifyResult) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.IsAuditError {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7633,6 +7889,10 @@ func (m *DrainNodeRequest) SizeVT() (n int) {
 	if m.Cancel {
 		n += 2
 	}
+	if m.Identity != nil {
+		l = m.Identity.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7652,6 +7912,9 @@ func (m *DrainStatus) SizeVT() (n int) {
 	}
 	if m.ReplicaCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplicaCount))
+	}
+	if m.Sequence != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Sequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8522,6 +8785,26 @@ func (m *RouteChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfEpoch = &v
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRejectedTarget", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.KeepsRejectedTarget = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9180,6 +9463,42 @@ func (m *ClusterMap) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Tokens = append(m.Tokens, &TokenRecord{})
 			if err := m.Tokens[len(m.Tokens)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Commands", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Commands == nil {
+				m.Commands = &CommandHistory{}
+			}
+			if err := m.Commands.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -12455,6 +12774,42 @@ func (m *CreateGenerationRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Paused = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12884,6 +13239,42 @@ func (m *SetGenerationPausedRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Paused = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13006,6 +13397,42 @@ func (m *DropGenerationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13574,6 +14001,61 @@ func (m *CutoverRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IfId", wireType)
+			}
+			m.IfId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.IfId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13791,6 +14273,38 @@ func (m *CutoverResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FailureDetail", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FailureDetail = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13894,6 +14408,42 @@ func (m *RollbackRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfEpoch = &v
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13945,6 +14495,26 @@ func (m *GetRouteRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetRouteRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludesSequence", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludesSequence = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14472,6 +15042,45 @@ func (m *RouteInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsRolledBack = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTargetRejected", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTargetRejected = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14963,6 +15572,26 @@ func (m *VerifyResult) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsAuditError", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsAuditError = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15151,6 +15780,42 @@ func (m *DrainNodeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Cancel = bool(v != 0)
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Identity", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Identity == nil {
+				m.Identity = &CommandIdentity{}
+			}
+			if err := m.Identity.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15273,6 +15938,25 @@ func (m *DrainStatus) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
