@@ -168,7 +168,8 @@ Conditions of the 50-million run:
   The second came within 31 s of the benchmark's timeout of 3 minutes.
 - A load cost 108 µs of node CPU time for each replica, against 52 to 70 in the rehearsals, which had a third of the data on a node and few splits.
 
-Queries that waited 30 s deserve a look: a router gives up after 7.5 s, so the client's retries kept the overload alive, or something else queued them.
+The queries that waited 30 s match the load generator's four attempts, each of which a router ends after 7.5 s. One cause of such timeouts was
+[found later](bugs/search_pages_out_of_memory.md).
 
 ### A failed run on four machines
 

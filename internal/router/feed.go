@@ -17,6 +17,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
+	"github.com/genswitch/genswitch/internal/load/admission"
 	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
@@ -39,7 +40,7 @@ type changesResponseJSON struct {
 }
 
 func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, err error) {
-	request := feedPage{server: s, keys: keyspace.FullRange}
+	request := feedPage{server: s, ticket: x.ticket, keys: keyspace.FullRange}
 	if request.org, err = x.getQueryIdentifier("org"); err != nil {
 		return response{}, err
 	}
@@ -100,6 +101,8 @@ type feedSource struct {
 	isComplete bool
 	// membershipBaseline is the clock of a split organization's home partition before the page read an instant.
 	membershipBaseline uint64
+	// hasDeferredChange means that the last read ended before a change of over maxBytes.
+	hasDeferredChange bool
 	// limit and maxBytes size the next read. They double with each one.
 	limit, maxBytes int
 }
@@ -123,6 +126,7 @@ func (f *feedSource) getPosition(change *pb.Change) keyspace.Position {
 // record, but only while a change waits for it, so polling an idle cluster appends nothing.
 type feedPage struct {
 	server *server
+	ticket *admission.Ticket
 	org    string
 	limit  int
 	// keys holds whole organizations. A partition may also have others, which the page skips.
@@ -268,8 +272,11 @@ func forEachSource(ctx context.Context, sources []*feedSource, call func(context
 	return calls.Wait()
 }
 
-// readSources refills the empty buffers of sources.
+// readSources refills the empty buffers of sources. Only the earliest of them returns a large change, so
+// a page does not hold one for every partition.
 func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error {
+	earliest := slices.MinFunc(sources, func(a, b *feedSource) int { return a.getFrontier().Compare(b.getFrontier()) })
+	sources = slices.DeleteFunc(sources, func(source *feedSource) bool { return source.hasDeferredChange && source != earliest })
 	incomplete := slices.DeleteFunc(slices.Clone(sources), func(source *feedSource) bool { return source.isComplete })
 	err := forEachSource(ctx, sources, func(ctx context.Context, source *feedSource) error {
 		if source.isComplete && source.clock < p.horizon {
@@ -277,7 +284,7 @@ func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error
 				return err
 			}
 		}
-		return p.readSource(ctx, source, math.MaxUint64)
+		return p.readSource(ctx, source, math.MaxUint64, source != earliest)
 	})
 	for _, source := range incomplete {
 		p.horizon = max(p.horizon, source.clock)
@@ -287,20 +294,20 @@ func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error
 
 // readSource extends the buffer of source from its state at the timestamp instant, or from its
 // present state if instant is math.MaxUint64.
-func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant uint64) error {
+func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant uint64, defersLargeChange bool) error {
 	reply, err := p.server.readChanges(ctx, source.partition, &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes),
-		FirstTimestamp: source.scanned + 1, LastTimestamp: instant, WaitsForLastTimestamp: instant != math.MaxUint64})
-	if err != nil {
+		FirstTimestamp: source.scanned + 1, LastTimestamp: instant, WaitsForLastTimestamp: instant != math.MaxUint64, DefersLargeChange: defersLargeChange})
+	if err := cmp.Or(err, p.ticket.ReserveBytes(int64(reply.SizeVT()))); err != nil {
 		return err
 	}
-	if reply.ScannedTimestamp <= source.scanned && source.scanned < min(reply.Clock, instant) {
+	if reply.ScannedTimestamp <= source.scanned && source.scanned < min(reply.Clock, instant) && !reply.HasDeferredChange {
 		return apierror.New(apierror.Unavailable, "partition %d scanned no changes after timestamp %d", source.partition.ID, source.scanned)
 	}
 	source.buffer, source.clock, source.scanned = append(source.buffer, reply.Changes...), reply.Clock, max(source.scanned, reply.ScannedTimestamp)
 	if len(source.buffer) > 0 && source.getFrontier().Compare(p.next) <= 0 {
 		source.buffer = source.buffer[1:]
 	}
-	source.isComplete = source.isComplete || source.scanned >= source.clock
+	source.isComplete, source.hasDeferredChange = source.isComplete || source.scanned >= source.clock, reply.HasDeferredChange
 	source.limit, source.maxBytes = min(2*source.limit, maxPageLimit), min(2*source.maxBytes, maxPageBytes/2)
 	return nil
 }

@@ -36,7 +36,9 @@ func (p *feedPage) endAtInstant(ctx context.Context) (bool, error) {
 	hasUndeliveredChanges := func() bool { return slices.ContainsFunc(p.sources, (*feedSource).hasUndeliveredChanges) }
 	if !hasUndeliveredChanges() {
 		// The partitions of an organization had their states together if none has changed since all were read.
-		err := forEachSource(ctx, splitSources, func(ctx context.Context, source *feedSource) error { return p.readSource(ctx, source, math.MaxUint64) })
+		err := forEachSource(ctx, splitSources, func(ctx context.Context, source *feedSource) error {
+			return p.readSource(ctx, source, math.MaxUint64, false)
+		})
 		if err != nil || !hasUndeliveredChanges() {
 			return err == nil, err
 		}
@@ -112,7 +114,7 @@ func (p *feedPage) readAtHorizon(ctx context.Context, source *feedSource, margin
 	hasRead := make(chan struct{})
 	calls.Go(func() error {
 		defer close(hasRead)
-		return p.readSource(ctx, source, p.horizon)
+		return p.readSource(ctx, source, p.horizon, false)
 	})
 	select {
 	case <-hasRead:

@@ -821,8 +821,10 @@ type ReadChangesRequest struct {
 	// Wait until the clock reaches last_timestamp, and read the state of that instant. If the clock
 	// has passed it already, the reply's clock is greater.
 	WaitsForLastTimestamp bool `protobuf:"varint,7,opt,name=waits_for_last_timestamp,json=waitsForLastTimestamp,proto3" json:"waits_for_last_timestamp,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// End the reply before a change that alone exceeds max_bytes.
+	DefersLargeChange bool `protobuf:"varint,8,opt,name=defers_large_change,json=defersLargeChange,proto3" json:"defers_large_change,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -904,6 +906,13 @@ func (x *ReadChangesRequest) GetWaitsForLastTimestamp() bool {
 	return false
 }
 
+func (x *ReadChangesRequest) GetDefersLargeChange() bool {
+	if x != nil {
+		return x.DefersLargeChange
+	}
+	return false
+}
+
 type Change struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Timestamp uint64                 `protobuf:"fixed64,1,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
@@ -975,8 +984,10 @@ type ReadChangesResponse struct {
 	ScannedTimestamp uint64 `protobuf:"fixed64,4,opt,name=scanned_timestamp,json=scannedTimestamp,proto3" json:"scanned_timestamp,omitempty"`
 	// No membership of the organization that continues in the next partition has changed after this.
 	MembershipTimestamp uint64 `protobuf:"fixed64,5,opt,name=membership_timestamp,json=membershipTimestamp,proto3" json:"membership_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// defers_large_change has omitted the change at scanned_timestamp + 1.
+	HasDeferredChange bool `protobuf:"varint,6,opt,name=has_deferred_change,json=hasDeferredChange,proto3" json:"has_deferred_change,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
@@ -1042,6 +1053,13 @@ func (x *ReadChangesResponse) GetMembershipTimestamp() uint64 {
 		return x.MembershipTimestamp
 	}
 	return 0
+}
+
+func (x *ReadChangesResponse) GetHasDeferredChange() bool {
+	if x != nil {
+		return x.HasDeferredChange
+	}
+	return false
 }
 
 type SplitPartitionRequest struct {
@@ -1886,7 +1904,7 @@ const file_data_proto_rawDesc = "" +
 	"\x13ResolveUserResponse\x128\n" +
 	"\n" +
 	"principals\x18\x01 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\x85\x02\n" +
+	"principals\"\xb5\x02\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -1894,18 +1912,20 @@ const file_data_proto_rawDesc = "" +
 	"\x03org\x18\x04 \x01(\tR\x03org\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x127\n" +
-	"\x18waits_for_last_timestamp\x18\a \x01(\bR\x15waitsForLastTimestamp\"~\n" +
+	"\x18waits_for_last_timestamp\x18\a \x01(\bR\x15waitsForLastTimestamp\x12.\n" +
+	"\x13defers_large_change\x18\b \x01(\bR\x11defersLargeChange\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
 	"\vancestor_id\x18\x03 \x01(\rR\n" +
-	"ancestorId\"\xe9\x01\n" +
+	"ancestorId\"\x99\x02\n" +
 	"\x13ReadChangesResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
 	"\achanges\x18\x03 \x03(\v2\x14.genswitch.v1.ChangeR\achanges\x12+\n" +
 	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\x121\n" +
-	"\x14membership_timestamp\x18\x05 \x01(\x06R\x13membershipTimestamp\"\xa5\x02\n" +
+	"\x14membership_timestamp\x18\x05 \x01(\x06R\x13membershipTimestamp\x12.\n" +
+	"\x13has_deferred_change\x18\x06 \x01(\bR\x11hasDeferredChange\"\xa5\x02\n" +
 	"\x15SplitPartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12=\n" +
 	"\x0eexpected_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\rexpectedRange\x12\x19\n" +

@@ -251,6 +251,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.Limit = m.Limit
 	r.MaxBytes = m.MaxBytes
 	r.WaitsForLastTimestamp = m.WaitsForLastTimestamp
+	r.DefersLargeChange = m.DefersLargeChange
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -290,6 +291,7 @@ func (m *ReadChangesResponse) CloneVT() *ReadChangesResponse {
 	r.Clock = m.Clock
 	r.ScannedTimestamp = m.ScannedTimestamp
 	r.MembershipTimestamp = m.MembershipTimestamp
+	r.HasDeferredChange = m.HasDeferredChange
 	if rhs := m.Changes; rhs != nil {
 		tmpContainer := make([]*Change, len(rhs))
 		for k, v := range rhs {
@@ -880,6 +882,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 	if this.WaitsForLastTimestamp != that.WaitsForLastTimestamp {
 		return false
 	}
+	if this.DefersLargeChange != that.DefersLargeChange {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -948,6 +953,9 @@ func (this *ReadChangesResponse) EqualVT(that *ReadChangesResponse) bool {
 		return false
 	}
 	if this.MembershipTimestamp != that.MembershipTimestamp {
+		return false
+	}
+	if this.HasDeferredChange != that.HasDeferredChange {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1934,6 +1942,16 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DefersLargeChange {
+		i--
+		if m.DefersLargeChange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.WaitsForLastTimestamp {
 		i--
 		if m.WaitsForLastTimestamp {
@@ -2064,6 +2082,16 @@ func (m *ReadChangesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasDeferredChange {
+		i--
+		if m.HasDeferredChange {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MembershipTimestamp != 0 {
 		i -= 8
@@ -3059,6 +3087,9 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	if m.WaitsForLastTimestamp {
 		n += 2
 	}
+	if m.DefersLargeChange {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3107,6 +3138,9 @@ func (m *ReadChangesResponse) SizeVT() (n int) {
 	}
 	if m.MembershipTimestamp != 0 {
 		n += 9
+	}
+	if m.HasDeferredChange {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4916,6 +4950,26 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WaitsForLastTimestamp = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DefersLargeChange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.DefersLargeChange = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5183,6 +5237,26 @@ func (m *ReadChangesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MembershipTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDeferredChange", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDeferredChange = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -275,10 +275,13 @@ func (x *Content) GetAttributes() []byte {
 
 // The value of a document's ACL register. Both lists are sorted and have no duplicates.
 type ACL struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Allow         []string               `protobuf:"bytes,2,rep,name=allow,proto3" json:"allow,omitempty"`
-	Deny          []string               `protobuf:"bytes,3,rep,name=deny,proto3" json:"deny,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version int64                  `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Allow   []string               `protobuf:"bytes,2,rep,name=allow,proto3" json:"allow,omitempty"`
+	Deny    []string               `protobuf:"bytes,3,rep,name=deny,proto3" json:"deny,omitempty"`
+	// Only in the store, in place of large lists: the SHA-256 and the size of their row.
+	ListsDigest   []byte `protobuf:"bytes,4,opt,name=lists_digest,json=listsDigest,proto3" json:"lists_digest,omitempty"`
+	ListsBytes    uint32 `protobuf:"varint,5,opt,name=lists_bytes,json=listsBytes,proto3" json:"lists_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +335,20 @@ func (x *ACL) GetDeny() []string {
 		return x.Deny
 	}
 	return nil
+}
+
+func (x *ACL) GetListsDigest() []byte {
+	if x != nil {
+		return x.ListsDigest
+	}
+	return nil
+}
+
+func (x *ACL) GetListsBytes() uint32 {
+	if x != nil {
+		return x.ListsBytes
+	}
+	return 0
 }
 
 // One validated client write.
@@ -1278,11 +1295,14 @@ const file_record_proto_rawDesc = "" +
 	"textDigest\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x04 \x01(\fR\n" +
-	"attributes\"I\n" +
+	"attributes\"\x8d\x01\n" +
 	"\x03ACL\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x14\n" +
 	"\x05allow\x18\x02 \x03(\tR\x05allow\x12\x12\n" +
-	"\x04deny\x18\x03 \x03(\tR\x04deny\"\xf5\x03\n" +
+	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
+	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
+	"\vlists_bytes\x18\x05 \x01(\rR\n" +
+	"listsBytes\"\xf5\x03\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +

@@ -96,6 +96,7 @@ func (m *ACL) CloneVT() *ACL {
 	}
 	r := new(ACL)
 	r.Version = m.Version
+	r.ListsBytes = m.ListsBytes
 	if rhs := m.Allow; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -105,6 +106,11 @@ func (m *ACL) CloneVT() *ACL {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
 		r.Deny = tmpContainer
+	}
+	if rhs := m.ListsDigest; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ListsDigest = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -481,6 +487,12 @@ func (this *ACL) EqualVT(that *ACL) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.ListsDigest) != string(that.ListsDigest) {
+		return false
+	}
+	if this.ListsBytes != that.ListsBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1088,6 +1100,18 @@ func (m *ACL) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ListsBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListsBytes))
+		i--
+		dAtA[i] = 0x28
+	}
+	if len(m.ListsDigest) > 0 {
+		i -= len(m.ListsDigest)
+		copy(dAtA[i:], m.ListsDigest)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ListsDigest)))
+		i--
+		dAtA[i] = 0x22
 	}
 	if len(m.Deny) > 0 {
 		for iNdEx := len(m.Deny) - 1; iNdEx >= 0; iNdEx-- {
@@ -1982,6 +2006,13 @@ func (m *ACL) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.ListsDigest)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ListsBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ListsBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2783,6 +2814,59 @@ func (m *ACL) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Deny = append(m.Deny, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListsDigest = append(m.ListsDigest[:0], dAtA[iNdEx:postIndex]...)
+			if m.ListsDigest == nil {
+				m.ListsDigest = []byte{}
+			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsBytes", wireType)
+			}
+			m.ListsBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListsBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5264,6 +5348,56 @@ func (m *ACL) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Deny = append(m.Deny, stringValue)
 			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsDigest", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ListsDigest = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListsBytes", wireType)
+			}
+			m.ListsBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListsBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

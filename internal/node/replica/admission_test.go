@@ -51,22 +51,32 @@ func TestSmallestWindowLimitsNoBatchOfPermissionChanges(t *testing.T) {
 	})
 }
 
-func TestUnwrittenPagesBoundFurtherOnes(t *testing.T) {
+func TestUnwrittenRepliesBoundFurtherOnes(t *testing.T) {
 	n := openSplitNode(t, t.TempDir())
 	r := n.loadParent(2)
-	put := storetest.NewPut(splitOrg, "0", 2, "", nil)
+	put := storetest.NewPut(splitOrg, "0", 2, "", &pb.ACL{Version: 2, Allow: []string{"user:u"}})
 	put.Content = document.EncodeContent([]byte(strings.Repeat(" ", 7<<20)), []byte("large"), nil)
 	n.applyRecord(r, &pb.Record{Operations: []*pb.Operation{put}})
 	n.countIndexedDocuments(r)
 	server := n.newQueryServer(isNeverPaging)
-	var err error
-	for i := 0; i < 20 && err == nil; i++ {
-		_, err = server.Search(t.Context(), &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "large", Limit: 1})
+	search := func(id, user string) error {
+		text := map[string]string{"0": "large", "1": "ticket"}[id]
+		_, err := server.Search(t.Context(), &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: user, Query: text, Limit: 1})
+		return err
 	}
-	require.ErrorContains(t, err, "no capacity for further large responses")
-	reply, err := server.Search(t.Context(), &pb.SearchRequest{PartitionId: 1, Org: splitOrg, User: "u", Query: "ticket", Limit: 1})
-	require.NoError(t, err)
-	require.Len(t, reply.Hits, 1)
+	readDocument := func(id, user string) error {
+		_, err := n.answerDocumentRead(t.Context(), r, &pb.GetDocumentRequest{Org: splitOrg, Id: id, User: user})
+		return err
+	}
+	for _, read := range []func(id, user string) error{search, readDocument} {
+		var err error
+		for i := 0; i < 20 && err == nil; i++ {
+			err = read("0", "u")
+		}
+		require.ErrorContains(t, err, "no capacity for further large responses")
+		require.NoError(t, read("1", "u"))
+		require.NoError(t, read("0", "denied"), "a refusal would reveal the document")
+	}
 }
 
 func TestUserWithManyGroupsIsResolvedOnlyInASlot(t *testing.T) {

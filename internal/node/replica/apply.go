@@ -88,7 +88,9 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	if next.hasSplitOrgMembership(record.Operations) {
 		next.membershipTimestamp = next.clock
 	}
-	result.changedTexts = updateCatalog(next.catalog, batch.Updates)
+	if result.changedTexts, err = updateCatalog(next.catalog, batch); err != nil {
+		return nil, err
+	}
 	for _, g := range next.generations {
 		if len(record.Operations) == 1 && len(result.changedTexts) == 1 {
 			g.NotifyEdit(result.changedTexts[0], next.clock, int(record.Operations[0].Content.GetTextBytes()))
@@ -158,8 +160,11 @@ func (r *replica) writeRecord(batch *store.Batch, record *pb.Record, result *app
 }
 
 // updateCatalog returns the organizations in which a text changed, possibly more than once each.
-func updateCatalog(documents *catalog.Catalog, updates []store.Update) (changedTexts []*catalog.Org) {
-	for _, update := range updates {
+func updateCatalog(documents *catalog.Catalog, batch *store.Batch) (changedTexts []*catalog.Org, err error) {
+	for _, update := range batch.Updates {
+		if update, err = batch.CompleteUpdate(update); err != nil {
+			return nil, err
+		}
 		if fault.IsPlanted(fault.IgnoreCatalogACLs) && update.Document.GetAclTimestamp() == uint64(update.Timestamp) &&
 			update.Document.ContentTimestamp != uint64(update.Timestamp) {
 			continue
@@ -168,5 +173,5 @@ func updateCatalog(documents *catalog.Catalog, updates []store.Update) (changedT
 			changedTexts = append(changedTexts, org)
 		}
 	}
-	return changedTexts
+	return changedTexts, nil
 }

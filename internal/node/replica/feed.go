@@ -40,6 +40,9 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		if err != nil {
 			return nil, err
 		}
+		reply := s.readLimiter.NewReply(request.Org)
+		defer reply.ReleaseAfter(ctx)
+		snapshot.ReserveBytes = func(byteCount int) error { return reply.GrowTo(ctx, int64(byteCount)) }
 		response, err := snapshot.ReadChanges(request)
 		if err = errors.Join(err, snapshot.Close()); err != nil {
 			return nil, err

@@ -13,22 +13,26 @@ import (
 // GetDocument implements pb.DataServer.
 func (s *Service) GetDocument(ctx context.Context, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
 	return serveRead(ctx, s, request.PartitionId, func(r *replica, _ *state) (*pb.GetDocumentResponse, error) {
-		found, err := r.readDocument(request)
-		if err != nil || !found.IsLive() {
-			return &pb.GetDocumentResponse{}, err
-		}
-		response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp())}
-		// A refusal for its size would reveal a document that the user cannot read.
-		if isVisible, err := s.isVisible(ctx, request, &found); err != nil || !isVisible {
-			return response, err
-		}
-		if err := s.reserveReply(ctx, request.Org, found.GetPutBytes()); err != nil {
-			return nil, err
-		}
-		response.Document, err = s.store.BuildPut(found.Document)
-		response.Document.Version, response.Document.Content.Attributes = found.GetVisibleVersion(), found.GetVisibleAttributes()
-		return response, err
+		return s.answerDocumentRead(ctx, r, request)
 	})
+}
+
+func (s *Service) answerDocumentRead(ctx context.Context, r *replica, request *pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
+	found, err := r.readDocument(request)
+	if err != nil || !found.IsLive() {
+		return &pb.GetDocumentResponse{}, err
+	}
+	response := &pb.GetDocumentResponse{WriteTimestamp: uint64(found.GetLastTimestamp())}
+	// A refusal for its size would reveal a document that the user cannot read.
+	if isVisible, err := s.isVisible(ctx, request, &found); err != nil || !isVisible {
+		return response, err
+	}
+	if err := s.reserveReply(ctx, request.Org, found.GetPutBytes()); err != nil {
+		return nil, err
+	}
+	response.Document, err = s.store.BuildPut(found.Document)
+	response.Document.Version, response.Document.Content.Attributes = found.GetVisibleVersion(), found.GetVisibleAttributes()
+	return response, err
 }
 
 // reserveReply charges org for byteCount until the reply to the call of ctx is written, or fails with Overloaded.

@@ -13,7 +13,11 @@ import (
 func (s *Service) GetACL(ctx context.Context, request *pb.GetACLRequest) (*pb.GetACLResponse, error) {
 	return serveStoreRead(ctx, s, request.PartitionId, keyspace.GetDocumentKey(request.Org, request.Id), func() (*pb.GetACLResponse, error) {
 		document, err := s.store.GetDocument(request.Org, request.Id)
-		return &pb.GetACLResponse{Acl: document.Acl}, cmp.Or(err, s.reserveReply(ctx, request.Org, document.Acl.SizeVT()))
+		if err := cmp.Or(err, s.reserveReply(ctx, request.Org, document.GetACLBytes())); err != nil {
+			return nil, err
+		}
+		acl, err := s.store.ReadACL(document)
+		return &pb.GetACLResponse{Acl: acl}, err
 	})
 }
 

@@ -142,6 +142,8 @@ func serveRequest[Response any](s *Service, partition uint32, handle func(*repli
 	}
 	if IsCorruption(err) {
 		s.config.OnFatalError(err)
+	} else if errors.Is(err, store.ErrACLNotFound) {
+		err = apierror.New(apierror.ReplicaNotReady, "%v", err)
 	}
 	return nil, apierror.Convert(err)
 }

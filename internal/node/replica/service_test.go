@@ -39,9 +39,9 @@ func TestSweepKeepsTextThatCatalogLists(t *testing.T) {
 		runtime.Gosched()
 	}
 	readErr := readText()
-	updateCatalog(next.catalog, batch.Updates)
+	_, updateErr := updateCatalog(next.catalog, batch)
 	r.applyMutex.Unlock()
-	require.NoError(t, cmp.Or(<-swept, batch.Close(), writeErr, readErr))
+	require.NoError(t, cmp.Or(<-swept, batch.Close(), writeErr, readErr, updateErr))
 
 	if err := readText(); !errors.Is(err, store.ErrTextNotFound) {
 		t.Errorf("read after the sweep: error is %v, expected %v", err, store.ErrTextNotFound)

@@ -62,10 +62,18 @@ func (i identity) getTextTimestamp() keyspace.Timestamp {
 type payload []byte
 
 // encodeDocumentLocked appends the payload of a live document to output, and acquires its principals.
-func (o *Org) encodeDocumentLocked(output payload, document store.Document) (identity, payload) {
-	var buffer [64]byte
-	for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
-		output = appendSized(output, o.principals.acquireNames(buffer[:0], names))
+func (o *Org) encodeDocumentLocked(output payload, update *store.Update) (identity, payload) {
+	document := update.Document
+	if ordinal, found := o.findKeptACLLocked(update); found {
+		_, previous := o.documents.getSlot(uint32(ordinal))
+		_, _, rest := payload(previous).cutACL()
+		o.principals.acquireACL(previous)
+		output = append(output, previous[:len(previous)-len(rest)]...)
+	} else {
+		var buffer [64]byte
+		for _, names := range [...][]string{document.Acl.GetAllow(), document.Acl.GetDeny()} {
+			output = appendSized(output, o.principals.acquireNames(buffer[:0], names))
+		}
 	}
 	writeOffset := uint64(document.GetLastTimestamp()) - document.TextTimestamp
 	for _, number := range [...]uint64{uint64(document.TextBytes), uint64(document.GetVisibleVersion()), writeOffset} {
@@ -73,6 +81,13 @@ func (o *Org) encodeDocumentLocked(output payload, document store.Document) (ide
 	}
 	return identity{packUint64(document.Key.DocumentHash), packUint64(document.TextTimestamp)},
 		o.dictionary.AppendPacked(output, document.GetVisibleAttributes())
+}
+
+func (o *Org) findKeptACLLocked(update *store.Update) (Ordinal, bool) {
+	if !update.KeepsACL {
+		return 0, false
+	}
+	return o.findOrdinalLocked(update.PreviousTextTimestamp)
 }
 
 func decodeEntry(id identity, encoded payload) Entry {

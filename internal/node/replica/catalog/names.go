@@ -66,10 +66,21 @@ func (p *principalNames) acquireName(name string) principalID {
 	if !found {
 		id = p.addName(name)
 	}
+	p.addReference(id)
+	return id
+}
+
+func (p *principalNames) addReference(id principalID) {
 	if p.referenceCounts[id] != pinnedCount {
 		p.referenceCounts[id]++
 	}
-	return id
+}
+
+// acquireACL repeats the references of a document.
+func (p *principalNames) acquireACL(encoded payload) {
+	for id := range encoded.listPrincipals {
+		p.addReference(id)
+	}
 }
 
 func (p *principalNames) pinName(name string) principalID {

@@ -147,7 +147,7 @@ func (o *Org) setDocument(update store.Update) (added Size, hasNewText bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if update.Document.IsLive() {
-		id, encoded = o.encodeDocumentLocked(encoded, update.Document)
+		id, encoded = o.encodeDocumentLocked(encoded, &update)
 	}
 	o.view, o.revision = nil, max(o.revision, update.Timestamp)
 	ordinal, wasLive := o.findOrdinalLocked(update.PreviousTextTimestamp)

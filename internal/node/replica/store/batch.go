@@ -22,6 +22,7 @@ type Batch struct {
 	garbage    []garbageItem
 	erasures   []*pb.Erasure
 	prefetched map[string]*pb.StoredDocument // by key
+	acls       batchACLs
 	isFenced   bool
 
 	// Ancestors must be set to those of the partition before an operation is applied.
@@ -31,7 +32,7 @@ type Batch struct {
 	// FenceTimestamp must be set to that of the record.
 	FenceTimestamp uint64
 
-	// Updates lists the registers that the batch changed, in log order.
+	// Updates lists the registers that the batch changed, in log order. Pass each to CompleteUpdate.
 	Updates []Update
 }
 
@@ -44,7 +45,9 @@ type Update struct {
 	// PreviousTextTimestamp is 0 if Document was not live.
 	PreviousTextTimestamp keyspace.Timestamp
 	Timestamp             keyspace.Timestamp
-	isReset               bool
+	// KeepsACL means that Document was live with the same lists, which it omits.
+	KeepsACL bool
+	isReset  bool
 }
 
 // NewBatch starts a batch, which the caller must close.
@@ -67,7 +70,11 @@ func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {
 
 // ApplyOperation merges operation into its registers. It uses the CountPositions timestamps that end
 // with timestamp, which must be greater than all earlier ones of the partition.
-func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (result *pb.WriteResult, err error) {
+func (b *Batch) ApplyOperation(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	return b.applyWithReferences(operation, timestamp)
+}
+
+func (b *Batch) applyToRegisters(operation *pb.Operation, timestamp keyspace.Timestamp) (result *pb.WriteResult, err error) {
 	switch {
 	case b.isFenced:
 	case operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
@@ -189,7 +196,9 @@ func (b *Batch) commitRows() error {
 }
 
 // Close releases the batch.
-func (b *Batch) Close() error {
-	b.texts.release()
-	return b.batch.Close()
+func (b *Batch) Close() (err error) {
+	if b.texts.release(); b.acls.snapshot != nil {
+		err = b.acls.snapshot.Close()
+	}
+	return errors.Join(err, b.batch.Close())
 }

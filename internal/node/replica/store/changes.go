@@ -46,7 +46,15 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 			isSelected = !isErased
 		}
 		if isSelected {
-			operation, err := s.buildChange(registerKey, timestamp)
+			operation, err := s.buildChange(registerKey, timestamp, func(byteCount int) error {
+				if request.DefersLargeChange && byteCount > int(request.MaxBytes) {
+					response.ScannedTimestamp, response.HasDeferredChange = timestamp-1, true
+					return errStopScan
+				} else if s.ReserveBytes == nil {
+					return nil
+				}
+				return s.ReserveBytes(replyBytes + byteCount)
+			})
 			if err != nil {
 				return err
 			}
@@ -62,8 +70,9 @@ func (s *Snapshot) ReadChanges(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 	return response, err
 }
 
-// buildChange returns the operation that reproduces the register written at timestamp.
-func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation, error) {
+// buildChange returns the operation that reproduces the register written at timestamp. It passes the size of a
+// text or an ACL to admit before it reads them.
+func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byteCount int) error) (*pb.Operation, error) {
 	if registerKey[0] == tableResets {
 		return r.buildReset(registerKey)
 	}
@@ -94,6 +103,9 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation
 	case err != nil:
 		return nil, err
 	case document.ContentTimestamp == timestamp && document.IsLive():
+		if err := admit(document.GetPutBytes()); err != nil {
+			return nil, err
+		}
 		return r.buildPutChange(document)
 	case document.ContentTimestamp == timestamp:
 		return &pb.Operation{
@@ -101,14 +113,18 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64) (*pb.Operation
 			Version: document.Version, Repair: document.ContentHistory.GetRepair(),
 		}, nil
 	case document.AclTimestamp == timestamp:
+		if err := admit(document.GetACLBytes()); err != nil {
+			return nil, err
+		}
+		acl, err := r.ReadACL(document)
 		return &pb.Operation{
 			Kind: pb.OperationKind_OPERATION_KIND_SET_ACL, Org: document.Org, Id: document.ID,
-			Acl: document.Acl, Repair: document.AclHistory.GetRepair(),
-		}, nil
+			Acl: acl, Repair: document.AclHistory.GetRepair(),
+		}, err
 	case document.AttributeUpdate.GetTimestamp() == timestamp:
 		update := document.describeAttributeUpdate()
 		update.Repair = document.ContentHistory.GetRepair()
-		return update, nil
+		return update, admit(update.SizeVT())
 	default:
 		return nil, fmt.Errorf("%w: no register of document %q has timestamp %d", ErrCorrupt, document.ID, timestamp)
 	}

@@ -12,6 +12,7 @@ import (
 // The first byte of a key names its table. docs/development/formats/store.md gives the layouts. Registers and
 // texts are ordered by keyspace.Key and not by partition, so a split moves none of them.
 const (
+	tableACLs          = 'a'
 	tableConfiguration = 'c'
 	tableDocuments     = 'd'
 	tableErasures      = 'e'
@@ -22,6 +23,7 @@ const (
 	tablePartitions    = 's'
 	tableTexts         = 't'
 	tableFormat        = 'v'
+	tableUpgrade       = 'w'
 	tablePurges        = 'x'
 	tableSyncCount     = 'y'
 	tableScrub         = 'z'
@@ -111,7 +113,7 @@ func getRangeSpan(table byte, keys keyspace.Range) pebble.KeyRange {
 // getDataSpans returns, in key order, all of a partition except its state, configuration and positions.
 func getDataSpans(keys keyspace.Range) []pebble.KeyRange {
 	return []pebble.KeyRange{
-		getRangeSpan(tableDocuments, keys), getRangeSpan(tableErasures, keys), getRangeSpan(tableGarbage, keys),
+		getRangeSpan(tableACLs, keys), getRangeSpan(tableDocuments, keys), getRangeSpan(tableErasures, keys), getRangeSpan(tableGarbage, keys),
 		getRangeSpan(tableMemberships, keys), getRangeSpan(tableResets, keys), getRangeSpan(tableTexts, keys),
 	}
 }

@@ -70,7 +70,8 @@ func (b *Batch) applyToDocument(operation *pb.Operation, timestamp keyspace.Time
 	}
 	if incoming := operation.Acl; incoming != nil {
 		acl = b.decideWrite(*cmp.Or(replacement, new(document.getACLRegister())), newACLWrite(incoming), getOrigin(operation, aclRepair),
-			slices.Equal(document.Acl.GetAllow(), incoming.Allow) && slices.Equal(document.Acl.GetDeny(), incoming.Deny))
+			slices.Equal(document.Acl.GetAllow(), incoming.Allow) && slices.Equal(document.Acl.GetDeny(), incoming.Deny) &&
+				bytes.Equal(document.Acl.GetListsDigest(), incoming.ListsDigest))
 	}
 	switch {
 	case content.outcome == pb.Outcome_OUTCOME_VERSION_CONFLICT:

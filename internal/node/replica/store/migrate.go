@@ -13,12 +13,27 @@ import (
 
 const (
 	formatVersion = 4
-	// minFormatVersion is that of release 0.1.0, and the only one whose rows need conversion.
+	// minFormatVersion is that of release 0.1.0. Versions below formatVersion embed every ACL.
 	minFormatVersion = 2
 )
 
 // upgradeFormat brings the store to formatVersion. It can be repeated after a crash.
 func (s *Store) upgradeFormat() error {
+	if err := s.raiseFormatVersion(); err != nil {
+		return err
+	}
+	// This follows the new version, so that no earlier release opens a store with detached ACLs.
+	isPending, err := s.readValue([]byte{tableUpgrade}, func([]byte) error { return nil })
+	if !isPending || err != nil {
+		return err
+	}
+	if err := s.detachACLs(keyspace.FullRange); err != nil {
+		return err
+	}
+	return s.db.Delete([]byte{tableUpgrade}, pebble.NoSync)
+}
+
+func (s *Store) raiseFormatVersion() error {
 	var version byte
 	_, err := s.readValue([]byte{tableFormat}, func(value []byte) error {
 		if len(value) != 1 || value[0] < minFormatVersion || value[0] > formatVersion {
@@ -32,6 +47,11 @@ func (s *Store) upgradeFormat() error {
 	}
 	if version == minFormatVersion {
 		if err := s.upgradePartitions(); err != nil {
+			return err
+		}
+	}
+	if version != 0 {
+		if err := s.db.Set([]byte{tableUpgrade}, nil, pebble.NoSync); err != nil {
 			return err
 		}
 	}

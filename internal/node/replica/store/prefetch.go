@@ -50,7 +50,12 @@ func (b *Batch) PrefetchDocuments(operations []*pb.Operation) error {
 }
 
 // takeDocument uses a prefetched document only once, since the batch may then change it.
-func (b *Batch) takeDocument(org, id string) (Document, error) {
+func (b *Batch) takeDocument(org, id string) (taken Document, err error) {
+	defer func() {
+		if !b.acls.isTaken {
+			b.acls.previousDigests, b.acls.isTaken = taken.listACLDigests(), true
+		}
+	}()
 	if len(b.prefetched) > 0 {
 		document := Document{Key: keyspace.GetDocumentKey(org, id), Org: org, ID: id}
 		key := document.encodeKey()

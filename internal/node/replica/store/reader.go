@@ -103,7 +103,8 @@ func (r Reader) GetPartition(partition keyspace.PartitionID) (*pb.StoredPartitio
 	return state, configuration, err
 }
 
-// GetDocument returns a document's registers, which are zero if it was never written or is erased.
+// GetDocument returns a document's registers, which are zero if it was never written or is erased. Only ReadACL
+// returns the lists of every ACL.
 func (s *Store) GetDocument(org, id string) (Document, error) {
 	document, err := s.readDocument(org, id)
 	if s.IsErased(org, document.Key) {
@@ -131,8 +132,11 @@ func (m Membership) encodeKey() []byte {
 }
 
 // BuildPut returns the put that reproduces a live document and its current ACL.
-func (r Reader) BuildPut(document Document) (*pb.Operation, error) {
-	put := document.describePut()
+func (r Reader) BuildPut(document Document) (put *pb.Operation, err error) {
+	put = document.describePut()
+	if put.Acl, err = r.ReadACL(document); err != nil {
+		return put, err
+	}
 	return put, r.ReadText(document.GetTextKey(), func(_, text []byte) error {
 		put.Content.Text = bytes.Clone(text)
 		return nil
@@ -141,10 +145,10 @@ func (r Reader) BuildPut(document Document) (*pb.Operation, error) {
 
 // GetPutBytes estimates the size of the result of BuildPut, as if its text did not compress.
 func (d Document) GetPutBytes() int {
-	return int(d.TextBytes) + d.Acl.SizeVT() + max(len(d.Attributes), len(d.GetVisibleAttributes()))
+	return int(d.TextBytes) + d.GetACLBytes() + max(len(d.Attributes), len(d.GetVisibleAttributes()))
 }
 
-// describePut is BuildPut without the text.
+// describePut is BuildPut without the text and detached lists.
 func (d Document) describePut() *pb.Operation {
 	return &pb.Operation{
 		Kind: pb.OperationKind_OPERATION_KIND_PUT, Org: d.Org, Id: d.ID, Version: d.Version, Acl: d.Acl,
@@ -195,6 +199,10 @@ func (r Reader) scanDocuments(keys keyspace.Range, isInPlace bool, visit func(Do
 		document := Document{decodeKeyPrefix(key), orgName, unsafe.String(unsafe.SliceData(id), len(id)), stored}
 		if !isInPlace {
 			document.ID = string(id)
+		}
+		var err error
+		if stored.Acl, err = r.ReadACL(document); err != nil {
+			return err
 		}
 		return visit(document)
 	})

@@ -25,7 +25,7 @@ type register struct {
 }
 
 func newACLWrite(acl *pb.ACL) write {
-	return write{version: acl.GetVersion(), isRemoval: len(acl.GetAllow())+len(acl.GetDeny()) == 0}
+	return write{version: acl.GetVersion(), isRemoval: len(acl.GetAllow())+len(acl.GetDeny()) == 0 && !isDetached(acl)}
 }
 
 func newRegister(current write, history *pb.RegisterHistory, isACL bool) register {

@@ -95,6 +95,11 @@ func (b *Batch) purgeRegister(key, value []byte) (err error) {
 		document := Document{Key: decodeKeyPrefix(key), StoredDocument: &pb.StoredDocument{}}
 		err = decodeMessage(value, document.StoredDocument)
 		err = errors.Join(err, b.discardTexts(document.Key, document.listTexts(), [2]storedText{}))
+		for _, digest := range document.listACLDigests() {
+			if digest != "" {
+				err = errors.Join(err, b.batch.Delete(encodeACLKey(key, digest), nil))
+			}
+		}
 		positions = document.getPositions()
 	}
 	for _, position := range positions {

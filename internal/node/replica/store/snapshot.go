@@ -18,14 +18,16 @@ const restoreBatchBytes = 2 << 20
 // Snapshot is an immutable view of one partition.
 type Snapshot struct {
 	Reader
-	partition  keyspace.PartitionID
-	unpinFiles func()
+	// ReserveBytes, if set, can refuse each size that the response of ReadChanges is about to reach.
+	ReserveBytes func(byteCount int) error
+	partition    keyspace.PartitionID
+	unpinFiles   func()
 }
 
 // NewSnapshot returns the current state of partition. The caller must close it.
 func (s *Store) NewSnapshot(partition keyspace.PartitionID) *Snapshot {
 	unpinFiles := s.texts.PinFiles()
-	return &Snapshot{Reader{s.db.NewSnapshot(), s}, partition, unpinFiles}
+	return &Snapshot{Reader: Reader{s.db.NewSnapshot(), s}, partition: partition, unpinFiles: unpinFiles}
 }
 
 // Close releases the snapshot.
@@ -117,6 +119,11 @@ func (s *Store) RestorePartition(partition keyspace.PartitionID, appliedIndex ui
 	}
 	if err := s.restorePairs(buffered); err != nil {
 		return err
+	}
+	if header.FormatVersion < formatVersion && header.Partition.Range != nil {
+		if err := s.detachACLs(keyspace.DecodeRange(header.Partition.Range)); err != nil {
+			return err
+		}
 	}
 	batch := s.NewBatch(partition)
 	header.Partition.AppliedIndex = appliedIndex

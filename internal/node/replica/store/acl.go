@@ -1,0 +1,170 @@
+package store
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// An ACL whose lists exceed maxEmbeddedACLBytes is detached: the lists have a row of their own, and the document holds a
+// reference with their digest. Registers are decided on references, so no operation reads or rewrites lists that it does not bring.
+const maxEmbeddedACLBytes = 4 << 10
+
+// ErrACLNotFound means that a detached ACL was replaced after its document was read.
+var ErrACLNotFound = errors.New("the ACL has been replaced")
+
+func isDetached(acl *pb.ACL) bool { return len(acl.GetListsDigest()) > 0 }
+
+// detachedACL is a reference and the value of its row. It is zero for an ACL that stays embedded.
+type detachedACL struct {
+	reference *pb.ACL
+	lists     []byte
+}
+
+func detachACL(acl *pb.ACL) (detachedACL, error) {
+	lists := pb.ACL{Allow: acl.GetAllow(), Deny: acl.GetDeny()}
+	if lists.SizeVT() <= maxEmbeddedACLBytes {
+		return detachedACL{}, nil
+	}
+	encoded, err := lists.MarshalVT()
+	digest := sha256.Sum256(encoded)
+	return detachedACL{&pb.ACL{Version: acl.Version, ListsDigest: digest[:], ListsBytes: uint32(len(encoded))}, encoded}, err
+}
+
+func encodeACLKey(documentKey []byte, digest string) []byte {
+	return slices.Concat([]byte{tableACLs}, documentKey[1:], []byte(digest))
+}
+
+// listACLDigests returns those of the current ACL and of the superseded direct one, or "" for each that is not detached.
+func (d Document) listACLDigests() [2]string {
+	return [2]string{string(d.Acl.GetListsDigest()), string(d.AclHistory.GetDirectValue().GetAcl().GetListsDigest())}
+}
+
+// GetACLBytes estimates the size of the result of ReadACL.
+func (d Document) GetACLBytes() int { return d.Acl.SizeVT() + int(d.Acl.GetListsBytes()) }
+
+// ReadACL returns the ACL of document with its lists.
+func (r Reader) ReadACL(document Document) (*pb.ACL, error) {
+	if !isDetached(document.Acl) {
+		return document.Acl, nil
+	}
+	acl := &pb.ACL{Version: document.Acl.Version}
+	found, err := r.readMessage(encodeACLKey(document.encodeKey(), string(document.Acl.ListsDigest)), aclDecoder{acl})
+	switch {
+	case found || err != nil:
+		return acl, err
+	case r.source == r.store.source:
+		return nil, ErrACLNotFound
+	default:
+		return nil, fmt.Errorf("%w: the ACL of document %q has no row", ErrCorrupt, document.ID)
+	}
+}
+
+// aclDecoder copies all names in one allocation.
+type aclDecoder struct{ *pb.ACL }
+
+func (d aclDecoder) UnmarshalVT(value []byte) error { return d.UnmarshalVTUnsafe(bytes.Clone(value)) }
+
+// batchACLs is what a Batch knows of detached ACLs.
+type batchACLs struct {
+	// previousDigests is listACLDigests of the current operation's document before that operation, if isTaken is set.
+	previousDigests [2]string
+	isTaken         bool
+	// incoming maps a digest to the ACL of an operation.
+	incoming map[string]*pb.ACL
+	// snapshot precedes the batch. It is nil unless the batch deletes a row.
+	snapshot *Snapshot
+}
+
+// applyWithReferences is applyToRegisters on references, after which it writes and deletes the rows of their lists.
+func (b *Batch) applyWithReferences(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
+	incoming, err := detachACL(operation.Acl)
+	if err != nil {
+		return nil, err
+	}
+	incomingDigest, updateCount := string(incoming.reference.GetListsDigest()), len(b.Updates)
+	if incoming.reference != nil {
+		if b.acls.incoming == nil {
+			b.acls.incoming = map[string]*pb.ACL{}
+		}
+		b.acls.incoming[incomingDigest], operation = operation.Acl, operation.CloneVT()
+		operation.Acl = incoming.reference
+	}
+	b.acls.previousDigests, b.acls.isTaken = [2]string{}, false
+	result, err := b.applyToRegisters(operation, timestamp)
+	previous := b.acls.previousDigests
+	if err != nil || incoming.reference == nil && previous == [2]string{} {
+		return result, err
+	}
+	document, err := b.readDocument(operation.Org, operation.Id)
+	key, current := document.encodeKey(), document.listACLDigests()
+	if incoming.reference != nil && slices.Contains(current[:], incomingDigest) && !slices.Contains(previous[:], incomingDigest) {
+		err = errors.Join(err, b.batch.Set(encodeACLKey(key, incomingDigest), incoming.lists, nil))
+	}
+	for _, digest := range previous {
+		if digest != "" && !slices.Contains(current[:], digest) {
+			if b.acls.snapshot == nil {
+				b.acls.snapshot = b.store.NewSnapshot(b.partition)
+			}
+			err = errors.Join(err, b.batch.Delete(encodeACLKey(key, digest), nil))
+		}
+	}
+	if len(b.Updates) == updateCount+1 {
+		update := &b.Updates[updateCount]
+		update.KeepsACL = update.PreviousTextTimestamp != 0 && previous[0] != "" && current[0] == previous[0]
+	}
+	return result, err
+}
+
+// CompleteUpdate returns an update of the committed batch with the lists of its ACL, unless it has KeepsACL or is not
+// live. Those of all Updates together may not fit into memory.
+func (b *Batch) CompleteUpdate(update Update) (Update, error) {
+	document := update.Document
+	if !isDetached(document.GetAcl()) || update.KeepsACL || !document.IsLive() {
+		return update, nil
+	}
+	reader := b.store.Reader
+	if b.acls.snapshot != nil {
+		reader = b.acls.snapshot.Reader
+	}
+	lists := b.acls.incoming[string(document.Acl.ListsDigest)]
+	if lists == nil {
+		var err error
+		// After an erasure later in the batch, the row may be purged already. Without lists, nobody reads the document.
+		if lists, err = reader.ReadACL(document); err != nil && !b.store.IsErased(document.Org, document.Key) {
+			return update, err
+		}
+	}
+	update.Document.StoredDocument = document.CloneVT()
+	update.Document.Acl = &pb.ACL{Version: document.Acl.Version, Allow: lists.GetAllow(), Deny: lists.GetDeny()}
+	return update, nil
+}
+
+// detachACLs converts the documents of keys from a format version that embeds every ACL. It can be repeated after a crash.
+func (s *Store) detachACLs(keys keyspace.Range) error {
+	return s.scanSpan(getRangeSpan(tableDocuments, keys), func(key, value []byte) error {
+		if len(value) <= maxEmbeddedACLBytes {
+			return nil
+		}
+		stored := &pb.StoredDocument{}
+		if err := decodeMessage(value, inPlaceDocument{stored}); err != nil {
+			return err
+		}
+		detached, err := detachACL(stored.Acl)
+		if stored.Acl = detached.reference; err != nil || stored.Acl == nil {
+			return err
+		}
+		batch := s.db.NewBatch()
+		if err = errors.Join(batch.Set(encodeACLKey(key, string(stored.Acl.ListsDigest)), detached.lists, nil), setMessage(batch, key, stored)); err == nil {
+			err = batch.Commit(pebble.NoSync)
+		}
+		return errors.Join(err, batch.Close())
+	})
+}

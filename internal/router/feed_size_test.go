@@ -1,0 +1,39 @@
+package router
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/client"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// Each partition has one change, which counts as large. Their order is the reverse of the partitions'.
+func TestFeedReadsOnlyTheLargeChangesOfItsPage(t *testing.T) {
+	const count = 16
+	var readCount int
+	node := &fakeNode{partitionCount: count, onReadChanges: func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+		reply := &pb.ReadChangesResponse{Range: getRangeAmong(request.PartitionId, count), Clock: 1000, ScannedTimestamp: 1000}
+		switch timestamp := uint64(100 - request.PartitionId); {
+		case request.Limit == 0 || timestamp < request.FirstTimestamp:
+		case request.DefersLargeChange:
+			reply.ScannedTimestamp, reply.HasDeferredChange = timestamp-1, true
+		default:
+			readCount++
+			reply.Changes = []*pb.Change{{Timestamp: timestamp, Operation: &pb.Operation{Kind: kindDelete, Org: "o", Id: fmt.Sprint(request.PartitionId), Version: 1}}}
+		}
+		return reply, nil
+	}}
+	f, after := startFixture(t, node), ""
+	for id := count; id > 0; id-- {
+		page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{After: after, Limit: 1})
+		require.NoError(t, err)
+		require.Len(t, page.Changes, 1)
+		require.Equal(t, fmt.Sprint(id), page.Changes[0].ID)
+		require.Equal(t, id == 1, page.CaughtUp)
+		after = page.Next
+	}
+	node.runLocked(func() { require.LessOrEqual(t, readCount, 3*count) })
+}
