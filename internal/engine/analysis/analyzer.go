@@ -93,6 +93,7 @@ func (w *window) probeTable(t *keyTable) {
 type scratchBuffers struct {
 	window, runTokens, runBigrams window
 	pipeline                      pipeline
+	variants                      []locatedTerm[TermID] // of one token
 }
 
 // NewAnalyzer returns an Analyzer that occupies about 16 KiB. Its caches grow on demand.
@@ -164,7 +165,9 @@ func (a *Analyzer) IterateTokens(field *Field) iter.Seq[Token] {
 		for i, id := range field.Terms {
 			token := Token{Term: getTerm(id), Start: int(field.Starts[i]), End: int(field.Ends[i]), Position: int(field.Positions[i])}
 			for ; len(variants) > 0 && int(variants[0].TokenIndex) == i; variants = variants[1:] {
-				token.Variants = append(token.Variants, Variant{Term: getTerm(variants[0].Term), Start: int(variants[0].Start), End: int(variants[0].End)})
+				if term := getTerm(variants[0].Term); !hasPartMarker(term) {
+					token.Variants = append(token.Variants, Variant{Term: term, Start: int(variants[0].Start), End: int(variants[0].End)})
+				}
 			}
 			if !yield(token) {
 				return
@@ -312,26 +315,33 @@ func (a *Analyzer) analyzePiece(piece []byte, offset uint32, field *Field, isCac
 	p := &a.scratch.pipeline
 	p.tokenizeText(a.tokenize, piece)
 	p.applyFilters(a.filters)
-	isRemoved, firstVariant := false, 0
-	for _, t := range p.tokens {
-		term, kind, id := p.getTerm(t), entryVariant, TermID(0)
-		if t.kind == kindToken {
-			kind, isRemoved, firstVariant = entryToken, len(term) == 0, len(field.Variants)
+	appendEntry := func(kind entryKind, id TermID, source textRange) {
+		if field.appendEntry(kind, id, offset+source.start, offset+source.end); isCached {
+			a.expansions = append(a.expansions, expansionEntry{id, uint8(source.start), uint8(source.end), kind})
 		}
-		switch {
-		case !isRemoved && len(term) > 0:
-			id = a.vocabulary.resolveTerm(term, t)
-		case kind == entryToken:
-			kind = entryGap
-		default:
+	}
+	for _, group := range p.iteratePositions {
+		token := group[0]
+		if token.termStart == token.termEnd {
+			appendEntry(entryGap, 0, token.textRange)
 			continue
 		}
-		if kind == entryVariant && (id == field.Terms[len(field.Terms)-1] ||
-			slices.ContainsFunc(field.Variants[firstVariant:], func(v FieldVariant) bool { return v.Term == id })) {
-			continue
+		tokenID, firstVariant, variants := a.vocabulary.resolveTerm(p.getTerm(token), token), len(field.Variants), a.scratch.variants[:0]
+		appendEntry(entryToken, tokenID, token.textRange)
+		for _, t := range group[1:] {
+			if t.termStart == t.termEnd {
+				continue
+			}
+			id := a.vocabulary.resolveTerm(p.getTerm(t), t)
+			variants = append(variants, locatedTerm[TermID]{id, t.textRange})
+			if id != tokenID && !slices.ContainsFunc(field.Variants[firstVariant:], func(v FieldVariant) bool { return v.Term == id }) {
+				appendEntry(entryVariant, id, t.textRange)
+			}
 		}
-		if field.appendEntry(kind, id, offset+t.start, offset+t.end); isCached {
-			a.expansions = append(a.expansions, expansionEntry{id, uint8(t.start), uint8(t.end), kind})
-		}
+		a.scratch.variants = variants
+		visitMarkers(tokenID, variants, func(marker PartMarker, id TermID) {
+			a.vocabulary.word = marker.AppendTerm(a.vocabulary.word[:0], a.GetTerm(id))
+			appendEntry(entryVariant, a.vocabulary.internTerm(a.vocabulary.word), token.textRange)
+		})
 	}
 }

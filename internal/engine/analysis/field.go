@@ -6,7 +6,7 @@ type Field struct {
 	Terms                   []TermID
 	Positions, Starts, Ends []uint32
 	Chunks                  []Chunk
-	Variants                []FieldVariant // In the order of their tokens.
+	Variants                []FieldVariant // In the order of their tokens, including those with a PartMarker.
 
 	// gaps has the index of the next token for each removed one.
 	gaps []uint32

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"slices"
 	"unicode"
 	"unicode/utf8"
 )
@@ -8,6 +9,7 @@ import (
 const (
 	filterSplitIdentifiers    = "split_identifiers"
 	filterCJKBigrams          = "cjk_bigrams"
+	filterFoldUnicode         = "fold_unicode"
 	filterKeepUnstemmed       = "keep_unstemmed"
 	filterStopEnglish         = "stop_english"
 	filterOptionalStopEnglish = "optional_stop_english"
@@ -30,7 +32,7 @@ func buildFilterTable() map[string]filter {
 		filterSplitIdentifiers:    {apply: splitIdentifiers},
 		filterCJKBigrams:          {apply: formBigrams},
 		filterStopEnglish:         {apply: removeEnglishStopWords},
-		"fold_unicode":            {apply: foldUnicode},
+		filterFoldUnicode:         {apply: foldUnicode},
 		filterIdentifierParts:     {apply: addIdentifierParts},
 		filterKeepUnstemmed:       {apply: keepUnstemmed},
 		filterOptionalStopEnglish: {apply: func(*pipeline) {}}, // AnalyzeQuery implements it.
@@ -41,10 +43,23 @@ func buildFilterTable() map[string]filter {
 	return table
 }
 
+// isRepeatedBigramFilter reports whether names[index] is a further cjk_bigrams. It has no effect, since it would
+// otherwise pair the pairs, and double the tokens of a character that a filter has expanded.
+func isRepeatedBigramFilter(names []string, index int) bool {
+	return names[index] == filterCJKBigrams && slices.Contains(names[:index], filterCJKBigrams)
+}
+
+func getFilter(names []string, index int) filter {
+	if isRepeatedBigramFilter(names, index) {
+		return filter{apply: func(*pipeline) {}}
+	}
+	return filters[names[index]]
+}
+
 func getFilters(names []string) []filter {
 	chain := make([]filter, len(names))
-	for i, name := range names {
-		chain[i] = filters[name]
+	for i := range names {
+		chain[i] = getFilter(names, i)
 	}
 	return chain
 }

@@ -1,6 +1,7 @@
 package analysis
 
 import (
+	"bytes"
 	"strings"
 	"sync/atomic"
 	"unicode"
@@ -23,34 +24,83 @@ var letterVariants = map[rune]rune{
 // foldPages caches computeFoldedRune, as classPages does computeRuneClass.
 var foldPages [len(classPages)]atomic.Pointer[[classPageSize]string]
 
-// foldUnicode is the fold_unicode filter. It maps each character by itself, so a prefix stays a prefix. A term that it
-// would erase is kept.
+const (
+	// prefixTerminator ends a variant that only a prefix is to match.
+	prefixTerminator = '*'
+	// maxComposedBytes covers the runes of any decomposed letter or Hangul syllable.
+	maxComposedBytes = 9
+)
+
+// foldUnicode is the fold_unicode filter. It maps each character by itself, so a prefix that ends between two
+// characters stays a prefix. A term that it would erase is kept.
 func foldUnicode(p *pipeline) {
-	for i, t := range p.tokens {
-		if t.combinedClasses&classUnicodeFoldChanges == 0 {
-			continue
+	for _, t := range p.takeTokens() {
+		p.tokens = append(p.tokens, t)
+		switch folded := &p.tokens[len(p.tokens)-1]; {
+		case t.combinedClasses&classUnicodeFoldChanges == 0:
+		case t.combinedClasses&classNonASCII == 0:
+			p.lowercaseASCII(folded)
+		default:
+			*folded = p.foldPrefix(t, len(p.getTerm(t)))
+			p.addPrefixVariants(t)
 		}
-		if t.combinedClasses&classNonASCII == 0 {
-			p.lowercaseASCII(&p.tokens[i])
-			continue
-		}
-		term, termStart := p.getTerm(t), len(p.termBytes)
-		for start := 0; start < len(term); {
-			size, _ := measureCharacter(term[start:])
-			character := term[start : start+size]
-			if _, firstSize := utf8.DecodeRune(character); firstSize < size {
-				p.normalized = norm.NFKC.Append(p.normalized[:0], character...)
-				character = p.normalized
+	}
+}
+
+// foldCharacter appends the folded form of a rune and the marks or jamo after it.
+func (p *pipeline) foldCharacter(folded, character []byte) []byte {
+	if _, firstSize := utf8.DecodeRune(character); firstSize < len(character) {
+		p.normalized = norm.NFKC.Append(p.normalized[:0], character...)
+		character = p.normalized
+	}
+	for _, r := range string(character) {
+		folded = append(folded, getFoldedRune(r)...)
+	}
+	return folded
+}
+
+// foldPrefix returns t with the first byteCount bytes of its term, folded, at the end of p.termBytes.
+func (p *pipeline) foldPrefix(t pendingToken, byteCount int) pendingToken {
+	term, termStart := p.getTerm(t)[:byteCount], len(p.termBytes)
+	for start := 0; start < len(term); {
+		size, _ := measureCharacter(term[start:])
+		p.termBytes = p.foldCharacter(p.termBytes, term[start:start+size])
+		p.attributeBytes(t, start)
+		start += size
+	}
+	if len(p.termBytes) == termStart {
+		p.copyTermPrefix(t, byteCount)
+	}
+	p.replaceTerm(&t, termStart)
+	return t
+}
+
+// addPrefixVariants adds a variant for each prefix of the unfolded term of t that does not fold to a prefix of the folded
+// term. Such a prefix has only runes that folding erases, or ends within a character whose runes are composed.
+func (p *pipeline) addPrefixVariants(t pendingToken) {
+	term := cutTerm(p.getTerm(t))
+	addVariant := func(byteCount int) {
+		variant := p.foldPrefix(t, byteCount)
+		p.termBytes = append(p.termBytes, prefixTerminator)
+		p.attributeBytes(t, byteCount)
+		p.replaceTerm(&variant, int(variant.termStart))
+		variant.kind = kindUnstemmed
+		p.tokens = append(p.tokens, variant)
+	}
+	if erasedBytes := bytes.IndexFunc(term, func(r rune) bool { return getFoldedRune(r) != "" }); erasedBytes > 0 {
+		addVariant(erasedBytes)
+	}
+	var wholeBuffer, partBuffer [4 * maxComposedBytes]byte
+	for start := 0; start < len(term); {
+		size, _ := measureCharacter(term[start:])
+		character := term[start : start+size]
+		for offset := 1; offset < min(size, maxComposedBytes); offset++ {
+			if utf8.RuneStart(character[offset]) &&
+				!bytes.HasPrefix(p.foldCharacter(wholeBuffer[:0], character), p.foldCharacter(partBuffer[:0], character[:offset])) {
+				addVariant(start + offset)
 			}
-			for _, r := range string(character) {
-				p.termBytes = append(p.termBytes, getFoldedRune(r)...)
-			}
-			p.attributeBytes(t, start)
-			start += size
 		}
-		if len(p.termBytes) > termStart {
-			p.replaceTerm(&p.tokens[i], termStart)
-		}
+		start += size
 	}
 }
 

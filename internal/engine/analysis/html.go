@@ -227,11 +227,11 @@ func (m *sourceMapper) mapLaterRange(start, end uint32) (sourceStart, sourceEnd 
 	return advanced.mapRange(start, end)
 }
 
-// analyzeHTML is Analyze for a scheme with strip_html.
+// analyzeHTML is AnalyzeWithMarkers for a scheme with strip_html.
 func (s *Scheme) analyzeHTML(source []byte) []Token {
 	var visible VisibleText
 	visible.Extract(source)
-	tokens, mapper := s.WithoutHTML().Analyze(visible.Text), sourceMapper{visible.runs}
+	tokens, mapper := s.WithoutHTML().AnalyzeWithMarkers(visible.Text), sourceMapper{visible.runs}
 	for i, token := range tokens {
 		start, end := mapper.mapRange(uint32(token.Start), uint32(token.End))
 		tokens[i].Start, tokens[i].End = int(start), int(end)

@@ -42,13 +42,36 @@ func addIdentifierParts(p *pipeline) {
 			p.tokens = p.tokens[:first]
 			continue
 		}
-		for i := 1; i < len(parts) && len(parts) > 2; i++ {
-			pair, next := parts[i-1], parts[i]
-			pair.termEnd, pair.end, pair.kind = next.termEnd, next.end, kindPartPair
-			pair.combinedClasses = combineClasses(p.getTerm(pair))
-			p.tokens = append(p.tokens, pair)
+		for i := 1; i < len(parts); i++ {
+			if pair := p.joinParts(parts[i-1], parts[i]); pair.termRange != t.termRange {
+				p.tokens = append(p.tokens, pair)
+			}
 		}
 	}
+}
+
+// getPairSeparator returns what a pair has between its parts, whatever the text has: nothing, unless that would merge two numbers.
+func getPairSeparator(first, second pendingToken) string {
+	if first.combinedClasses&second.combinedClasses&classDigit != 0 {
+		return "_"
+	}
+	return ""
+}
+
+// joinParts returns the pair of two adjacent parts of one token.
+func (p *pipeline) joinParts(first, second pendingToken) pendingToken {
+	pair := pendingToken{
+		termRange{first.termStart, second.termEnd}, textRange{first.start, second.end}, first.combinedClasses | second.combinedClasses, kindPartPair,
+	}
+	if first.termEnd != second.termStart {
+		termStart := len(p.termBytes)
+		p.copyTermPrefix(first, len(p.getTerm(first)))
+		p.termBytes = append(p.termBytes, getPairSeparator(first, second)...)
+		p.attributeBytes(second, 0)
+		p.copyTermPrefix(second, len(p.getTerm(second)))
+		p.replaceTerm(&pair, termStart)
+	}
+	return pair
 }
 
 // isHexadecimalNumber reports whether text may be a hash or a random ID, which seldom repeats.

@@ -37,9 +37,11 @@ type markupScanner struct {
 
 // tagAttributes summarizes what follows the name of a tag.
 type tagAttributes struct {
-	isTerminated, isSelfClosing, hasQuotedValue bool
-	// hasPlainWord means that an attribute has no value and a name that HTML does not define.
-	hasPlainWord bool
+	isTerminated, isSelfClosing bool
+	// A plain word is an attribute that has no value and a name that HTML does not define.
+	plainWordCount, quotedValueCount int
+	// startsWithValue means that a quoted value precedes every plain word.
+	startsWithValue bool
 }
 
 // scanMarkup classifies the bytes from the '<' at start to end. Its time is linear in end-start, amortized.
@@ -60,14 +62,24 @@ func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Ato
 	nameEnd := nameStart + len(name)
 	attributes, end := s.scanAttributes(nameEnd)
 	switch {
-	case !attributes.isTerminated || attributes.hasPlainWord && !attributes.hasQuotedValue:
+	case !attributes.isTerminated || attributes.plainWordCount > 0 && s.isProse(attributes, nameStart, nameEnd):
 		return markupNone, 0, end
-	case kind == markupEndTag || attributes.isSelfClosing || attributes.hasQuotedValue && !attributes.hasPlainWord,
+	case kind == markupEndTag || attributes.isSelfClosing || attributes.quotedValueCount > 0 && attributes.plainWordCount == 0,
 		mayLackEndTag(element) && hasUniformCase(s.source[nameStart:nameEnd]), s.hasEndTag(nameStart):
 		return kind, element, end
 	default:
 		return markupNone, 0, end
 	}
+}
+
+// isProse reports whether a tag with plain words is likelier a comparison and the text after it, as in "a<b and c='d' or e>f".
+// Unless it starts with a value, a tag needs two of: a name of several letters, a value for each plain word, and an end tag.
+func (s *markupScanner) isProse(attributes tagAttributes, nameStart, nameEnd int) bool {
+	hasLongName, hasEnoughValues := nameEnd-nameStart > 1, attributes.quotedValueCount >= attributes.plainWordCount
+	if attributes.startsWithValue || hasLongName && hasEnoughValues {
+		return false
+	}
+	return !hasLongName && !hasEnoughValues || !s.hasEndTag(nameStart)
 }
 
 // scanDeclaration scans a comment, a document type, a conditional section or a processing instruction.
@@ -138,14 +150,17 @@ func (s *markupScanner) scanAttributes(offset int) (attributes tagAttributes, en
 		}
 		name := source[nameStart:offset]
 		if skipSpaces(); s.getByte(offset) != '=' {
-			attributes.hasPlainWord = attributes.hasPlainWord || !isAttributeName(name)
+			if !isAttributeName(name) {
+				attributes.plainWordCount++
+			}
 			continue
 		}
 		offset++
 		skipSpaces()
 		if quote := s.getByte(offset); quote == '"' || quote == '\'' {
 			if index := bytes.IndexByte(source[offset+1:], quote); index >= 0 {
-				attributes.hasQuotedValue, offset = true, offset+index+2
+				attributes.startsWithValue = attributes.startsWithValue || attributes.plainWordCount == 0
+				attributes.quotedValueCount, offset = attributes.quotedValueCount+1, offset+index+2
 				continue
 			}
 			s.isInconclusive = true

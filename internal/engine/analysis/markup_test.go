@@ -10,6 +10,7 @@ func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
 		"From: Support <help@example.com>", "To: <a@example.com>, <b.smith@example.com>",
 		"stops when retries<max and prints ERR-7731",
 		"if a<b and c>d", "x<y and z=1 or w>2", "see <https://example.com/a?b=1> or <www.example.com>", "List<String>, Map<K, V>, Vec<Option>",
+		"if a<b and mode='fast'. Please refund the invoice. > Earlier", `when i<p or state="open" the job ends -> retry`,
 		"ssh <username>@<host-name>", "#include <stdio.h> <sys/types.h>",
 		"paste the <script> tag, a <title> or a <textarea> here",
 		"an open <!-- comment", "<?php echo 1;", "cat <<EOF", "I <3 it </3", "run it </dev/null >log", "<no subject>", "<not set>", "<null>",
@@ -28,6 +29,8 @@ func TestUnusualMarkupIsStripped(t *testing.T) {
 	for _, source := range []string{
 		`<?xml version="1.0"?><o:p>text</o:p>`, `<![if !supportLists]>text<![endif]>`, `<my-widget>text</my-widget>`,
 		`<TD NOWRAP WIDTH=10>text`, `<ac:image ac:width='3'/>text`, "<input\n disabled data-x>text", `<div itemscope foo title="a<b">text`,
+		`<script setup>a</script>text`, `<style jsx global>a</style>text`, `<template lang #footer>a</template>text`, `<button primary>text</button>`,
+		`<input matInput placeholder="a">text`, `<a routerLinkActive href="a">text</a>`,
 		`<SCRIPT>a</b>c</SCRIPT >text`, `<script src="a"/>text`, `<a href=/kb/17>text</a>`, `<!--[if mso]><p>a</p><![endif]-->text`,
 	} {
 		var visible VisibleText

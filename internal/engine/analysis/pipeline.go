@@ -24,6 +24,15 @@ type Variant = api.Variant
 // Analyze returns the tokens of text, which must be shorter than 1 GiB. Invalid UTF-8 separates tokens, so every
 // term is valid UTF-8. Analyze keeps no state and is safe for concurrent use.
 func (s *Scheme) Analyze(text []byte) []Token {
+	tokens := s.AnalyzeWithMarkers(text)
+	for i, token := range tokens {
+		tokens[i].Variants = slices.DeleteFunc(token.Variants, func(v Variant) bool { return hasPartMarker(v.Term) })
+	}
+	return tokens
+}
+
+// AnalyzeWithMarkers is Analyze with the variants that have a PartMarker, which only an index needs.
+func (s *Scheme) AnalyzeWithMarkers(text []byte) []Token {
 	if s.Analyzer.StripHTML {
 		return s.analyzeHTML(text)
 	}
@@ -34,15 +43,24 @@ func (s *Scheme) Analyze(text []byte) []Token {
 	for position, group := range p.iteratePositions {
 		t := group[0]
 		token := Token{Term: string(cutTerm(p.getTerm(t))), Start: int(t.start), End: int(t.end), Position: position}
+		if token.Term == "" {
+			continue
+		}
+		var variants []locatedTerm[string]
 		for _, t := range group[1:] {
 			term := string(cutTerm(p.getTerm(t)))
-			if term != "" && term != token.Term && !slices.ContainsFunc(token.Variants, func(v Variant) bool { return v.Term == term }) {
+			if term == "" {
+				continue
+			}
+			variants = append(variants, locatedTerm[string]{term, t.textRange})
+			if term != token.Term && !slices.ContainsFunc(token.Variants, func(v Variant) bool { return v.Term == term }) {
 				token.Variants = append(token.Variants, Variant{Term: term, Start: int(t.start), End: int(t.end)})
 			}
 		}
-		if token.Term != "" {
-			tokens = append(tokens, token)
-		}
+		visitMarkers(token.Term, variants, func(marker PartMarker, term string) {
+			token.Variants = append(token.Variants, Variant{Term: string(marker.AppendTerm(nil, []byte(term))), Start: token.Start, End: token.End})
+		})
+		tokens = append(tokens, token)
 	}
 	return tokens
 }

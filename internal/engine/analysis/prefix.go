@@ -12,6 +12,9 @@ const (
 // GetSourcePrefix returns a non-empty prefix of term that every ASCII text with a token of term contains, apart from
 // case. isKnown is false if the filters guarantee no such prefix.
 func (s *Scheme) GetSourcePrefix(term []byte) (prefix []byte, isKnown bool) {
+	if name := s.Analyzer.Tokenizer; s.HasPartMarkers() && (name == tokenizerUnicode || name == tokenizerWhitespace) {
+		return nil, false // A pair of parts omits the punctuation between them.
+	}
 	for i, name := range s.Analyzer.Filters {
 		if !filters[name].isStemmer {
 			continue

@@ -68,9 +68,9 @@ func checkPresetRules(t *testing.T, scheme *Scheme, text string) (wordCount int)
 				t.Fatalf("%v: the query %+q does not find the word %+q in %+.200q", scheme.Analyzer, query, word, text)
 			}
 		}
-		for end := 0; end < len(word); {
-			size, _ := measureCharacter([]byte(word[end:]))
-			if end += size; hasLetter(word[end-size:end]) && !analyzed.matchesQuery(scheme.AnalyzeQuery(word[:end], true)) {
+		for start, r := range word {
+			// The words tokenizer attaches emoji modifiers to the symbol before them, and not to the word after them.
+			if end := start + len(string(r)); strings.TrimFunc(word[:end], isEmojiModifier) != "" && !analyzed.matchesQuery(scheme.AnalyzeQuery(word[:end], true)) {
 				t.Fatalf("%v: the prefix %+q does not find the word %+q in %+.200q", scheme.Analyzer, word[:end], word, text)
 			}
 		}

@@ -1,10 +1,12 @@
 package analysis
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
 	"unicode"
+	"unicode/utf8"
 )
 
 // maxPooledTextBytes is the longest text whose pipeline is kept for the next query.
@@ -25,6 +27,8 @@ type Sequence struct {
 	// Prefix, unless empty, makes the last of Terms also match every term that starts with Prefix. The Text of that
 	// term is empty if a filter removes the complete word.
 	Prefix string
+	// Parts, if any, must also occur in order, and end at that position. The last of them is the first of Terms.
+	Parts []QueryPart
 }
 
 // QueryText is the analysis of one word or one phrase of a query.
@@ -44,8 +48,8 @@ func (s *Scheme) AnalyzeQuery(text string, isPrefix bool) QueryText {
 		defer queryPipelines.Put(a.pipeline)
 	}
 	a.addAlternative(a.analyzeSequence(text, isPrefix))
-	if s.Analyzer.Tokenizer == tokenizerWords && strings.ContainsFunc(text, isFormat) {
-		a.addAlternative(a.analyzeSequence(strings.Join(strings.FieldsFunc(text, isFormat), ""), isPrefix))
+	if s.Analyzer.Tokenizer == tokenizerWords {
+		a.addWordSpellings(text)
 	}
 	if slices.Contains(s.Analyzer.Filters, filterIdentifierParts) {
 		a.addIdentifierSpellings(text)
@@ -68,7 +72,7 @@ type queryAnalysis struct {
 
 func (a *queryAnalysis) addAlternative(sequence Sequence) {
 	isEqual := func(other Sequence) bool {
-		return other.Prefix == sequence.Prefix && slices.Equal(other.Terms, sequence.Terms)
+		return other.Prefix == sequence.Prefix && slices.Equal(other.Terms, sequence.Terms) && slices.Equal(other.Parts, sequence.Parts)
 	}
 	if len(sequence.Terms) > 0 && !slices.ContainsFunc(a.result.Alternatives, isEqual) {
 		a.result.Alternatives = append(a.result.Alternatives, sequence)
@@ -78,8 +82,8 @@ func (a *queryAnalysis) addAlternative(sequence Sequence) {
 // runPipeline analyzes text. If isPartial, it skips the filters that apply to complete words only.
 func (a *queryAnalysis) runPipeline(text string, isPartial bool) {
 	a.pipeline.tokenizeText(tokenizers[a.scheme.Analyzer.Tokenizer], []byte(text))
-	for _, name := range a.scheme.Analyzer.Filters {
-		if f := filters[name]; !isPartial || !f.isStemmer && name != filterStopEnglish {
+	for i, name := range a.scheme.Analyzer.Filters {
+		if f := getFilter(a.scheme.Analyzer.Filters, i); !isPartial || !f.isStemmer && name != filterStopEnglish {
 			f.apply(a.pipeline)
 		}
 	}
@@ -117,61 +121,51 @@ func (a *queryAnalysis) analyzeSequence(text string, isPrefix bool) Sequence {
 			sequence.Terms = append(sequence.Terms, QueryTerm{Offset: last.Offset})
 		}
 	}
-	for i := range slices.Backward(sequence.Terms) {
-		sequence.Terms[i].Offset -= sequence.Terms[0].Offset
-	}
+	sequence.rebaseOffsets()
 	return sequence
 }
 
-// addIdentifierSpellings adds the parts of text as separate words, and as adjacent parts of one identifier.
-func (a *queryAnalysis) addIdentifierSpellings(text string) {
-	a.runPipeline(text, true)
-	var parts []pendingToken
-	hasIdentifier := false
-	for _, t := range a.pipeline.tokens {
-		switch {
-		case t.kind == kindBigram || t.kind == kindName || len(parts) > maxPartCount:
-			return
-		case t.kind == kindPart && parts[len(parts)-1].kind == kindToken:
-			parts[len(parts)-1], hasIdentifier = t, true
-		case t.kind == kindPart || t.kind == kindToken:
-			parts = append(parts, t)
+// rebaseOffsets turns the positions of the terms into offsets from the first.
+func (s Sequence) rebaseOffsets() {
+	for i := range slices.Backward(s.Terms) {
+		s.Terms[i].Offset -= s.Terms[0].Offset
+	}
+}
+
+// addWordSpellings adds the other ways in which the words tokenizer can see text in a document.
+func (a *queryAnalysis) addWordSpellings(text string) {
+	if strings.ContainsFunc(text, isFormat) {
+		for _, separator := range []string{"", " "} {
+			a.addAlternative(a.analyzeSequence(strings.Join(strings.FieldsFunc(text, isFormat), separator), a.isPrefix))
 		}
 	}
-	if len(parts) < 2 {
+	if !a.isPrefix {
 		return
 	}
-	var words, pairs []string
-	for i, part := range parts {
-		words = append(words, text[part.start:part.end])
-		// No identifier has a boundary between two digits.
-		if i > 0 && part.combinedClasses&parts[i-1].combinedClasses&classDigit == 0 {
-			pairs = append(pairs, words[i-1]+words[i])
-		}
+	// A name of one symbol is none if a letter follows, as in I+D. Its word is then complete, and a token of its own.
+	endsWithName := func(text string, end int) bool {
+		a.pipeline.tokenizeText(tokenizeWords, []byte(text))
+		return slices.ContainsFunc(a.pipeline.tokens, func(t pendingToken) bool { return t.kind == kindName && int(t.end) == end })
 	}
-	if hasIdentifier {
-		a.addAlternative(a.analyzeSequence(strings.Join(words, " "), a.isPrefix))
+	if endsWithName(text, len(text)) && !endsWithName(text+"a", len(text)) {
+		_, symbolBytes := utf8.DecodeLastRuneInString(text)
+		a.addAlternative(a.analyzeSequence(text[:len(text)-symbolBytes], false))
 	}
-	// A token of two parts is its own pair, so the first alternative covers it.
-	if len(pairs) == len(words)-1 && (len(words) > 2 || !hasIdentifier) {
-		if a.isPrefix {
-			words = words[:len(words)-1] // The last pair is the prefix.
-		}
-		identifier := a.analyzeSequence(strings.Join(append(words, pairs...), " "), a.isPrefix)
-		for i := range identifier.Terms {
-			identifier.Terms[i].Offset = 0
-		}
-		a.addAlternative(identifier)
-	}
+}
+
+// possessivePattern captures the owner in a word with a possessive ending, which any punctuation may follow.
+var possessivePattern = regexp.MustCompile(`^(\S+)['’ʼ＇][sS][^\pL\pM\pN]*$`)
+
+// isSentencePunctuation excludes the punctuation that can change the meaning of a word, as in --in and A#.
+func isSentencePunctuation(r rune) bool {
+	return unicode.In(r, unicode.Terminal_Punctuation, unicode.Ps, unicode.Pe, unicode.Quotation_Mark) || r == '…'
 }
 
 // applyOptionalStopWords makes a stop word optional unless it is a negation, and so the ending of a possessive.
 func (a *queryAnalysis) applyOptionalStopWords(text string) {
-	word := strings.ToLower(strings.TrimRight(text, ",.;:!?"))
+	word := strings.ToLower(strings.TrimRightFunc(strings.TrimLeft(text, "([{'‘"), isSentencePunctuation))
 	a.result.IsOptional = isEnglishStopWord([]byte(word)) && word != "no" && word != "not"
-	for _, ending := range []string{"'s", "’s", "'S", "’S"} {
-		if owner, found := strings.CutSuffix(text, ending); found && !strings.ContainsFunc(owner, unicode.IsSpace) {
-			a.addAlternative(a.analyzeSequence(owner, false))
-		}
+	if match := possessivePattern.FindStringSubmatch(text); match != nil {
+		a.addAlternative(a.analyzeSequence(match[1], false))
 	}
 }

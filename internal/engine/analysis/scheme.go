@@ -145,11 +145,19 @@ func (s *Scheme) EncodeJSON() []byte {
 
 // GetAnalysisVersion counts the changes to what s makes of a text. Segments record it, and those of another version are
 // indexed again.
-func (s *Scheme) GetAnalysisVersion() uint16 {
+func (s *Scheme) GetAnalysisVersion() (version uint16) {
 	if s.Analyzer.StripHTML {
-		return 1 // Version 0 dropped plain text that resembles markup.
+		version += 2
 	}
-	return 0
+	if s.Analyzer.Tokenizer == tokenizerWords {
+		version++
+	}
+	for i, name := range s.Analyzer.Filters {
+		if name == filterIdentifierParts || name == filterFoldUnicode || isRepeatedBigramFilter(s.Analyzer.Filters, i) {
+			version++
+		}
+	}
+	return version
 }
 
 // MarshalJSON returns the result of EncodeJSON.

@@ -1,6 +1,9 @@
 package analysis
 
-import "unicode/utf8"
+import (
+	"bytes"
+	"unicode/utf8"
+)
 
 const (
 	thaiSaraAa   = '\u0e32'
@@ -16,7 +19,10 @@ func tokenizeWords(p *pipeline, start, end int) {
 	for offset, joinedEnd := start, start; offset < end; {
 		size, classes := measureWord(text[offset:])
 		if size == 0 {
-			_, size = utf8.DecodeRune(text[offset:])
+			size, isEmoji := measureSymbol(text[offset:])
+			if isEmoji {
+				p.addToken(offset, offset+size, combineClasses(text[offset:offset+size]))
+			}
 			offset += size
 			continue
 		}
@@ -89,6 +95,23 @@ func measureAttachedWord(text []byte) (int, runeClass) {
 		}
 	}
 	return 0, 0
+}
+
+// measureSymbol returns the byte count of the rune that begins text, which is in no word, with the emoji modifiers after
+// it. The simple tokenizer has a token for those modifiers, so if isEmoji, the result is a token too. An ASCII symbol
+// may be in another piece, so its modifiers are a token by themselves.
+func measureSymbol(text []byte) (size int, isEmoji bool) {
+	r, size := utf8.DecodeRune(text)
+	if !isEmojiModifier(r) && (r < utf8.RuneSelf || getRuneClass(r)&classOther == 0) {
+		return size, false
+	}
+	end := len(text) - len(bytes.TrimLeftFunc(text[size:], isEmojiModifier))
+	if isEmojiModifier(r) {
+		// Before a word, the simple tokenizer joins stray modifiers to that word.
+		nextSize, _ := measureWord(text[end:])
+		return end, nextSize == 0
+	}
+	return end, end > size
 }
 
 // isEmojiModifier reports whether r is a presentation selector or the keycap, the marks that follow symbols.

@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"context"
 	"strconv"
 	"sync"
 	"unicode/utf8"
@@ -20,11 +21,14 @@ const (
 
 // textAnalyzer analyzes queries and the surroundings of matches.
 type textAnalyzer struct {
-	pool     *sync.Pool
-	analyzer *analysis.Analyzer
-	field    analysis.Field
-	tokens   []textToken
-	matches  []byteRange
+	workMeter
+	pool      *sync.Pool
+	analyzer  *analysis.Analyzer
+	field     analysis.Field
+	tokens    []textToken
+	matches   []byteRange
+	finder    occurrenceFinder
+	positions []uint32
 	// lowercased and selected have the length of the text that is being analyzed.
 	lowercased, selected []byte
 }
@@ -48,7 +52,14 @@ func getAnalyzerPool(config analysis.AnalyzerConfig) *sync.Pool {
 	return found.(*sync.Pool)
 }
 
+func acquireAnalyzer(pool *sync.Pool, checkpoint func() error) *textAnalyzer {
+	a := pool.Get().(*textAnalyzer)
+	a.workMeter = workMeter{Checkpoint: checkpoint, ctx: context.Background()}
+	return a
+}
+
 func (a *textAnalyzer) release() {
+	a.Checkpoint = nil
 	if a.analyzer.GetTermCount() <= maxCachedTerms {
 		a.pool.Put(a)
 	}

@@ -251,7 +251,7 @@ func BenchmarkSnippet(b *testing.B) {
 		query := ParseQuery(scheme, drawn.text, true)
 		for _, hit := range searchView(b, indexes[drawn.org].GetView(), query, Options{Limit: 10}) {
 			body := c.documents[c.orgs[drawn.org].FirstDocument+int(hit.Ordinal)].Body
-			builds = append(builds, func() { query.BuildSnippet(hit, body, 0) })
+			builds = append(builds, func() { mustBuildSnippet(b, query, hit, body) })
 		}
 	}
 	measureCPURate(b, "snippets", 1, func(i int) { builds[i%len(builds)]() })

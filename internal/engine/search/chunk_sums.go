@@ -11,6 +11,8 @@ import (
 
 const (
 	minCellSize = 16
+	// incrementBatchSize bounds the positions whose increments are in memory. Each has one for every chunk that contains it.
+	incrementBatchSize = 1 << 12
 	// A term is not refined if it weighs less than minRefinedShare of the threshold.
 	minRefinedShare = 0.02
 )
@@ -33,8 +35,10 @@ type chunkSummer struct {
 	granules   segment.GranuleSet
 
 	increments segment.IncrementReader
-	chunkSums  []float32
-	bestSums   [windowSize]float32 // by document
+	// A chunk can have millions of increments, whose rounding errors in a float32 sum would exceed boundMargin.
+	chunkSums []float64
+	// bestSums is by document, and addedSums is the part of it that the window's sums include.
+	bestSums, addedSums [windowSize]float64
 }
 
 // sumChunks adds the score of s.summer.lists to the window's sums of the documents from windowStart to windowEnd. It
@@ -56,6 +60,7 @@ func (s *searcher) sumChunks(windowStart, windowEnd uint32, minSum float32) erro
 	defer func() { c.source = nil }()
 	slices.SortFunc(c.lists, func(left, right *termList) int { return cmp.Compare(left.GetCount(), right.GetCount()) })
 	clear(c.bestSums[:windowEnd-windowStart])
+	clear(c.addedSums[:windowEnd-windowStart])
 	for first, end := range listRanges(source, windowStart, windowEnd, 8*rangePositionCount) {
 		decodedCount := c.decodeLists(first, end, minSum)
 		c.chunkSums, c.first, c.end = c.chunkSums[:0], first, end
@@ -66,7 +71,7 @@ func (s *searcher) sumChunks(windowStart, windowEnd uint32, minSum float32) erro
 		if len(s.lists) > maxSteppedTermCount && s.filter.options.MinScore > 0 {
 			s.refineLeveled(minSum)
 		}
-		if err := s.lookup.addWork(decodedCount + positionCost*(len(c.positions)+len(c.lists))); err != nil {
+		if err := s.lookup.addWork(decodedCount + positionCost*len(c.lists)); err != nil {
 			return err
 		}
 	}
@@ -141,6 +146,7 @@ func (c *chunkSummer) selectCandidates(candidates documentSet) {
 }
 
 // addBestChunks adds positions of list to the sums of their chunks, and raises the window's sums with the best of those.
+// It stops once a checkpoint has failed.
 func (s *searcher) addBestChunks(list *termList, documents, positions []uint32) {
 	if len(positions) == 0 {
 		return
@@ -148,17 +154,27 @@ func (s *searcher) addBestChunks(list *termList, documents, positions []uint32) 
 	c, sums := &s.summer, &s.window.sums
 	// Chunks of one document that start in the same cell of positions share a sum, which only raises it.
 	cellShift := bits.Len64(uint64(c.source.GetPositionCount())/(c.source.GetTotals().Chunks+1)|minCellSize) - 1
-	start, factor := c.source.GetStart(c.first), float32(boundMargin*list.term.chunk.factor)
+	start, factor := c.source.GetStart(c.first), boundMargin*list.term.chunk.factor
 	if len(c.chunkSums) == 0 {
 		c.chunkSums = resetSlice(c.chunkSums, int((c.source.GetStart(c.end)-start)>>cellShift+c.end-c.first))
 	}
-	for _, next := range c.increments.ComputeIncrements(c.source, documents, positions, &s.saturations.Chunk) {
-		offset := (next.Document - c.windowStart) % windowSize
-		sum := &c.chunkSums[(next.ChunkStart-start)>>(cellShift&31)+next.Document-c.first]
-		*sum += factor*next.Saturation + minBound
-		// Non-negative floats are ordered like their bits, and an integer maximum needs no branch.
-		best := math.Float32frombits(max(math.Float32bits(*sum), math.Float32bits(c.bestSums[offset])))
-		sums[offset], c.bestSums[offset] = sums[offset]+(best-c.bestSums[offset]), best
+	for first := 0; first < len(positions); first += incrementBatchSize {
+		end := min(first+incrementBatchSize, len(positions))
+		increments := c.increments.ComputeIncrements(c.source, documents[first:end], positions[first:end], &s.saturations.Chunk)
+		for _, next := range increments {
+			best := &c.bestSums[(next.Document-c.windowStart)%windowSize]
+			sum := &c.chunkSums[(next.ChunkStart-start)>>(cellShift&31)+next.Document-c.first]
+			*sum += factor*float64(next.Saturation) + minBound
+			// Non-negative floats are ordered like their bits, and an integer maximum needs no branch.
+			*best = math.Float64frombits(max(math.Float64bits(*sum), math.Float64bits(*best)))
+		}
+		if s.lookup.addWork(positionCost*len(increments)) != nil {
+			return
+		}
+	}
+	for _, document := range documents {
+		offset := (document - c.windowStart) % windowSize
+		sums[offset], c.addedSums[offset] = sums[offset]+float32(c.bestSums[offset]-c.addedSums[offset]), c.bestSums[offset]
 	}
 }
 

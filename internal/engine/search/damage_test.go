@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 	"github.com/genswitch/genswitch/internal/testing/reference"
@@ -31,12 +32,12 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 			path := copyToFile(t, intact.sources[0]).GetFile().GetPath()
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
+			file, err := os.OpenFile(path, os.O_RDWR, 0)
 			require.NoError(t, err)
-			writePage := func(page []byte, offset int) {
-				_, err := file.WriteAt(page, int64(offset))
-				require.NoError(t, err)
-			}
+			// A store through a second mapping causes neither a page fault in the search nor a file event.
+			writable, err := unix.Mmap(int(file.Fd()), 0, len(content), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+			require.NoError(t, errors.Join(err, file.Close()))
+			writePage := func(page []byte, offset int) { copy(writable[offset:], page) }
 			var answerCount, detectionCount int
 			for offset := 0; offset+pageSize < len(content); offset += pageSize {
 				_, entries, err := segment.OpenFile(path)
@@ -63,7 +64,7 @@ func TestDamagedPageNeverChangesAnAnswer(t *testing.T) {
 				}
 				writePage(content[offset:][:pageSize], offset)
 			}
-			if require.NoError(t, file.Close()); answerCount == 0 || detectionCount == 0 {
+			if require.NoError(t, unix.Munmap(writable)); answerCount == 0 || detectionCount == 0 {
 				t.Errorf("answerCount=%d, detectionCount=%d, expected some of each", answerCount, detectionCount)
 			}
 		})

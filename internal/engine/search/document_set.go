@@ -34,6 +34,18 @@ func (d documentSet) removeDocument(document uint32) { d[document/64] &^= 1 << (
 // getBit returns 1 if d has document, and otherwise 0.
 func (d documentSet) getBit(document uint32) int { return int(d[document/64] >> (document % 64) & 1) }
 
+// loadWord returns the 64 bits from firstBit on. Those outside d are 0.
+func (d documentSet) loadWord(firstBit int) (word uint64) {
+	index, shift := firstBit>>6, uint(firstBit&63)
+	if uint(index) < uint(len(d)) {
+		word = d[index] >> shift
+	}
+	if uint(index+1) < uint(len(d)) {
+		word |= d[index+1] << (64 - shift)
+	}
+	return word
+}
+
 func (d documentSet) isEmpty() bool {
 	return !slices.ContainsFunc(d, func(word uint64) bool { return word != 0 })
 }
@@ -48,6 +60,19 @@ func (d documentSet) countDocuments() (count int) {
 func (d documentSet) removeAll(other documentSet) {
 	for i, word := range other {
 		d[i] &^= word
+	}
+}
+
+func (d documentSet) retainAll(other documentSet) {
+	for i, word := range other {
+		d[i] &= word
+	}
+}
+
+// addShifted adds each element of other plus shift, as far as the words of d reach.
+func (d documentSet) addShifted(other documentSet, shift int) {
+	for i := range d {
+		d[i] |= other.loadWord(64*i - shift)
 	}
 }
 

@@ -57,6 +57,7 @@ type evaluator struct {
 	layout        segment.Layout
 	tokens        []sequenceToken
 	phraseCursors []phraseCursor
+	finder        occurrenceFinder
 }
 
 func (e *evaluator) reset(lookup *Lookup, terms []termScorer, ranked []*termScorer) {

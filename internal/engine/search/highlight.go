@@ -2,6 +2,7 @@ package search
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/analysis"
@@ -9,35 +10,29 @@ import (
 
 // highlighter holds the sequences of a query that are not excluded.
 type highlighter struct {
-	byTerm      [][]*sequence // by scored term
+	sequences   []*sequence
 	withPrefix  []*sequence
 	bodyPhrases []*sequence // without a prefix
-	maxOffset   uint32      // the highest lastOffset
+	maxOffset   uint32      // bounds the distance between two tokens of one occurrence
 	// sourcePrefixes is the result of buildSourcePrefixes.
 	sourcePrefixes [][]byte
 }
 
-// textToken is a term at a position of an analyzed text.
+// textToken is an occurrence of a term of the query, or of a completion, in an analyzed text.
 type textToken struct {
-	byteRange
-	id       analysis.TermID
-	term     int // index in Query.terms, or -1 for a completion that is no scored term
-	position int
+	start, end, position uint32
+	id                   analysis.TermID
+	term                 int32 // index in Query.terms, or -1 for a completion that is none of them
+	isMatch              bool
 }
 
 // prepareHighlighter must be called before q.clauses has exclusions.
 func (q *Query) prepareHighlighter() {
 	h := &q.highlighter
-	h.byTerm = make([][]*sequence, q.scoredCount)
 	for _, c := range slices.Concat(q.clauses, q.words) {
 		for i := range c.alternatives {
 			s := &c.alternatives[i]
-			h.maxOffset = max(h.maxOffset, s.lastOffset)
-			for _, token := range s.tokens {
-				if known := h.byTerm[token.term]; len(known) == 0 || known[len(known)-1] != s {
-					h.byTerm[token.term] = append(known, s)
-				}
-			}
+			h.sequences, h.maxOffset = append(h.sequences, s), max(h.maxOffset, s.lastOffset+uint32(len(s.parts)))
 			switch {
 			case s.hasPrefix():
 				h.withPrefix = append(h.withPrefix, s)
@@ -52,54 +47,53 @@ func (q *Query) prepareHighlighter() {
 	h.sourcePrefixes = q.buildSourcePrefixes()
 }
 
-// HighlightTitle returns the increasing, disjoint byte ranges of what q matches in title.
-func (q *Query) HighlightTitle(title []byte) [][2]int {
+// HighlightTitle returns the increasing, disjoint byte ranges of what q matches in title. checkpoint is as in a Lookup.
+func (q *Query) HighlightTitle(title []byte, checkpoint func() error) ([][2]int, error) {
 	pool := q.analyzerPool
 	if q.scheme.Analyzer.StripHTML {
 		pool = getAnalyzerPool(q.scheme.Analyzer)
 	}
-	a := pool.Get().(*textAnalyzer)
+	a := acquireAnalyzer(pool, checkpoint)
 	defer a.release()
 	whole := byteRange{0, len(title)}
-	return buildHighlights(a.findMatches(q, title, whole, true), whole)
+	a.collectTokens(q, title)
+	return buildHighlights(a.findMatches(q, title, whole, true), whole), a.checkpointError
 }
 
-// findMatches returns the tokens of the query's sequences in the given part of a title or body, by increasing
-// start. A phrase that matches as far as part reaches is assumed to continue in the rest of field.
+// findMatches returns those of a.tokens, which are from the given part of a title or body, that belong to an
+// occurrence of one of the query's sequences, by increasing start. Some are missing once a checkpoint has failed.
 func (a *textAnalyzer) findMatches(q *Query, field []byte, part byteRange, isTitle bool) []byteRange {
-	h, text := &q.highlighter, field[part.start:part.end]
-	if h.sourcePrefixes != nil && !isTitle {
-		text = a.selectWords(text, h.sourcePrefixes)
-	}
-	a.collectTokens(q, text)
-	isOutside := func(position int) bool {
-		return position < 0 && part.start > 0 || position > int(a.field.Positions[len(a.field.Positions)-1]) && part.end < len(field)
+	for _, s := range q.highlighter.sequences {
+		if (isTitle || !s.isTitleOnly) && a.markOccurrences(q, s) != nil {
+			return nil
+		}
 	}
 	a.matches = a.matches[:0]
 	for _, token := range a.tokens {
-		isMatch := func(s *sequence) bool { return (isTitle || !s.isTitleOnly) && a.isInSequence(q, token, s, isOutside) }
-		if token.term >= 0 && slices.ContainsFunc(h.byTerm[token.term], isMatch) || slices.ContainsFunc(h.withPrefix, isMatch) {
-			start := part.start + token.start
-			a.matches = append(a.matches, byteRange{start, min(part.start+token.end, alignToRune(field, start+maxMatchBytes))})
+		if start := part.start + int(token.start); token.isMatch {
+			a.matches = append(a.matches, byteRange{start, min(part.start+int(token.end), alignToRune(field, start+maxMatchBytes))})
 		}
 	}
 	slices.SortFunc(a.matches, func(left, right byteRange) int { return cmp.Compare(left.start, right.start) })
 	return a.matches
 }
 
-// collectTokens sets a.tokens to the scored terms and the completions in text, by position.
+// collectTokens sets a.tokens to the query's terms and the completions in text, grouped by term.
 func (a *textAnalyzer) collectTokens(q *Query, text []byte) {
 	f := &a.field
 	a.analyzer.AnalyzeField(text, f)
 	a.tokens = a.tokens[:0]
 	addToken := func(id analysis.TermID, position, start, end uint32) {
+		if a.addWork(q.scoredPrefixCount) != nil {
+			return
+		}
 		term := a.analyzer.GetTerm(id)
 		index, exists := q.termIndexes[string(term)]
-		if !exists || index >= q.scoredCount {
+		if !exists {
 			index = -1
 		}
-		if index >= 0 || slices.ContainsFunc(q.prefixes[:q.scoredPrefixCount], func(p queryPrefix) bool { return p.matchesTerm(term) }) {
-			a.tokens = append(a.tokens, textToken{byteRange{int(start), int(end)}, id, index, int(position)})
+		if exists || slices.ContainsFunc(q.prefixes[:q.scoredPrefixCount], func(p queryPrefix) bool { return p.matchesTerm(term) }) {
+			a.tokens = append(a.tokens, textToken{start: start, end: end, position: position, id: id, term: int32(index)})
 		}
 	}
 	for i, id := range f.Terms {
@@ -108,30 +102,62 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte) {
 	for _, variant := range f.Variants {
 		addToken(variant.Term, f.Positions[variant.TokenIndex], variant.Start, variant.End)
 	}
-	slices.SortFunc(a.tokens, func(left, right textToken) int { return cmp.Compare(left.position, right.position) })
+	slices.SortFunc(a.tokens, func(left, right textToken) int { return cmp.Compare(left.term, right.term) })
 }
 
-// isInSequence reports whether token is part of an occurrence of s.
-func (a *textAnalyzer) isInSequence(q *Query, token textToken, s *sequence, isOutside func(position int) bool) bool {
-	isCompletion := func(t textToken) bool { return q.prefixes[s.prefix].matchesTerm(a.analyzer.GetTerm(t.id)) }
-	hasToken := func(position int, isExpected func(textToken) bool) bool {
-		index, _ := slices.BinarySearchFunc(a.tokens, position,
-			func(t textToken, position int) int { return cmp.Compare(t.position, position) })
-		for ; index < len(a.tokens) && a.tokens[index].position == position; index++ {
-			if isExpected(a.tokens[index]) {
-				return true
-			}
-		}
-		return isOutside(position)
+// countPositions returns the number of positions of the analyzed text.
+func (a *textAnalyzer) countPositions() uint32 {
+	if positions := a.field.Positions; len(positions) > 0 {
+		return positions[len(positions)-1] + 1
 	}
-	startsAt := func(start int) bool {
-		for _, expected := range s.tokens {
-			if !hasToken(start+int(expected.offset), func(t textToken) bool { return t.term == expected.term }) {
-				return false
-			}
+	return 0
+}
+
+// measureContext returns the numbers of positions before and after those of a.tokens that overlap part.
+func (a *textAnalyzer) measureContext(part byteRange) (before, after uint32) {
+	before, after = math.MaxUint32, math.MaxUint32
+	for _, token := range a.tokens {
+		if int(token.end) >= part.start && int(token.start) <= part.end {
+			before, after = min(before, token.position), min(after, a.countPositions()-1-token.position)
 		}
-		return !s.hasPrefix() || hasToken(start+int(s.lastOffset), isCompletion)
 	}
-	return s.hasPrefix() && isCompletion(token) && startsAt(token.position-int(s.lastOffset)) ||
-		slices.ContainsFunc(s.tokens, func(t sequenceToken) bool { return t.term == token.term && startsAt(token.position-int(t.offset)) })
+	return before, after
+}
+
+// visitTokens visits those of a.tokens that have a term of s. Query.completionTerm stands for its prefix.
+func (a *textAnalyzer) visitTokens(q *Query, s *sequence, term int, visit func(*textToken)) {
+	tokens, isPrefix := a.tokens, s.hasPrefix() && term == q.completionTerm
+	if !isPrefix {
+		compareTerm := func(token textToken, term int) int { return cmp.Compare(int(token.term), term) }
+		start, _ := slices.BinarySearchFunc(tokens, term, compareTerm)
+		end, _ := slices.BinarySearchFunc(tokens, term+1, compareTerm)
+		tokens = tokens[start:end]
+	}
+	for i := 0; i < len(tokens) && a.addWork(0) == nil; i++ {
+		if !isPrefix || q.prefixes[s.prefix].matchesTerm(a.analyzer.GetTerm(tokens[i].id)) {
+			visit(&tokens[i])
+		}
+	}
+}
+
+// markOccurrences sets isMatch in the tokens of each occurrence of s.
+func (a *textAnalyzer) markOccurrences(q *Query, s *sequence) error {
+	if s.lastOffset >= a.countPositions() {
+		return nil
+	}
+	completed := *s
+	if s.hasPrefix() {
+		completed.tokens = append(slices.Clip(s.tokens), sequenceToken{q.completionTerm, s.lastOffset})
+	}
+	text := positionSource{positionCount: a.countPositions(), meter: &a.workMeter, getPositions: func(term int) []uint32 {
+		a.positions = a.positions[:0]
+		a.visitTokens(q, s, term, func(token *textToken) { a.positions = append(a.positions, token.position) })
+		return a.positions
+	}}
+	if err := a.finder.findStarts(&completed, &text); err != nil || a.finder.starts.isEmpty() {
+		return err
+	}
+	return a.finder.visitOccurrences(&completed, &a.workMeter, func(term int, positions positionSet) {
+		a.visitTokens(q, s, term, func(token *textToken) { token.isMatch = token.isMatch || positions.getBit(token.position) != 0 })
+	})
 }

@@ -12,7 +12,6 @@ import (
 func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hit, count int, err error) {
 	var matched []Ordinal
 	err = l.runSearcher(ctx, &options, func(s *searcher) error {
-		count, s.matched = 0, nil
 		err := s.visitSegments(func() error {
 			segmentCount, err := s.countSegment()
 			count += segmentCount
@@ -22,7 +21,8 @@ func (l *Lookup) SearchAndCount(ctx context.Context, options Options) (hits []Hi
 			err = s.rankDocuments()
 		}
 		if err == nil {
-			hits, matched, s.matched = s.buildHits(), s.matched, nil
+			matched, s.matched = s.matched, nil
+			hits, err = s.buildHits()
 		}
 		return err
 	})
@@ -144,17 +144,23 @@ func (s *searcher) addByKey(documents []uint32) {
 	}
 }
 
-// scoreCollected sets the score and the match of the collector's documents in s.source.
-func (s *searcher) scoreCollected() error {
-	collected, e := map[uint32]*candidate{}, &s.evaluator
-	documents := &s.matches.candidates
+// selectCollected sets documents to the selected ones that the collector has in s.source, and returns their candidates.
+func (s *searcher) selectCollected(documents *documentSet, isSelected func(*candidate) bool) map[uint32]*candidate {
+	collected := map[uint32]*candidate{}
 	documents.resetEmpty(s.source.segment.GetDocumentCount())
 	for i := range s.collector.heap {
-		if next := &s.collector.heap[i]; next.source == s.source {
+		if next := &s.collector.heap[i]; next.source == s.source && isSelected(next) {
 			collected[next.document] = next
 			documents.addDocument(next.document)
 		}
 	}
+	return collected
+}
+
+// scoreCollected sets the score and the match of the collector's documents in s.source.
+func (s *searcher) scoreCollected() error {
+	documents, e := &s.matches.candidates, &s.evaluator
+	collected := s.selectCollected(documents, func(*candidate) bool { return true })
 	if len(collected) > 0 && s.query.scoredPrefixCount > 0 {
 		s.selection.reset(*documents)
 		if err := s.scorePrefixes(0); err != nil {

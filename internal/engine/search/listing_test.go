@@ -86,7 +86,7 @@ func TestHTMLSnippetIsVisibleText(t *testing.T) {
 	view := buildIndex(scheme, document).GetView()
 	for text, expected := range map[string][]string{"café": {"café"}, "CAF*": {"café"}, "<open>": {"open"}, "menu": nil} {
 		query := ParseQuery(scheme, text, false)
-		snippet, ranges := query.BuildSnippet(searchView(t, view, query, Options{Limit: 1})[0], []byte(document.Body), 0)
+		snippet, ranges := mustBuildSnippet(t, query, searchView(t, view, query, Options{Limit: 1})[0], []byte(document.Body))
 		var highlights []string
 		for _, highlight := range ranges {
 			highlights = append(highlights, snippet[highlight[0]:highlight[1]])
@@ -131,7 +131,7 @@ func TestRandomHTMLMatchesReference(t *testing.T) {
 				}
 			}
 			for _, hit := range hits {
-				snippet, highlights := query.BuildSnippet(hit, []byte(pages[hit.Ordinal].Body), 0)
+				snippet, highlights := mustBuildSnippet(t, query, hit, []byte(pages[hit.Ordinal].Body))
 				checkHighlights(t, parseTestQuery(scheme.WithoutHTML(), text, matchAny), hit, visibleDocuments[hit.Ordinal].Body,
 					snippet, highlights)
 				hitCount++

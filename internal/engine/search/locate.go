@@ -1,7 +1,6 @@
 package search
 
 import (
-	"errors"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -35,7 +34,7 @@ func (e *evaluator) locateMatch(scored *evaluation) {
 // findMatch returns the position of a phrase, or else of the rarest term, from start to end.
 func (e *evaluator) findMatch(scored *evaluation, start, end uint32) (position uint32, found bool) {
 	for _, phrase := range e.lookup.query.highlighter.bodyPhrases {
-		if position, found = e.findPhrase(phrase.tokens, scored, start); found && position < end {
+		if position, found = e.findPhrase(phrase.tokens, phrase, scored, start); found && position < end {
 			return position, true
 		}
 	}
@@ -47,37 +46,23 @@ func (e *evaluator) findMatch(scored *evaluation, start, end uint32) (position u
 	return 0, false
 }
 
-// locateCompletion sets the match of a hit that locateMatch has left without one to a sequence with a prefix.
-func (s *searcher) locateCompletion(hit *candidate) {
-	q, e, source := s.query, &s.evaluator, hit.source.segment
-	completion := &s.lookup.getPostings(int(hit.sourceIndex))[q.completionTerm]
-	e.startBatch([]pendingDocument{{sourceIndex: hit.sourceIndex, document: hit.document}})
-	bodyStart, end := e.loadLayout(source, hit.document).BodyStart, source.GetStart(hit.document+1)
-	for _, alternative := range q.highlighter.withPrefix {
-		if alternative.isTitleOnly || bodyStart == end {
-			continue
-		}
-		tokens := e.orderTokens(alternative)
-		err := s.reader.visitCompletions(source, q.prefixes[alternative.prefix], 0, completion, func() error {
-			if !completion.HasPositionIn(bodyStart, end) {
-				return s.lookup.addWork(positionsPerSeek)
-			}
-			e.remaining[0].occurrences[q.completionTerm].isLoaded = false
-			for _, token := range tokens {
-				e.loadTerm(token.term, e.remaining)
-			}
-			position, found := e.findPhrase(tokens, e.remaining[0], bodyStart)
-			if !found {
-				return nil
-			}
-			hit.match = bodyMatch{true, e.layout.FindChunk(position), position}
-			return errLocated
-		})
-		if err != nil {
-			return
+// locateCompletions sets the match of each hit in s.source that locateMatch has left without one to a sequence with a prefix.
+func (s *searcher) locateCompletions() error {
+	source, documents := s.source.segment, &s.matches.candidates
+	hits := s.selectCollected(documents, func(hit *candidate) bool { return !hit.match.isFound })
+	setMatch := func(document, start uint32) {
+		if layout := s.evaluator.loadLayout(source, document); documents.getBit(document) != 0 && start >= layout.BodyStart {
+			hits[document].match = bodyMatch{true, layout.FindChunk(start), start}
+			documents.removeDocument(document)
 		}
 	}
+	for _, alternative := range s.query.highlighter.withPrefix {
+		if alternative.isTitleOnly || !s.hasAllTerms(alternative) {
+			continue
+		}
+		if err := s.visitCompleted(alternative, *documents, setMatch); err != nil {
+			return err
+		}
+	}
+	return nil
 }
-
-// errLocated ends a visit of completions.
-var errLocated = errors.New("the match has been located")

@@ -2,7 +2,6 @@ package search
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 
@@ -15,9 +14,7 @@ type Lookup struct {
 	// Prefetches, if set before the first use, requests the terms' pages from the disk concurrently.
 	// That only costs system calls if they are in memory.
 	Prefetches bool
-	// Checkpoint, if set, is called between units of work, which seldom take a millisecond. It may block, to
-	// share a core among searches. Its error ends every further use of the Lookup.
-	Checkpoint func() error
+	workMeter
 
 	view   *View // with the segments of reader, from the first use on
 	reader segment.Reader
@@ -26,63 +23,29 @@ type Lookup struct {
 	entries  []termEntry
 	postings []segment.Postings
 	isCached []bool // by term: the cache has its entries
-
-	ctx             context.Context
-	checkpointError error
-	work            int // since the last checkpoint, in positions
 }
 
 // NewLookup prepares q for the documents of v.
 func (v *View) NewLookup(q *Query) *Lookup {
-	return &Lookup{view: v, query: q, ctx: context.Background()}
-}
-
-// Work is counted in decoded positions.
-const workPerCheckpoint, workPerTerm = 1 << 16, 32
-
-// passCheckpoint returns an error if the search must end.
-func (l *Lookup) passCheckpoint() error {
-	l.work = 0
-	if l.checkpointError == nil {
-		l.checkpointError = l.ctx.Err()
-	}
-	if l.checkpointError == nil && l.Checkpoint != nil {
-		l.checkpointError = l.Checkpoint()
-	}
-	return l.checkpointError
-}
-
-// addWork counts the reading of a term's positionCount positions, and passes a checkpoint if one is due.
-func (l *Lookup) addWork(positionCount int) error {
-	if l.work += workPerTerm + positionCount; l.work < workPerCheckpoint {
-		return l.checkpointError
-	}
-	return l.passCheckpoint()
+	return &Lookup{view: v, query: q, workMeter: workMeter{ctx: context.Background()}}
 }
 
 var termFinderPool = sync.Pool{New: func() any { return new(segment.TermFinder) }}
 
-// readSegments calls read, which may use the view's segments and l.getPostings. If a segment may have changed meanwhile,
-// it calls read again, and verifies what that reads.
+// readSegments calls read, which may use the view's segments and l.getPostings. It then verifies the pages that read has used.
 func (l *Lookup) readSegments(read func() error) error {
 	if l.view.tableError != nil {
 		return l.view.tableError
 	}
-	findAndRead := func() error {
+	if l.reader.Segments == nil {
+		l.startRecording()
+	}
+	err := l.reader.Read(func() error {
 		if l.postings == nil {
 			l.findTerms()
 		}
 		return read()
-	}
-	err := segment.ErrMayHaveChanged
-	if l.reader.Segments == nil {
-		if err = segment.ReadUnchanged(l.view.sources, findAndRead); errors.Is(err, segment.ErrMayHaveChanged) {
-			l.startRecording()
-		}
-	}
-	if errors.Is(err, segment.ErrMayHaveChanged) {
-		err = l.reader.Read(findAndRead)
-	}
+	})
 	if err == nil {
 		l.cacheTerms()
 	} else {
@@ -93,7 +56,7 @@ func (l *Lookup) readSegments(read func() error) error {
 
 // startRecording replaces the view's segments by those of a reader.
 func (l *Lookup) startRecording() {
-	l.reader, l.view, l.postings = segment.NewReader(l.view.sources), new(*l.view), nil
+	l.reader, l.view = segment.NewReader(l.view.sources), new(*l.view)
 	l.view.sources, l.view.segments = l.reader.Segments, slices.Clone(l.view.segments)
 	for i, s := range l.reader.Segments {
 		l.view.segments[i].segment = s

@@ -104,18 +104,28 @@ func (s *searcher) findUnmatched(c *clause) error {
 	return nil
 }
 
+// hasAllTerms reports whether s.source has each term that alternative needs.
+func (s *searcher) hasAllTerms(alternative *sequence) bool {
+	for term := range alternative.listTerms {
+		if s.postings[term].GetCount() == 0 {
+			return false
+		}
+	}
+	return true
+}
+
 // removeMatched removes the documents that contain alternative from s.matches.unmatched.
 func (s *searcher) removeMatched(alternative *sequence) error {
-	if slices.ContainsFunc(alternative.tokens, func(token sequenceToken) bool { return s.postings[token.term].GetCount() == 0 }) {
+	if !s.hasAllTerms(alternative) {
 		return nil
 	}
 	m := &s.matches
 	m.candidates.copyFrom(m.unmatched)
-	for _, token := range alternative.tokens {
-		if s.terms[token.term].isRequired {
+	for term := range alternative.listTerms {
+		if s.terms[term].isRequired {
 			continue
 		}
-		if err := s.intersectPostings(m.candidates, &s.postings[token.term]); err != nil || m.candidates.isEmpty() {
+		if err := s.intersectPostings(m.candidates, &s.postings[term]); err != nil || m.candidates.isEmpty() {
 			return err
 		}
 	}
@@ -132,25 +142,23 @@ func (s *searcher) removeMatched(alternative *sequence) error {
 
 // removeCompleted is removeMatched for the candidates of an alternative with a prefix.
 func (s *searcher) removeCompleted(alternative *sequence) error {
-	completion := &s.postings[s.query.completionTerm]
-	s.selection.reset(s.matches.candidates)
+	m, completion := &s.matches, &s.postings[s.query.completionTerm]
+	if alternative.isConstrained() {
+		return s.visitCompleted(alternative, m.candidates, func(document, _ uint32) { m.unmatched.removeDocument(document) })
+	}
+	s.selection.reset(m.candidates)
 	return s.reader.visitCompletions(s.source.segment, s.query.prefixes[alternative.prefix], 0, completion, func() error {
-		if err := s.collectSelected(completion); err != nil || len(s.matches.postings) == 0 {
-			return err
+		err := s.collectSelected(completion)
+		for _, document := range m.postings {
+			m.unmatched.removeDocument(document)
 		}
-		return s.removeVerified(alternative, s.matches.postings)
+		return err
 	})
 }
 
-// removeVerified is removeMatched for increasing documents that have all terms of alternative.
+// removeVerified is removeMatched for increasing documents that have all terms of alternative, which has no prefix.
 func (s *searcher) removeVerified(alternative *sequence, documents []uint32) error {
 	m, e := &s.matches, &s.evaluator
-	if !alternative.isConstrained() {
-		for _, document := range documents {
-			m.unmatched.removeDocument(document)
-		}
-		return nil
-	}
 	for range e.listBatches(s.selectByPhrase(s.listUnbounded(documents), alternative)) {
 		matched, err := e.findSequence(alternative, e.remaining)
 		if err != nil {

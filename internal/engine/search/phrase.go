@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// stepsPerCheckpoint bounds the work between two checkpoints. A repetitive phrase in a repetitive
+	// After maxCursorSteps, an occurrenceFinder takes over. With cursors, a repetitive phrase in a repetitive
 	// document takes up to the product of their lengths.
-	stepsPerCheckpoint = 1 << 14
+	maxCursorSteps = 1 << 14
 	// The rarest tokens of a phrase reject most documents, so the others are read only if these match.
 	leadingTokenCount = 2
 )
@@ -55,30 +55,36 @@ func (e *evaluator) selectByClause(c *clause) error {
 	return nil
 }
 
-// orderTokens returns the tokens of s from the rarest to the most frequent. Query.completionTerm replaces its prefix.
+// orderTokens returns the tokens of s from the rarest to the most frequent.
 func (e *evaluator) orderTokens(s *sequence) []sequenceToken {
-	if e.tokens = append(e.tokens[:0], s.tokens...); s.hasPrefix() {
-		e.tokens = append(e.tokens, sequenceToken{e.lookup.query.completionTerm, s.lastOffset})
-	}
+	e.tokens = append(e.tokens[:0], s.tokens...)
 	slices.SortStableFunc(e.tokens, func(left, right sequenceToken) int {
 		return cmp.Compare(e.terms[right.term].chunk.factor, e.terms[left.term].chunk.factor)
 	})
 	return e.tokens
 }
 
-// findSequence returns those of documents that contain s. The result is valid until the next call.
+// findSequence returns those of documents that contain s, which has no prefix. The result is valid until the next call.
 func (e *evaluator) findSequence(s *sequence, documents []*evaluation) ([]*evaluation, error) {
 	tokens := e.orderTokens(s)
 	e.matched = append(e.matched[:0], documents...)
+	requireTerm := func(term int) {
+		e.loadTerm(term, e.matched)
+		e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool { return len(e.getPositions(next, term)) == 0 })
+	}
+	for _, part := range s.parts {
+		if part.term != noTerm {
+			requireTerm(part.term)
+		}
+	}
 	for checkedCount := 0; checkedCount < len(tokens) && len(e.matched) > 0; {
 		checkedCount = min(max(4*checkedCount, leadingTokenCount), len(tokens))
 		for _, token := range tokens[:checkedCount] {
-			e.loadTerm(token.term, e.matched)
-			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool { return len(e.getPositions(next, token.term)) == 0 })
+			requireTerm(token.term)
 		}
 		if s.isConstrained() {
 			e.matched = slices.DeleteFunc(e.matched, func(next *evaluation) bool {
-				start, found := e.findPhrase(tokens[:checkedCount], next, 0)
+				start, found := e.findPhrase(tokens[:checkedCount], s, next, 0)
 				return !found || s.isTitleOnly && start >= e.loadLayout(next.source.segment, next.document).BodyStart
 			})
 		}
@@ -86,9 +92,9 @@ func (e *evaluator) findSequence(s *sequence, documents []*evaluation) ([]*evalu
 	return e.matched, e.lookup.passCheckpoint()
 }
 
-// findPhrase returns the first position, from start on, at which tokens occur within the title or within the
+// findPhrase returns the first position, from start on, at which some tokens of s occur within the title or within the
 // body of a document. Their terms must be loaded. It finds nothing once a checkpoint has failed.
-func (e *evaluator) findPhrase(tokens []sequenceToken, document *evaluation, start uint32) (_ uint32, found bool) {
+func (e *evaluator) findPhrase(tokens []sequenceToken, s *sequence, document *evaluation, start uint32) (_ uint32, found bool) {
 	cursors, lastOffset := e.phraseCursors[:0], uint32(0)
 	for _, token := range tokens {
 		cursors = append(cursors, phraseCursor{e.getPositions(document, token.term), token.offset})
@@ -96,7 +102,7 @@ func (e *evaluator) findPhrase(tokens []sequenceToken, document *evaluation, sta
 	}
 	e.phraseCursors = cursors
 	// cursors[:next] have a position for a phrase at start.
-	for next, stepCount := 0, 1; stepCount%stepsPerCheckpoint != 0 || e.lookup.passCheckpoint() == nil; stepCount++ {
+	for next, stepCount := 0, 1; stepCount < maxCursorSteps && len(s.parts) == 0; stepCount++ {
 		earliest, exists := cursors[next].seekStart(start)
 		switch {
 		case !exists:
@@ -107,13 +113,37 @@ func (e *evaluator) findPhrase(tokens []sequenceToken, document *evaluation, sta
 			start, next = earliest, next+1
 		default:
 			bodyStart := e.loadLayout(document.source.segment, document.document).BodyStart
-			if earliest >= bodyStart || earliest+lastOffset < bodyStart {
+			switch {
+			case earliest < bodyStart && bodyStart <= earliest+lastOffset:
+				start, next = bodyStart, 0
+			case len(tokens) == len(s.tokens) && e.hasAnyToken(s.forbidden, document, earliest):
+				start, next = earliest+1, 0
+			default:
 				return earliest, true
 			}
-			start, next = bodyStart, 0
+		}
+	}
+	return e.findFirstStart(s, document, start)
+}
+
+// findFirstStart is findPhrase for all of s, in a time that depends only on the lengths of s and of the document.
+func (e *evaluator) findFirstStart(s *sequence, document *evaluation, start uint32) (_ uint32, found bool) {
+	base, err := e.findStarts(s, []*evaluation{document})
+	bodyStart := e.loadLayout(document.source.segment, document.document).BodyStart
+	for offset := range e.finder.starts.listDocuments {
+		if first := base + offset; first >= start && (first >= bodyStart || first+s.lastOffset < bodyStart) {
+			return first, err == nil
 		}
 	}
 	return 0, false
+}
+
+// hasAnyToken reports whether a document has one of tokens at its offset from start.
+func (e *evaluator) hasAnyToken(tokens []sequenceToken, document *evaluation, start uint32) bool {
+	return slices.ContainsFunc(tokens, func(token sequenceToken) bool {
+		postings := &e.lookup.getPostings(int(document.sourceIndex))[token.term]
+		return postings.GetCount() > 0 && postings.HasPositionIn(start+token.offset, start+token.offset+1)
+	})
 }
 
 // seekStart returns the lowest start of a phrase, from start on, for which the token has a position.

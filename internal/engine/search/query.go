@@ -59,8 +59,8 @@ func (p queryPrefix) matchesTerm(term []byte) bool {
 
 // clause is satisfied by a document that contains any of alternatives or, if isExcluded, none.
 type clause struct {
-	alternatives           []sequence
-	isExcluded, isStopWord bool
+	alternatives []sequence
+	isExcluded   bool
 	// isImplied means that the clause holds for each document that has all required terms, the required prefix, and
 	// some scored term or prefix. Ranking proposes no other documents.
 	isImplied bool
@@ -72,8 +72,10 @@ const noPrefix = -1
 // sequence is tokens at fixed distances, within the title or within the body. It may end with a prefix.
 type sequence struct {
 	tokens      []sequenceToken
-	prefix      int    // index in Query.prefixes, or noPrefix
-	lastOffset  uint32 // of the prefix, or else of the last token
+	parts       []sequencePart  // as in analysis.Sequence: they end with the first token
+	forbidden   []sequenceToken // terms that an occurrence must not have at their offsets
+	prefix      int             // index in Query.prefixes, or noPrefix
+	lastOffset  uint32          // of the prefix, or else of the last token
 	isTitleOnly bool
 }
 
@@ -85,7 +87,9 @@ type sequenceToken struct {
 func (s sequence) hasPrefix() bool { return s.prefix != noPrefix }
 
 // isPhrase reports whether matching s takes positions.
-func (s sequence) isPhrase() bool { return len(s.tokens) > 1 || len(s.tokens) == 1 && s.hasPrefix() }
+func (s sequence) isPhrase() bool {
+	return len(s.parts) > 0 || len(s.tokens) > 1 || len(s.tokens) == 1 && s.hasPrefix()
+}
 
 // isConstrained reports whether a document can have the terms of s without containing s.
 func (s sequence) isConstrained() bool { return s.isTitleOnly || s.isPhrase() }
@@ -149,6 +153,13 @@ func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
 		}
 	}
 	q.clauses = append(q.clauses, removeDuplicates(exclusions)...)
+	if scheme.HasPartMarkers() {
+		for _, c := range slices.Concat(q.clauses, q.words) {
+			for i := range c.alternatives {
+				q.forbidInnerParts(&c.alternatives[i])
+			}
+		}
+	}
 	if len(q.prefixes) > 0 {
 		q.completionTerm = q.addTerm("")
 	}
@@ -164,17 +175,16 @@ func ParseQuery(scheme *analysis.Scheme, text string, matchAny bool) *Query {
 }
 
 // RequireWords makes a match of the operator "or" contain minWordCount of the distinct bare words, or all if there
-// are fewer. Stop words count only if there are no others. It must precede every other use of q.
+// are fewer. 1 is the default, under which a phrase needs no word beside it. It must precede every other use of q.
 func (q *Query) RequireWords(minWordCount int) {
-	if slices.ContainsFunc(q.words, func(word clause) bool { return !word.isStopWord }) {
-		q.words = slices.DeleteFunc(q.words, func(word clause) bool { return word.isStopWord })
+	if minWordCount > 1 {
+		q.minWordCount = min(minWordCount, len(q.words))
 	}
-	q.minWordCount = min(minWordCount, len(q.words))
 }
 
 // buildClause adds the terms of group to q. If splitsWords, each token of a word is an alternative of its own.
 func (q *Query) buildClause(group analyzedGroup, splitsWords bool) clause {
-	result := clause{isExcluded: group.isExcluded(), isStopWord: group.isStopWord()}
+	result := clause{isExcluded: group.isExcluded()}
 	for i, item := range group.items {
 		for rank, analyzed := range group.texts[i].Alternatives {
 			for ; splitsWords && rank == 0 && len(analyzed.Terms) > 1; analyzed.Terms = analyzed.Terms[1:] {
@@ -192,6 +202,9 @@ func (q *Query) buildSequence(analyzed analysis.Sequence, item queryItem) sequen
 	result := sequence{prefix: noPrefix, lastOffset: last.Offset - first.Offset, isTitleOnly: item.isTitleOnly}
 	if analyzed.Prefix != "" {
 		result.prefix, terms = q.addPrefix(queryPrefix{analyzed.Prefix, last.Text}), terms[:len(terms)-1]
+	}
+	for _, part := range analyzed.Parts {
+		result.parts = append(result.parts, sequencePart{q.addOptionalTerm(part.Text), q.addOptionalTerm(part.Pair), noTerm, noTerm})
 	}
 	for _, term := range terms {
 		result.tokens = append(result.tokens, sequenceToken{q.addTerm(term.Text), term.Offset - first.Offset})
@@ -227,7 +240,10 @@ func removeDuplicates(clauses []clause) []clause {
 	return slices.DeleteFunc(clauses, func(c clause) bool {
 		key = strconv.AppendBool(key[:0], c.isExcluded)
 		for _, s := range c.alternatives {
-			key = appendVarints(strconv.AppendBool(key, s.isTitleOnly), s.prefix, int(s.lastOffset), len(s.tokens))
+			key = appendVarints(strconv.AppendBool(key, s.isTitleOnly), s.prefix, int(s.lastOffset), len(s.tokens), len(s.parts))
+			for _, part := range s.parts {
+				key = appendVarints(key, part.term, part.pair)
+			}
 			for _, token := range s.tokens {
 				key = appendVarints(key, token.term, int(token.offset))
 			}

@@ -87,6 +87,7 @@ type searcher struct {
 	// prefixBound bounds what prefixes add to the bound of a pending document.
 	prefixBound float64
 	matches     matchSet
+	completed   completedSearch
 	// usesMatchSet means that ranking applies prefixes or Query.minWordCount to each band, which must be in one segment.
 	usesMatchSet bool
 	selection    selection
@@ -115,14 +116,14 @@ func (l *Lookup) Search(ctx context.Context, options Options) (hits []Hit, err e
 			err = s.rankDocuments()
 		}
 		if err == nil {
-			hits = s.buildHits()
+			hits, err = s.buildHits()
 		}
 		return err
 	})
 	return hits, err
 }
 
-// runSearcher calls run, unless the query has nothing to find, while the view's segments are readable. It may do so twice.
+// runSearcher calls run, unless the query has nothing to find, while the view's segments are readable.
 func (l *Lookup) runSearcher(ctx context.Context, options *Options, run func(*searcher) error) error {
 	q := l.query
 	if err := q.checkStatistics(&options.Statistics); err != nil || q.scoredCount+q.scoredPrefixCount == 0 && !q.matchesAll {
@@ -203,8 +204,13 @@ func (s *searcher) release() {
 	searcherPool.Put(s)
 }
 
-func (s *searcher) buildHits() []Hit {
+func (s *searcher) buildHits() ([]Hit, error) {
 	candidates := s.collector.heap
+	if s.query.scoredPrefixCount > 0 && slices.ContainsFunc(candidates, func(hit candidate) bool { return !hit.match.isFound }) {
+		if err := s.visitSegments(s.locateCompletions); err != nil {
+			return nil, err
+		}
+	}
 	for _, addToPrefetcher := range [...]func(*segment.Prefetcher, *segment.Segment, uint32){(*segment.Prefetcher).AddRecordOffset,
 		(*segment.Prefetcher).AddRecord} {
 		for i := range candidates {
@@ -217,14 +223,11 @@ func (s *searcher) buildHits() []Hit {
 	for i := range candidates {
 		hits[i] = s.buildHit(&candidates[i])
 	}
-	return hits
+	return hits, nil
 }
 
 func (s *searcher) buildHit(best *candidate) Hit {
 	hit := Hit{Ordinal: best.source.ordinals[best.document], ID: string(best.getID()), Score: best.score, SortKey: best.sortKey}
-	if !best.match.isFound && s.query.scoredPrefixCount > 0 {
-		s.locateCompletion(best)
-	}
 	if best.match.isFound {
 		hit.ChunkStart, hit.ChunkEnd = best.source.segment.GetByteRange(best.document, best.match.chunk, best.match.position)
 	}

@@ -184,7 +184,7 @@ func TestLargestDocumentAndQuery(t *testing.T) {
 			if len(hits) != 1 || hits[0].ID != "large" || hits[0].ChunkEnd-hits[0].ChunkStart > 1000 {
 				t.Fatalf("query=%.20q: hits=%+v, expected the large document with a short range", text, hits)
 			}
-			if snippet, highlights := query.BuildSnippet(hits[0], []byte(body), 0); !strings.Contains(snippet, expectedSnippet) ||
+			if snippet, highlights := mustBuildSnippet(t, query, hits[0], []byte(body)); !strings.Contains(snippet, expectedSnippet) ||
 				len(highlights) == 0 || !utf8.ValidString(snippet) {
 				t.Errorf("query=%.20q: snippet=%q, highlights=%v, expected a highlight in %q", text, snippet, highlights, expectedSnippet)
 			}

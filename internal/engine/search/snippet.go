@@ -1,6 +1,9 @@
 package search
 
-import "unicode/utf8"
+import (
+	"math"
+	"unicode/utf8"
+)
 
 const (
 	snippetBytes = 200
@@ -13,7 +16,7 @@ const (
 	// maxContextSearch is the distance over which analyzed text grows to end at whitespace, so that
 	// the tokens inside it equal those of the whole body.
 	maxContextSearch = 300
-	// maxPhraseMargin is the text beside a snippet in which the rest of a phrase is checked.
+	// maxPhraseMargin bounds the text beside a snippet in which the rest of a phrase is sought first.
 	maxPhraseMargin = 100
 )
 
@@ -22,36 +25,96 @@ type byteRange struct {
 	start, end int
 }
 
-// GetExcerptRange returns the part of the body that BuildSnippet reads. end may be past the body's end.
+// GetExcerptRange returns the part of the body that usually determines the snippet. end may be past the body's end.
 func (h *Hit) GetExcerptRange() (start, end int) {
 	return max(int(h.ChunkStart)-snippetBytes-maxContextSearch, 0), int(max(h.ChunkStart, h.ChunkEnd)) + maxMatchBytes + maxContextSearch
 }
 
-// BuildSnippet returns about 200 bytes of the body around a match in the best chunk of hit, or the
-// start of the body if only the title matches. excerpt is the body from excerptStart on, and covers
-// hit.GetExcerptRange. highlights are the increasing, disjoint byte ranges of what q matches in snippet.
-func (q *Query) BuildSnippet(hit Hit, excerpt []byte, excerptStart int) (snippet string, highlights [][2]int) {
-	if q.scheme.Analyzer.StripHTML {
-		hit, excerpt = extractVisibleText(hit, excerpt)
-	}
-	target := byteRange{min(int(hit.ChunkStart)-excerptStart, len(excerpt)), min(int(hit.ChunkEnd)-excerptStart, len(excerpt))}
-	if target.start >= target.end {
-		cut := selectSnippet(excerpt, byteRange{})
-		return string(excerpt[cut.start:cut.end]), nil
-	}
-	a := q.analyzerPool.Get().(*textAnalyzer)
+// BodyReader returns a body from excerptStart on, at least from start to end or to its own end. The excerpt need only be
+// valid until the next call.
+type BodyReader func(start, end int) (excerpt []byte, excerptStart int, err error)
+
+// snippetSource is the text around a hit's match.
+type snippetSource struct {
+	text   []byte
+	target byteRange // in which the match starts
+	// hasTextBefore and hasTextAfter mean that the body may continue beyond text.
+	hasTextBefore, hasTextAfter bool
+}
+
+// BuildSnippet returns about 200 bytes of the body around a match in the best chunk of hit, or the start of the body if
+// only the title matches. highlights are the increasing, disjoint byte ranges of what q matches in snippet. checkpoint
+// is as in a Lookup.
+func (q *Query) BuildSnippet(hit Hit, readBody BodyReader, checkpoint func() error) (snippet string, highlights [][2]int, err error) {
+	a := acquireAnalyzer(q.analyzerPool, checkpoint)
 	defer a.release()
-	margin := min(int(q.highlighter.maxOffset)*maxWordSearch, maxPhraseMargin)
-	findMatches := func(part byteRange) []byteRange {
-		return a.findMatches(q, excerpt, expandToWhitespace(excerpt, byteRange{part.start - margin, part.end + margin}), false)
+	excerpt, excerptStart, err := readBody(q.GetSourceRange(hit))
+	if err != nil {
+		return "", nil, err
+	}
+	if !q.NeedsWholeBody(hit, excerpt) {
+		if snippet, highlights, isExact := a.cutSnippet(q, q.buildSnippetSource(hit, excerpt, excerptStart, false)); isExact {
+			return snippet, highlights, a.checkpointError
+		}
+	}
+	if excerpt, _, err = readBody(0, math.MaxInt32); err != nil {
+		return "", nil, err
+	}
+	snippet, highlights, _ = a.cutSnippet(q, q.buildSnippetSource(hit, excerpt, 0, true))
+	return snippet, highlights, a.checkpointError
+}
+
+// buildSnippetSource takes the body from excerptStart on. Unless isWhole, the result ends with the excerpt range of hit.
+func (q *Query) buildSnippetSource(hit Hit, excerpt []byte, excerptStart int, isWhole bool) snippetSource {
+	if q.scheme.Analyzer.StripHTML {
+		hit, excerpt = extractVisibleText(hit, excerpt, isWhole)
+	}
+	source := snippetSource{text: excerpt, hasTextBefore: excerptStart > 0}
+	source.target = byteRange{min(int(hit.ChunkStart)-excerptStart, len(excerpt)), min(int(hit.ChunkEnd)-excerptStart, len(excerpt))}
+	if _, end := hit.GetExcerptRange(); !isWhole && end-excerptStart <= len(excerpt) {
+		source.text, source.hasTextAfter = excerpt[:end-excerptStart], true
+	}
+	return source
+}
+
+// cutSnippet is BuildSnippet for source. isExact is false if the highlights depend on text outside it.
+func (a *textAnalyzer) cutSnippet(q *Query, source snippetSource) (snippet string, highlights [][2]int, isExact bool) {
+	text, target := source.text, source.target
+	if target.start >= target.end {
+		cut := selectSnippet(text, byteRange{})
+		return string(text[cut.start:cut.end]), nil, true
 	}
 	analyzed := byteRange{target.start - leadingBytes, target.end + snippetBytes - leadingBytes}
-	matches := findMatches(analyzed)
-	cut := selectSnippet(excerpt, selectMatch(matches, target, excerpt))
-	if cut.start < analyzed.start || cut.end > analyzed.end {
-		matches = findMatches(cut)
+	matches, isExact := a.findBodyMatches(q, source, analyzed)
+	cut := selectSnippet(text, selectMatch(matches, target, text))
+	if isExact && (cut.start < analyzed.start || cut.end > analyzed.end) {
+		matches, isExact = a.findBodyMatches(q, source, cut)
 	}
-	return string(excerpt[cut.start:cut.end]), buildHighlights(matches, cut)
+	return string(text[cut.start:cut.end]), buildHighlights(matches, cut), isExact
+}
+
+// findBodyMatches returns at least the matches in a part of source. It widens the analyzed text until that holds every
+// sequence that may overlap part, without its outermost tokens, which can be truncated. isExact is false if source is too short.
+func (a *textAnalyzer) findBodyMatches(q *Query, source snippetSource, part byteRange) (_ []byteRange, isExact bool) {
+	h := &q.highlighter
+	for margin := min(int(h.maxOffset)*maxWordSearch, maxPhraseMargin); ; margin *= 4 {
+		analyzed := expandToWhitespace(source.text, byteRange{part.start - margin, part.end + margin})
+		text := source.text[analyzed.start:analyzed.end]
+		if h.sourcePrefixes != nil {
+			text = a.selectWords(text, h.sourcePrefixes)
+		}
+		a.collectTokens(q, text)
+		before, after := a.measureContext(byteRange{part.start - analyzed.start, part.end - analyzed.start})
+		lacksBefore, lacksAfter := before <= h.maxOffset, after <= h.maxOffset
+		switch {
+		case h.maxOffset == 0 || a.addWork(len(text)) != nil:
+		case lacksBefore && analyzed.start > 0, lacksAfter && analyzed.end < len(source.text):
+			continue
+		case lacksBefore && source.hasTextBefore, lacksAfter && source.hasTextAfter:
+			return nil, false
+		}
+		return a.findMatches(q, source.text, analyzed, false), true
+	}
 }
 
 // selectMatch returns the longest match that starts in target, since long words tend to be rare.

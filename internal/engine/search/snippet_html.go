@@ -1,6 +1,10 @@
 package search
 
-import "github.com/genswitch/genswitch/internal/engine/analysis"
+import (
+	"math"
+
+	"github.com/genswitch/genswitch/internal/engine/analysis"
+)
 
 // markupMarginBytes of source usually hold the visible text that follows a match in its snippet.
 const markupMarginBytes = 32 << 10
@@ -24,11 +28,15 @@ func (q *Query) NeedsWholeBody(hit Hit, excerpt []byte) bool {
 	return finalLength < int(visible.FindOffset(hit.ChunkEnd))+maxMatchBytes+maxContextSearch
 }
 
-// extractVisibleText returns the visible text of body at least to the end of the excerpt range of
-// hit, and hit with offsets in that text.
-func extractVisibleText(hit Hit, body []byte) (Hit, []byte) {
+// extractVisibleText returns the visible text of body, and hit with offsets in that text. Unless isWhole, it may stop
+// at the end of the excerpt range of hit.
+func extractVisibleText(hit Hit, body []byte, isWhole bool) (Hit, []byte) {
 	var visible analysis.VisibleText
-	visible.ExtractPrefix(body, int(hit.ChunkEnd), maxMatchBytes+maxContextSearch)
+	marginBytes := maxMatchBytes + maxContextSearch
+	if isWhole {
+		marginBytes = math.MaxInt
+	}
+	visible.ExtractPrefix(body, int(hit.ChunkEnd), marginBytes)
 	hit.ChunkStart, hit.ChunkEnd = visible.FindOffset(hit.ChunkStart), visible.FindOffset(hit.ChunkEnd)
 	return hit, visible.Text
 }

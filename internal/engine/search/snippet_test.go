@@ -33,17 +33,26 @@ func (q testQuery) findExpectedMatches(field string, isTitle bool) (matches []by
 func checkTitleHighlights(t testing.TB, query testQuery, title string) {
 	t.Helper()
 	expected := buildHighlights(query.findExpectedMatches(title, true), byteRange{0, len(title)})
-	if actual := query.HighlightTitle([]byte(title)); !slices.Equal(actual, expected) {
+	if actual, err := query.HighlightTitle([]byte(title), nil); err != nil || !slices.Equal(actual, expected) {
 		t.Fatalf("query=%q, title=%q: highlights=%v, expected %v", query.text, title, actual, expected)
 	}
+}
+
+// mustBuildSnippet gives BuildSnippet no more of body than it requests.
+func mustBuildSnippet(t testing.TB, query *Query, hit Hit, body []byte) (string, [][2]int) {
+	readBody := func(start, end int) ([]byte, int, error) { return body[start:min(end, len(body))], start, nil }
+	snippet, highlights, err := query.BuildSnippet(hit, readBody, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return snippet, highlights
 }
 
 // checkSnippet requires a short part of body whose highlights are those of the reference, and
 // at least one highlight if body has a match.
 func checkSnippet(t testing.TB, query testQuery, hit Hit, body string) {
 	t.Helper()
-	excerptStart, excerptEnd := hit.GetExcerptRange()
-	snippet, highlights := query.BuildSnippet(hit, []byte(body[excerptStart:min(excerptEnd, len(body))]), excerptStart)
+	snippet, highlights := mustBuildSnippet(t, query.Query, hit, []byte(body))
 	checkHighlights(t, query, hit, body, snippet, highlights)
 }
 
@@ -96,7 +105,7 @@ func TestSnippetShowsMatchInBestChunk(t *testing.T) {
 			view := buildIndex(scheme, reference.Document{ID: "d", Title: test.title, Body: test.body}).GetView()
 			hit := searchView(t, view, query.Query, Options{Limit: 1})[0]
 			checkSnippet(t, query, hit, test.body)
-			snippet, ranges := query.BuildSnippet(hit, []byte(test.body), 0)
+			snippet, ranges := mustBuildSnippet(t, query.Query, hit, []byte(test.body))
 			var highlights []string
 			for _, highlight := range ranges {
 				highlights = append(highlights, snippet[highlight[0]:highlight[1]])
@@ -112,7 +121,7 @@ func TestSnippetAcceptsAnyRange(t *testing.T) {
 	query, body := ParseQuery(mustParseScheme(t, analysis.BenchmarkSchemeJSON), "é", false), strings.Repeat("日本 é ", 40)
 	for start := uint32(0); start < uint32(len(body))+10; start++ {
 		for _, end := range []uint32{0, start + 1, 1 << 31} {
-			if snippet, _ := query.BuildSnippet(Hit{ChunkStart: start, ChunkEnd: end}, []byte(body), 0); snippet == "" ||
+			if snippet, _ := mustBuildSnippet(t, query, Hit{ChunkStart: start, ChunkEnd: end}, []byte(body)); snippet == "" ||
 				!utf8.ValidString(snippet) {
 				t.Fatalf("start=%d, end=%d: snippet=%q, expected valid text", start, end, snippet)
 			}

@@ -38,7 +38,9 @@ func splitItems(text string) (items []queryItem) {
 		}
 		var item queryItem
 		text, item.isExcluded = cutOperator(text, "-",
-			func(next rune) bool { return next == '-' || negativeNumberPattern.MatchString(text) })
+			func(next rune) bool {
+				return next == '-' || unicode.IsSpace(next) || negativeNumberPattern.MatchString(text)
+			})
 		text, item.isTitleOnly = cutOperator(text, titleQualifier, unicode.IsSpace)
 		if first, size := utf8.DecodeRuneInString(text); isQuotationMark(first) {
 			item.text, text = cutBefore(text[size:], isQuotationMark)

@@ -42,8 +42,6 @@ type Entry struct {
 type File struct {
 	path string
 	data []byte
-	// isWatched means that countChanges counts the writes to the file.
-	isWatched bool
 }
 
 // GetPath returns the path that was given to OpenFile.
@@ -93,7 +91,7 @@ func OpenFile(path string) (*File, []Entry, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	file := &File{path: path, data: data, isWatched: watchWrites(path) == nil}
+	file := &File{path: path, data: data}
 	var entries []Entry
 	err = recoverFaults(func() (err error) {
 		entries, err = parseFile(data, file)
@@ -161,11 +159,9 @@ func (f *File) prefetchRange(offset, size int) {
 	if f == nil {
 		return
 	}
-	countDiskReads(func() {
-		for start := offset &^ (os.Getpagesize() - 1); start < offset+size; start += maxPrefetchBytes {
-			_ = unix.Madvise(f.data[start:min(start+maxPrefetchBytes, offset+size)], unix.MADV_WILLNEED)
-		}
-	})
+	for start := offset &^ (os.Getpagesize() - 1); start < offset+size; start += maxPrefetchBytes {
+		_ = unix.Madvise(f.data[start:min(start+maxPrefetchBytes, offset+size)], unix.MADV_WILLNEED)
+	}
 }
 
 func unmapFile(data []byte) {

@@ -1,10 +1,8 @@
 package segment
 
 import (
-	"errors"
 	"fmt"
 	"math/bits"
-	"slices"
 	"sync"
 	"unsafe"
 
@@ -71,13 +69,13 @@ func (s *Segment) hashPage(page int) uint32 {
 	return uint32(xxh3.Hash(s.data[max(start, 0):min(start+pageSize, len(s.data))]))
 }
 
-// verifyPages compares the pages that s has recorded with its first verification, and returns their size.
-func (s *Segment) verifyPages() (byteCount int, err error) {
-	err = recoverFaults(func() error {
+// verifyPages compares the pages that s has recorded with its first verification.
+func (s *Segment) verifyPages() error {
+	err := recoverFaults(func() error {
 		for i, word := range s.pages.words {
 			for ; word != 0; word &= word - 1 {
 				page := 64*i + bits.TrailingZeros64(word)
-				if byteCount += pageSize; page < len(s.pageChecksums) && s.hashPage(page) != s.pageChecksums[page] {
+				if page < len(s.pageChecksums) && s.hashPage(page) != s.pageChecksums[page] {
 					return fmt.Errorf("page %d has checksum=%08x, expected %08x", page, s.hashPage(page), s.pageChecksums[page])
 				}
 			}
@@ -87,34 +85,7 @@ func (s *Segment) verifyPages() (byteCount int, err error) {
 	if err != nil {
 		s.markCorrupt(err)
 	}
-	return byteCount, s.getCorruption()
-}
-
-// ErrMayHaveChanged means that a mapped segment may have changed since it was verified.
-var ErrMayHaveChanged = errors.New("a segment may have changed since its verification")
-
-func (s *Segment) mayHaveChanged(changeCount uint64) bool {
-	return s.file != nil && (s.verifiedChangeCount.Load() < changeCount || !s.file.isWatched)
-}
-
-// ReadUnchanged is ReadAll, except that it returns ErrMayHaveChanged instead of verifying a segment. The
-// caller then reads with a Reader.
-func ReadUnchanged(segments []*Segment, read func() error) error {
-	isMapped, changeCount := false, max(lastChangeCount.Load(), 1)
-	for _, s := range segments {
-		if s.mayHaveChanged(changeCount) {
-			return ErrMayHaveChanged
-		}
-		isMapped = isMapped || s.file != nil
-	}
-	if err := explainFault(recoverFaults(read), segments...); err != nil {
-		return err
-	}
-	if isMapped && countChanges() != changeCount ||
-		slices.ContainsFunc(segments, func(s *Segment) bool { return s.getCorruption() != nil }) {
-		return ErrMayHaveChanged
-	}
-	return nil
+	return s.getCorruption()
 }
 
 // Reader reads small parts of some segments. Where ReadAll would verify a segment again, it verifies only the
@@ -157,23 +128,16 @@ func (r Reader) Read(read func() error) error {
 	return err
 }
 
-// verifyAfterRead verifies what has been read of a mapped segment, unless that cannot have changed.
-func (s *Segment) verifyAfterRead(changeCount uint64) error {
+// verifyAfterRead verifies what has been read of a mapped segment, whose bytes can change without any notification.
+func (s *Segment) verifyAfterRead() error {
 	switch {
-	case !s.mayHaveChanged(changeCount):
+	case s.file == nil:
 		return s.getCorruption()
 	case s.pages.words == nil:
 		return s.Verify()
+	default:
+		return s.verifyPages()
 	}
-	byteCount, err := s.verifyPages()
-	if s.checkedChangeCount.Swap(changeCount) != changeCount {
-		s.checkedBytes.Store(0)
-	}
-	// Once the checks since the last change have cost as much as a verification, one ends them.
-	if err == nil && s.file.isWatched && s.checkedBytes.Add(int64(byteCount)) > int64(len(s.data)) {
-		return s.verifyIfChanged(changeCount)
-	}
-	return err
 }
 
 // ReadDocument returns the counts and the extent of a document. Unlike ReadTable, it detects damage after the first
@@ -184,9 +148,9 @@ func (s *Segment) ReadDocument(document uint32) (counts Counts, extent Extent, e
 		counts, extent = source.GetCounts(int(document)), source.GetExtent(document)
 		return nil
 	}
-	if s.verifiedChangeCount.Load() == 0 {
+	if s.file == nil || !s.isVerified.Load() {
 		err = explainFault(recoverFaults(read), s)
-	} else if err = ReadUnchanged([]*Segment{s}, read); errors.Is(err, ErrMayHaveChanged) {
+	} else {
 		reader := NewReader([]*Segment{s})
 		source = reader.Segments[0]
 		err = reader.Read(read)

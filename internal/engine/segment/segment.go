@@ -63,14 +63,11 @@ type content struct {
 	dictionary  dictionary
 	postings    []byte // extends to the end of data
 
-	// verificationMutex admits one verification at a time. verifiedChangeCount is countChanges before the last, or 0.
-	verificationMutex   sync.Mutex
-	verifiedChangeCount atomic.Uint64
-	corruption          atomic.Pointer[CorruptionError] // the first that has been found
-	pageChecksums       []uint32                        // of a mapped segment; written once, by the first verification
-	// checkedBytes is the size of the pages that have been verified while countChanges was checkedChangeCount.
-	checkedChangeCount   atomic.Uint64
-	checkedBytes         atomic.Int64
+	// verificationMutex admits one verification at a time. isVerified is set after the first.
+	verificationMutex    sync.Mutex
+	isVerified           atomic.Bool
+	corruption           atomic.Pointer[CorruptionError] // the first that has been found
+	pageChecksums        []uint32                        // of a mapped segment; written once, by the first verification
 	keyHashCheck         sync.Once
 	hasMatchingKeyHashes bool // written once, under keyHashCheck
 	// indexPrefetchTime is the Unix time of the last prefetchIndexes, in nanoseconds.
@@ -165,10 +162,7 @@ func (s *Segment) Verify() error {
 }
 
 func (s *Segment) verifyLocked() error {
-	var changeCount uint64
-	if s.prefetchAll(); s.file != nil {
-		changeCount = countChanges()
-	}
+	s.prefetchAll()
 	err := recoverFaults(func() error {
 		if s.file != nil && s.pageChecksums == nil {
 			s.pageChecksums = make([]uint32, s.countPages())
@@ -182,7 +176,7 @@ func (s *Segment) verifyLocked() error {
 	if err != nil {
 		s.markCorrupt(err)
 	}
-	s.verifiedChangeCount.Store(changeCount)
+	s.isVerified.Store(true)
 	return s.getCorruption()
 }
 
@@ -201,12 +195,12 @@ func (s *Segment) getCorruption() error {
 	return nil
 }
 
-// verifyIfChanged verifies a mapped segment unless it has been verified since countChanges reached changeCount.
-func (s *Segment) verifyIfChanged(changeCount uint64) error {
-	if s.file != nil && s.verifiedChangeCount.Load() < changeCount {
+// verifyOnce verifies a mapped segment unless it has been verified before.
+func (s *Segment) verifyOnce() error {
+	if s.file != nil && !s.isVerified.Load() {
 		s.verificationMutex.Lock()
 		defer s.verificationMutex.Unlock()
-		if s.verifiedChangeCount.Load() < changeCount {
+		if !s.isVerified.Load() {
 			return s.verifyLocked()
 		}
 	}
@@ -220,19 +214,16 @@ func (s *Segment) Read(read func() error) error { return ReadAll([]*Segment{s}, 
 
 // ReadAll is Read for several segments at once.
 func ReadAll(segments []*Segment, read func() error) error {
-	isMapped := false
 	for _, s := range segments {
-		if err := s.verifyIfChanged(1); err != nil {
+		if err := s.verifyOnce(); err != nil {
 			return err
 		}
-		isMapped = isMapped || s.file != nil
 	}
-	if err := explainFault(recoverFaults(read), segments...); err != nil || !isMapped {
+	if err := explainFault(recoverFaults(read), segments...); err != nil {
 		return err
 	}
-	changeCount := countChanges()
 	for _, s := range segments {
-		if err := s.verifyAfterRead(changeCount); err != nil {
+		if err := s.verifyAfterRead(); err != nil {
 			return err
 		}
 	}

@@ -49,13 +49,63 @@ func (positions termPositions) findStarts(s analysis.Sequence) (starts []int) {
 	for _, end := range ends {
 		start := end - int(s.Terms[last].Offset)
 		if containsAll(s.Terms[:last], func(term analysis.QueryTerm) bool {
-			_, found := slices.BinarySearch(positions[term.Text], start+int(term.Offset))
-			return found
-		}) {
+			return positions.hasTerm(term.Text, start+int(term.Offset))
+		}) && !positions.skipsPart(s, start) && (s.Parts == nil || positions.findParts(s.Parts, start) != nil) {
 			starts = append(starts, start)
 		}
 	}
 	return starts
+}
+
+func (positions termPositions) hasTerm(term string, position int) bool {
+	_, found := slices.BinarySearch(positions[term], position)
+	return found
+}
+
+func (positions termPositions) hasMarker(marker analysis.PartMarker, term string, position int) bool {
+	return positions.hasTerm(string(marker.AppendTerm(nil, []byte(term))), position)
+}
+
+// positionedTerm is a term at a position.
+type positionedTerm struct {
+	term     string
+	position int
+}
+
+// findParts returns the terms of all occurrences of parts that end at a position, or nil if there is none.
+func (positions termPositions) findParts(parts []analysis.QueryPart, end int) (terms []positionedTerm) {
+	earlier, last := parts[:len(parts)-1], parts[len(parts)-1]
+	switch {
+	case last.Text != "" && !positions.hasTerm(last.Text, end):
+		return nil
+	case len(earlier) == 0:
+		return []positionedTerm{{last.Text, end}}
+	case positions.hasTerm(last.Pair, end):
+		if terms = positions.findParts(earlier, end); terms != nil {
+			terms = append(terms, positionedTerm{last.Pair, end})
+		}
+	}
+	if !positions.hasMarker(analysis.NonInitialMarker, last.Text, end) && !positions.hasMarker(analysis.NonFinalMarker, earlier[len(earlier)-1].Text, end-1) {
+		terms = append(terms, positions.findParts(earlier, end-1)...)
+	}
+	if terms == nil {
+		return nil
+	}
+	return append(terms, positionedTerm{last.Text, end})
+}
+
+// skipsPart reports whether another part of an identifier is between two terms of s at different positions.
+func (positions termPositions) skipsPart(s analysis.Sequence, start int) bool {
+	hasMarker := func(marker analysis.PartMarker, term analysis.QueryTerm) bool {
+		return positions.hasMarker(marker, term.Text, start+int(term.Offset))
+	}
+	for i, next := range s.Terms[1:] {
+		previous, isPrefix := s.Terms[i], s.Prefix != "" && i+2 == len(s.Terms)
+		if previous.Offset < next.Offset && (hasMarker(analysis.NonFinalMarker, previous) || !isPrefix && hasMarker(analysis.NonInitialMarker, next)) {
+			return true
+		}
+	}
+	return false
 }
 
 func containsAll[T any](values []T, contains func(T) bool) bool {
@@ -76,37 +126,38 @@ func (d *analyzedDocument) matchesQuery(q query, minWordCount int) bool {
 		return false
 	}
 	return containsAll(q.required, d.containsGroup) && !slices.ContainsFunc(q.excluded, d.containsGroup) &&
-		(minWordCount == 0 || d.containsWords(q.words, minWordCount))
+		(minWordCount <= 1 || d.containsWords(q.words, minWordCount))
 }
 
 func (d *analyzedDocument) containsWords(words []group, minWordCount int) bool {
-	if others := slices.DeleteFunc(slices.Clone(words), func(word group) bool { return word.isStopWord }); len(others) > 0 {
-		words = others
-	}
 	missingCount := len(slices.DeleteFunc(slices.Clone(words), d.containsGroup))
 	return missingCount == 0 || len(words)-missingCount >= minWordCount
 }
 
 // FindMatchedTokens returns the tokens and variants of a title or body that a query highlights, by position.
 func FindMatchedTokens(scheme *analysis.Scheme, queryText string, matchAny bool, field string, isTitle bool) []analysis.Token {
-	tokens := scheme.Analyze([]byte(field))
+	tokens := scheme.AnalyzeWithMarkers([]byte(field))
 	type termInSequence struct {
 		sequence analysis.Sequence
 		index    int
 	}
 	positions, expected := collectPositions(tokens), map[int][]termInSequence{}
+	var matchedParts []positionedTerm
 	for _, s := range parseQuery(scheme, queryText, matchAny).listSequences() {
 		if s.isTitleOnly && !isTitle {
 			continue
 		}
 		for _, start := range positions.findStarts(s.Sequence) {
+			if s.Parts != nil {
+				matchedParts = append(matchedParts, positions.findParts(s.Parts, start)...)
+			}
 			for index, term := range s.Terms {
 				expected[start+int(term.Offset)] = append(expected[start+int(term.Offset)], termInSequence{s.Sequence, index})
 			}
 		}
 	}
 	return slices.DeleteFunc(flattenTokens(tokens), func(token analysis.Token) bool {
-		return !slices.ContainsFunc(expected[token.Position],
+		return !slices.Contains(matchedParts, positionedTerm{token.Term, token.Position}) && !slices.ContainsFunc(expected[token.Position],
 			func(t termInSequence) bool { return matchesTerm(t.sequence, t.index, token.Term) })
 	})
 }

@@ -101,9 +101,12 @@ func parseQuery(scheme *analysis.Scheme, text string, matchAny bool) query {
 		}
 	}
 	for _, s := range q.listSequences() {
+		for _, part := range s.Parts {
+			s.Terms = slices.Concat([]analysis.QueryTerm{{Text: part.Text}, {Text: part.Pair}}, s.Terms)
+		}
 		for _, part := range splitSequence(s.Sequence) {
 			switch {
-			case !isNew(part):
+			case part.Terms[0].Text+part.Prefix == "" || !isNew(part):
 			case part.Prefix != "":
 				q.scoredPrefixes = append(q.scoredPrefixes, part)
 			default:

@@ -55,7 +55,7 @@ func NewIndex(scheme *analysis.Scheme, documents []Document) *Index {
 	}
 	for _, document := range documents {
 		body := []byte(document.Body)
-		titleTokens, bodyTokens := scheme.Analyze([]byte(document.Title)), scheme.Analyze(body)
+		titleTokens, bodyTokens := scheme.AnalyzeWithMarkers([]byte(document.Title)), scheme.AnalyzeWithMarkers(body)
 		analyzed := analyzedDocument{
 			id:             document.ID,
 			titlePositions: collectPositions(titleTokens),

@@ -38,7 +38,7 @@ func (s *fileSet) createFile(produce func(path string) error) (_ *storedFile, er
 func (f *storedFile) mapAndVerify() (err error) {
 	f.File, f.entries, err = segment.OpenFile(f.path + temporarySuffix)
 	for _, entry := range f.entries {
-		err = errors.Join(err, entry.Segment.Read(func() error { return nil }))
+		err = errors.Join(err, entry.Segment.Verify())
 		// The gate asks again, by when the IDs may have left the page cache.
 		entry.Segment.HasMatchingKeyHashes()
 	}

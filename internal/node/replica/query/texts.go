@@ -29,7 +29,7 @@ func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTe
 	var g *generation.Generation
 	var memberships *catalog.View
 	err := replica.ReadState(func(current State) (err error) {
-		g, err = current.getGeneration(org, w.request.GenerationId)
+		g, err = current.getKnownGeneration(w.request.GenerationId) // Without a barrier, its readiness may be outdated.
 		for _, reference := range read.References {
 			err = cmp.Or(current.checkKey(getTextKey(org, reference).Key), err)
 		}
@@ -78,15 +78,16 @@ func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
 			return err
 		}
 		if w.request.TitleHighlights {
-			text.TitleHighlights = encodeHighlights(w.query.HighlightTitle(title))
-			if err := w.chargePage(binary.MaxVarintLen32 * len(text.TitleHighlights)); err != nil {
+			highlights, err := w.query.HighlightTitle(title, w.yieldIfDue)
+			text.TitleHighlights = encodeHighlights(highlights)
+			if err := cmp.Or(err, w.chargePage(binary.MaxVarintLen32*len(text.TitleHighlights))); err != nil {
 				return err
 			}
 		}
 		if text.Title = string(title); !w.request.Snippets {
 			return nil
 		}
-		return fillSnippet(text, w.query, search.Hit{ChunkStart: reference.GetMatchStart(), ChunkEnd: reference.GetMatchEnd()}, compressedBody)
+		return fillSnippet(text, w.query, search.Hit{ChunkStart: reference.GetMatchStart(), ChunkEnd: reference.GetMatchEnd()}, compressedBody, w.yieldIfDue)
 	})
 	if errors.Is(err, store.ErrTextNotFound) {
 		return nil, apierror.New(apierror.ReplicaNotReady, "%v", err)
@@ -96,17 +97,15 @@ func (w *worker) readText(reference *pb.TextReference) (*pb.HitText, error) {
 	return text, w.yieldIfDue()
 }
 
-func fillSnippet(text *pb.HitText, query *search.Query, match search.Hit, compressedBody []byte) (err error) {
+func fillSnippet(text *pb.HitText, query *search.Query, match search.Hit, compressedBody []byte, checkpoint func() error) error {
 	buffer := excerptPool.Get().(*[]byte)
-	start, end := query.GetSourceRange(match)
-	*buffer, start, err = document.DecodeExcerpt(compressedBody, start, end, (*buffer)[:0])
-	if err == nil && query.NeedsWholeBody(match, *buffer) {
-		*buffer, start, err = document.DecodeExcerpt(compressedBody, 0, document.MaxTextBytes, (*buffer)[:0])
-	}
+	snippet, highlights, err := query.BuildSnippet(match, func(start, end int) (_ []byte, excerptStart int, err error) {
+		*buffer, excerptStart, err = document.DecodeExcerpt(compressedBody, start, end, (*buffer)[:0])
+		return *buffer, excerptStart, err
+	}, checkpoint)
 	if err != nil {
 		return err
 	}
-	snippet, highlights := query.BuildSnippet(match, *buffer, start)
 	if text.Snippet, text.Highlights = snippet, encodeHighlights(highlights); cap(*buffer) <= maxPooledExcerptBytes {
 		excerptPool.Put(buffer)
 	}

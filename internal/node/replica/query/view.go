@@ -60,18 +60,25 @@ func (s *State) checkKey(key keyspace.Key) error {
 
 func (s *State) isHome(org string) bool { return s.Keys.Contains(keyspace.GetHomeKey(org)) }
 
-// getGeneration returns a generation that the home partition has named, possibly from a later configuration than this one.
-func (s *State) getGeneration(org string, id uint64) (*generation.Generation, error) {
+// getKnownGeneration returns a generation that the home partition has named, possibly from a later configuration than this one.
+func (s *State) getKnownGeneration(id uint64) (*generation.Generation, error) {
 	g := s.Generations[generation.ID(id)]
 	switch {
 	case g == nil && id <= s.Configuration.LastGenerationId:
 		return nil, apierror.New(apierror.GenerationGone, "generation %d has been dropped", id)
 	case g == nil:
 		return nil, apierror.New(apierror.ReplicaNotReady, "the partition does not know generation %d yet", id)
-	case !g.GetSettings().Ready && (g.GetSettings().Paused || s.isHome(org)):
-		return nil, apierror.New(apierror.GenerationNotReady, "generation %q is not ready", g.GetSettings().Name)
 	}
 	return g, nil
+}
+
+// getGeneration is getKnownGeneration for a generation whose index is to be searched.
+func (s *State) getGeneration(org string, id uint64) (*generation.Generation, error) {
+	g, err := s.getKnownGeneration(id)
+	if err == nil && !g.GetSettings().Ready && (g.GetSettings().Paused || s.isHome(org)) {
+		return nil, apierror.New(apierror.GenerationNotReady, "generation %q is not ready", g.GetSettings().Name)
+	}
+	return g, err
 }
 
 // selectGeneration returns the generation that answers request, or nil if that would be guessedID and is not served.

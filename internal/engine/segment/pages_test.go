@@ -1,7 +1,6 @@
 package segment
 
 import (
-	"errors"
 	"os"
 	"testing"
 
@@ -37,22 +36,12 @@ func TestWriteDuringReadIsDetected(t *testing.T) {
 	}), s, "checksum")
 }
 
-func TestDamageOfEvictedPageIsDetected(t *testing.T) {
-	for _, isPrefetched := range []bool{false, true} {
-		s, file := openVerifiedSegment(t)
-		// A write through a mapping causes no inotify event, like damage on the disk.
-		writable, err := unix.Mmap(int(file.Fd()), 0, s.file.GetSize(), unix.PROT_WRITE, unix.MAP_SHARED)
-		require.NoError(t, err)
-		writable[getLastPositionOffset(s)] ^= 1
-		require.NoError(t, errors.Join(unix.Munmap(writable), file.Sync(),
-			unix.Madvise(s.file.data, unix.MADV_DONTNEED), unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)))
-		blockCount := getResourceUsage().Inblock
-		if isPrefetched {
-			s.prefetchAll()
-		}
-		if err = decodeSegment(s); getResourceUsage().Inblock == blockCount {
-			t.Skip("the temporary directory is not on a disk")
-		}
-		requireCorruption(t, err, s, "checksum")
-	}
+// A store through another mapping causes neither a page fault in this one nor a file event.
+func TestDamageOfResidentPageIsDetected(t *testing.T) {
+	s, file := openVerifiedSegment(t)
+	writable, err := unix.Mmap(int(file.Fd()), 0, s.file.GetSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	writable[getLastPositionOffset(s)] ^= 1
+	require.NoError(t, unix.Munmap(writable))
+	requireCorruption(t, decodeSegment(s), s, "checksum")
 }

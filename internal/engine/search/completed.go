@@ -1,0 +1,75 @@
+package search
+
+import (
+	"slices"
+)
+
+// completedSearch holds the buffers for finding a sequence that ends with a prefix.
+type completedSearch struct {
+	// starts has the increasing positions at which the sequence's complete tokens occur, in the documents of owners.
+	starts []uint32
+	owners documentSet
+}
+
+// visitCompleted calls visit for each occurrence of alternative, which has a prefix, in documents of s.source. It finds
+// the complete tokens of many documents first, so it decodes them once however many completions there are.
+func (s *searcher) visitCompleted(alternative *sequence, documents documentSet, visit func(document, start uint32)) error {
+	if len(alternative.tokens) == 0 {
+		return s.joinCompletions(alternative, documents, visit)
+	}
+	c := &s.completed
+	s.batch = slices.AppendSeq(s.batch[:0], documents.listDocuments)
+	for pending := s.selectByPhrase(s.listUnbounded(s.batch), alternative); len(pending) > 0; {
+		c.owners.resetEmpty(s.source.segment.GetDocumentCount())
+		for c.starts = c.starts[:0]; len(pending) > 0 && len(c.starts) < maxBatchPositions; {
+			pending = pending[s.evaluator.startBatch(pending):]
+			if err := s.collectStarts(alternative); err != nil {
+				return err
+			}
+		}
+		if err := s.joinCompletions(alternative, c.owners, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// collectStarts adds the occurrences of the complete tokens of alternative in the evaluator's batch to s.completed.
+func (s *searcher) collectStarts(alternative *sequence) error {
+	c, e := &s.completed, &s.evaluator
+	for i, next := range e.remaining {
+		base, err := e.findStarts(alternative, e.remaining[i:])
+		if err != nil {
+			return err
+		}
+		for start := range e.finder.starts.listDocuments {
+			c.starts = append(c.starts, base+start)
+			c.owners.addDocument(next.document)
+		}
+	}
+	return nil
+}
+
+// joinCompletions is visitCompleted for documents whose starts, if alternative has complete tokens, are in s.completed.
+func (s *searcher) joinCompletions(alternative *sequence, documents documentSet, visit func(document, start uint32)) error {
+	source, completion := s.source.segment, &s.postings[s.query.completionTerm]
+	visitPositions := func(document uint32, positions []uint32) {
+		titleStart, bodyStart := source.GetStart(document), s.evaluator.loadLayout(source, document).BodyStart
+		for _, position := range positions {
+			start, fieldStart := position-alternative.lastOffset, titleStart
+			if position >= bodyStart {
+				if fieldStart = bodyStart; alternative.isTitleOnly {
+					return
+				}
+			}
+			if position-fieldStart >= alternative.lastOffset && (len(alternative.tokens) == 0 || findPosition(s.completed.starts, start) == start) {
+				visit(document, start)
+			}
+		}
+	}
+	if s.selection.reset(documents); s.selection.count == 0 {
+		return nil
+	}
+	return s.reader.visitCompletions(source, s.query.prefixes[alternative.prefix], 0, completion,
+		func() error { return s.visitSelected(completion, visitPositions) })
+}
