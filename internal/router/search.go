@@ -134,9 +134,9 @@ func buildSearch(org string, body *searchRequestJSON) (*pb.SearchRequest, error)
 	}
 	if filter != nil {
 		query.Filter = body.Filter
-		if strings.TrimSpace(query.Query) == "" {
-			query.Query = search.MatchAllQuery
-		}
+	}
+	if body.Filter.Kind() == '{' && strings.TrimSpace(query.Query) == "" {
+		query.Query = search.MatchAllQuery
 	}
 	if body.Generation != nil {
 		if err := validateIdentifier("generation", query.GenerationName); err != nil {

@@ -20,7 +20,7 @@ type Facet struct {
 	name          string
 	indexes       map[string]int
 	counts        []valueCount
-	valueBytes    int
+	valueBytes    int // without the tag of each value
 	documentCount uint64
 }
 
@@ -43,7 +43,7 @@ func (f *Facet) findCount(value []byte) *valueCount {
 	index, found := f.indexes[string(value)]
 	if !found {
 		index, f.indexes[string(value)] = len(f.counts), len(f.counts)
-		f.counts, f.valueBytes = append(f.counts, valueCount{value: bytes.Clone(value)}), f.valueBytes+len(value)
+		f.counts, f.valueBytes = append(f.counts, valueCount{value: bytes.Clone(value)}), f.valueBytes+len(value)-1
 	}
 	return &f.counts[index]
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 )
 
@@ -22,4 +24,20 @@ func TestFacetRefusesTooManyValuesInBoundedMemory(t *testing.T) {
 			t.Errorf("padding=%d: %d values of %d bytes, error = %v, expected %s", padding, len(facet.counts), facet.valueBytes, err, expectedCode)
 		}
 	}
+}
+
+func TestFacetAcceptsStringsOfExactlyTheLimit(t *testing.T) {
+	const valueCount = 64
+	facet := NewFacet("a")
+	addValue := func(width, value int) error {
+		encoded, err := Encode(fmt.Appendf(nil, `{"a":"%*d"}`, width, value))
+		require.NoError(t, err)
+		facet.AddDocument(encoded)
+		_, err = facet.Encode()
+		return err
+	}
+	for i := range valueCount {
+		require.NoError(t, addValue(maxFacetBytes/valueCount, i))
+	}
+	require.True(t, apierror.HasCode(addValue(1, 0), apierror.TooLarge))
 }

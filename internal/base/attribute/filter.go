@@ -77,6 +77,9 @@ func (c *condition) readValue(decoder *jsontext.Decoder, field, name string, all
 	case '{':
 		field, isEmpty := field+"."+name, true
 		err := readMembers(decoder, field, func(operator string) error {
+			if _, isBound := boundsByOperator[operator]; decoder.PeekKind() == 'n' && (isBound || operator == "exists" || operator == "all") {
+				return decoder.SkipValue()
+			}
 			isEmpty = false
 			return c.readOperator(decoder, field, operator, allowsNot)
 		})

@@ -16,6 +16,8 @@ func TestNotExistsAndAll(t *testing.T) {
 		`{"t":{"exists":true}}`:                  "0000111",
 		`{"t":{"exists":false}}`:                 "1111000",
 		`{"t":{"all":["y","x","x"]}}`:            "0000010",
+		`{"t":{"gte":2,"lt":null}}`:              "0000001",
+		`{"t":{"all":null,"exists":true}}`:       "0000111",
 		`{"t":{"all":[]}}`:                       "1111111",
 		`{"t":{"all":["x"],"not":"y"}}`:          "0000100",
 		`{"a":{"not":1},"m":{"not":1},"z":1}`:    "0000001",
@@ -34,6 +36,7 @@ func TestNotExistsAndAll(t *testing.T) {
 	for filterJSON, expected := range map[string]string{
 		`{"t":{"not":{"not":1}}}`: "cannot be nested", `{"t":{"not":{}}}`: "filter.t.not is an empty object",
 		`{"t":{"exists":1}}`: "true or false", `{"t":{"all":"x"}}`: "must be an array", `{"t":{"all":[[1]]}}`: "nested",
+		`{"t":{"below":null}}`: "unknown field", `{"t":{"exists":null}}`: "empty object",
 	} {
 		if _, err := ParseFilter([]byte(filterJSON)); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%s has the error %v, expected %q", filterJSON, err, expected)

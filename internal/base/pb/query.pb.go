@@ -441,13 +441,15 @@ func (x *SearchRequest) GetFacetLimit() uint32 {
 
 // An immutable stored text, and the byte range of its body in which a match starts.
 type TextReference struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DocumentHash  uint64                 `protobuf:"fixed64,1,opt,name=document_hash,json=documentHash,proto3" json:"document_hash,omitempty"`
-	Timestamp     uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
-	MatchStart    uint32                 `protobuf:"varint,3,opt,name=match_start,json=matchStart,proto3" json:"match_start,omitempty"`
-	MatchEnd      uint32                 `protobuf:"varint,4,opt,name=match_end,json=matchEnd,proto3" json:"match_end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	DocumentHash uint64                 `protobuf:"fixed64,1,opt,name=document_hash,json=documentHash,proto3" json:"document_hash,omitempty"`
+	Timestamp    uint64                 `protobuf:"fixed64,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	MatchStart   uint32                 `protobuf:"varint,3,opt,name=match_start,json=matchStart,proto3" json:"match_start,omitempty"`
+	MatchEnd     uint32                 `protobuf:"varint,4,opt,name=match_end,json=matchEnd,proto3" json:"match_end,omitempty"`
+	// If not 0, Score has omitted the hit's attributes, and FetchTexts returns them. It is the hit's write_timestamp.
+	AttributesTimestamp uint64 `protobuf:"fixed64,5,opt,name=attributes_timestamp,json=attributesTimestamp,proto3" json:"attributes_timestamp,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TextReference) Reset() {
@@ -508,6 +510,13 @@ func (x *TextReference) GetMatchEnd() uint32 {
 	return 0
 }
 
+func (x *TextReference) GetAttributesTimestamp() uint64 {
+	if x != nil {
+		return x.AttributesTimestamp
+	}
+	return 0
+}
+
 // What a hit shows of its text.
 type HitText struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -516,8 +525,12 @@ type HitText struct {
 	// Alternating start and end byte offsets in snippet.
 	Highlights      []uint32 `protobuf:"varint,3,rep,packed,name=highlights,proto3" json:"highlights,omitempty"`
 	TitleHighlights []uint32 `protobuf:"varint,4,rep,packed,name=title_highlights,json=titleHighlights,proto3" json:"title_highlights,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For a reference with an attributes_timestamp, unless is_superseded.
+	Attributes []byte `protobuf:"bytes,5,opt,name=attributes,proto3" json:"attributes,omitempty"`
+	// The document has been written since attributes_timestamp.
+	IsSuperseded  bool `protobuf:"varint,6,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HitText) Reset() {
@@ -576,6 +589,20 @@ func (x *HitText) GetTitleHighlights() []uint32 {
 		return x.TitleHighlights
 	}
 	return nil
+}
+
+func (x *HitText) GetAttributes() []byte {
+	if x != nil {
+		return x.Attributes
+	}
+	return nil
+}
+
+func (x *HitText) GetIsSuperseded() bool {
+	if x != nil {
+		return x.IsSuperseded
+	}
+	return false
 }
 
 type Hit struct {
@@ -813,9 +840,13 @@ type SearchResponse struct {
 	// Only in the reply to Search.
 	Node *NodeReport `protobuf:"bytes,12,opt,name=node,proto3" json:"node,omitempty"`
 	// One for each of the request's facets.
-	Facets        []*Facet `protobuf:"bytes,13,rep,name=facets,proto3" json:"facets,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Facets []*Facet `protobuf:"bytes,13,rep,name=facets,proto3" json:"facets,omitempty"`
+	// Only in the reply to Score, at or after the last write to each document in total.
+	CountTimestamp uint64 `protobuf:"fixed64,14,opt,name=count_timestamp,json=countTimestamp,proto3" json:"count_timestamp,omitempty"`
+	// A match may be missing because of max_write_timestamp.
+	OmitsRecentWrites bool `protobuf:"varint,15,opt,name=omits_recent_writes,json=omitsRecentWrites,proto3" json:"omits_recent_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SearchResponse) Reset() {
@@ -939,13 +970,29 @@ func (x *SearchResponse) GetFacets() []*Facet {
 	return nil
 }
 
+func (x *SearchResponse) GetCountTimestamp() uint64 {
+	if x != nil {
+		return x.CountTimestamp
+	}
+	return 0
+}
+
+func (x *SearchResponse) GetOmitsRecentWrites() bool {
+	if x != nil {
+		return x.OmitsRecentWrites
+	}
+	return false
+}
+
 type PartitionRead struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
 	// The read token of an earlier answer, or 0. A replica that has applied it passes no read barrier.
-	MinTimestamp  uint64 `protobuf:"fixed64,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinTimestamp uint64 `protobuf:"fixed64,2,opt,name=min_timestamp,json=minTimestamp,proto3" json:"min_timestamp,omitempty"`
+	// If not 0, Score omits the documents that were written after this position.
+	MaxWriteTimestamp uint64 `protobuf:"fixed64,3,opt,name=max_write_timestamp,json=maxWriteTimestamp,proto3" json:"max_write_timestamp,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PartitionRead) Reset() {
@@ -988,6 +1035,13 @@ func (x *PartitionRead) GetPartitionId() uint32 {
 func (x *PartitionRead) GetMinTimestamp() uint64 {
 	if x != nil {
 		return x.MinTimestamp
+	}
+	return 0
+}
+
+func (x *PartitionRead) GetMaxWriteTimestamp() uint64 {
+	if x != nil {
+		return x.MaxWriteTimestamp
 	}
 	return 0
 }
@@ -1226,9 +1280,11 @@ type ScoreRequest struct {
 	Search     *SearchRequest `protobuf:"bytes,3,opt,name=search,proto3" json:"search,omitempty"`
 	Principals *Principals    `protobuf:"bytes,4,opt,name=principals,proto3" json:"principals,omitempty"`
 	// If set, matches may be skipped that score below it, or below a full page of the call's other partitions.
-	MinScore      *float64 `protobuf:"fixed64,5,opt,name=min_score,json=minScore,proto3,oneof" json:"min_score,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MinScore *float64 `protobuf:"fixed64,5,opt,name=min_score,json=minScore,proto3,oneof" json:"min_score,omitempty"`
+	// Once the attributes in a partition's answer exceed this size, those of its further hits are left to FetchTexts.
+	MaxAttributeBytes uint32 `protobuf:"varint,6,opt,name=max_attribute_bytes,json=maxAttributeBytes,proto3" json:"max_attribute_bytes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ScoreRequest) Reset() {
@@ -1292,6 +1348,13 @@ func (x *ScoreRequest) GetPrincipals() *Principals {
 func (x *ScoreRequest) GetMinScore() float64 {
 	if x != nil && x.MinScore != nil {
 		return *x.MinScore
+	}
+	return 0
+}
+
+func (x *ScoreRequest) GetMaxAttributeBytes() uint32 {
+	if x != nil {
+		return x.MaxAttributeBytes
 	}
 	return 0
 }
@@ -1627,20 +1690,25 @@ const file_query_proto_rawDesc = "" +
 	"attributes\x12\x16\n" +
 	"\x06facets\x18\x15 \x03(\tR\x06facets\x12\x1f\n" +
 	"\vfacet_limit\x18\x16 \x01(\rR\n" +
-	"facetLimit\"\x90\x01\n" +
+	"facetLimit\"\xc3\x01\n" +
 	"\rTextReference\x12#\n" +
 	"\rdocument_hash\x18\x01 \x01(\x06R\fdocumentHash\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x1f\n" +
 	"\vmatch_start\x18\x03 \x01(\rR\n" +
 	"matchStart\x12\x1b\n" +
-	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\"\x84\x01\n" +
+	"\tmatch_end\x18\x04 \x01(\rR\bmatchEnd\x121\n" +
+	"\x14attributes_timestamp\x18\x05 \x01(\x06R\x13attributesTimestamp\"\xc9\x01\n" +
 	"\aHitText\x12\x14\n" +
 	"\x05title\x18\x01 \x01(\tR\x05title\x12\x18\n" +
 	"\asnippet\x18\x02 \x01(\tR\asnippet\x12\x1e\n" +
 	"\n" +
 	"highlights\x18\x03 \x03(\rR\n" +
 	"highlights\x12)\n" +
-	"\x10title_highlights\x18\x04 \x03(\rR\x0ftitleHighlights\"\x8f\x02\n" +
+	"\x10title_highlights\x18\x04 \x03(\rR\x0ftitleHighlights\x12\x1e\n" +
+	"\n" +
+	"attributes\x18\x05 \x01(\fR\n" +
+	"attributes\x12#\n" +
+	"\ris_superseded\x18\x06 \x01(\bR\fisSuperseded\"\x8f\x02\n" +
 	"\x03Hit\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x03R\aversion\x12\x14\n" +
@@ -1658,7 +1726,7 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
-	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xef\x03\n" +
+	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xc8\x04\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
@@ -1675,10 +1743,13 @@ const file_query_proto_rawDesc = "" +
 	" \x01(\x06R\faclTimestamp\x12\x1b\n" +
 	"\tmin_score\x18\v \x01(\x01R\bminScore\x12,\n" +
 	"\x04node\x18\f \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\x12+\n" +
-	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\"W\n" +
+	"\x06facets\x18\r \x03(\v2\x13.genswitch.v1.FacetR\x06facets\x12'\n" +
+	"\x0fcount_timestamp\x18\x0e \x01(\x06R\x0ecountTimestamp\x12.\n" +
+	"\x13omits_recent_writes\x18\x0f \x01(\bR\x11omitsRecentWrites\"\x87\x01\n" +
 	"\rPartitionRead\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12#\n" +
-	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\"\xd4\x01\n" +
+	"\rmin_timestamp\x18\x02 \x01(\x06R\fminTimestamp\x12.\n" +
+	"\x13max_write_timestamp\x18\x03 \x01(\x06R\x11maxWriteTimestamp\"\xd4\x01\n" +
 	"\x11StatisticsRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -1702,7 +1773,7 @@ const file_query_proto_rawDesc = "" +
 	"principals\"\x7f\n" +
 	"\x12StatisticsResponse\x12;\n" +
 	"\aanswers\x18\x01 \x03(\v2!.genswitch.v1.PartitionStatisticsR\aanswers\x12,\n" +
-	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\x85\x02\n" +
+	"\x04node\x18\x02 \x01(\v2\x18.genswitch.v1.NodeReportR\x04node\"\xb5\x02\n" +
 	"\fScoreRequest\x12;\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\v2\x1b.genswitch.v1.PartitionReadR\n" +
@@ -1712,7 +1783,8 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"principals\x18\x04 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
 	"principals\x12 \n" +
-	"\tmin_score\x18\x05 \x01(\x01H\x00R\bminScore\x88\x01\x01B\f\n" +
+	"\tmin_score\x18\x05 \x01(\x01H\x00R\bminScore\x88\x01\x01\x12.\n" +
+	"\x13max_attribute_bytes\x18\x06 \x01(\rR\x11maxAttributeBytesB\f\n" +
 	"\n" +
 	"_min_score\"u\n" +
 	"\rScoreResponse\x126\n" +

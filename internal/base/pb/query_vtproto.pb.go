@@ -150,6 +150,7 @@ func (m *TextReference) CloneVT() *TextReference {
 	r.Timestamp = m.Timestamp
 	r.MatchStart = m.MatchStart
 	r.MatchEnd = m.MatchEnd
+	r.AttributesTimestamp = m.AttributesTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -168,6 +169,7 @@ func (m *HitText) CloneVT() *HitText {
 	r := new(HitText)
 	r.Title = m.Title
 	r.Snippet = m.Snippet
+	r.IsSuperseded = m.IsSuperseded
 	if rhs := m.Highlights; rhs != nil {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
@@ -177,6 +179,11 @@ func (m *HitText) CloneVT() *HitText {
 		tmpContainer := make([]uint32, len(rhs))
 		copy(tmpContainer, rhs)
 		r.TitleHighlights = tmpContainer
+	}
+	if rhs := m.Attributes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.Attributes = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -285,6 +292,8 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.AclTimestamp = m.AclTimestamp
 	r.MinScore = m.MinScore
 	r.Node = m.Node.CloneVT()
+	r.CountTimestamp = m.CountTimestamp
+	r.OmitsRecentWrites = m.OmitsRecentWrites
 	if rhs := m.Hits; rhs != nil {
 		tmpContainer := make([]*Hit, len(rhs))
 		for k, v := range rhs {
@@ -317,6 +326,7 @@ func (m *PartitionRead) CloneVT() *PartitionRead {
 	r := new(PartitionRead)
 	r.PartitionId = m.PartitionId
 	r.MinTimestamp = m.MinTimestamp
+	r.MaxWriteTimestamp = m.MaxWriteTimestamp
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -410,6 +420,7 @@ func (m *ScoreRequest) CloneVT() *ScoreRequest {
 	r.IsHedge = m.IsHedge
 	r.Search = m.Search.CloneVT()
 	r.Principals = m.Principals.CloneVT()
+	r.MaxAttributeBytes = m.MaxAttributeBytes
 	if rhs := m.Partitions; rhs != nil {
 		tmpContainer := make([]*PartitionRead, len(rhs))
 		for k, v := range rhs {
@@ -756,6 +767,9 @@ func (this *TextReference) EqualVT(that *TextReference) bool {
 	if this.MatchEnd != that.MatchEnd {
 		return false
 	}
+	if this.AttributesTimestamp != that.AttributesTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -795,6 +809,12 @@ func (this *HitText) EqualVT(that *HitText) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if string(this.Attributes) != string(that.Attributes) {
+		return false
+	}
+	if this.IsSuperseded != that.IsSuperseded {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -975,6 +995,12 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 			}
 		}
 	}
+	if this.CountTimestamp != that.CountTimestamp {
+		return false
+	}
+	if this.OmitsRecentWrites != that.OmitsRecentWrites {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -995,6 +1021,9 @@ func (this *PartitionRead) EqualVT(that *PartitionRead) bool {
 		return false
 	}
 	if this.MinTimestamp != that.MinTimestamp {
+		return false
+	}
+	if this.MaxWriteTimestamp != that.MaxWriteTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1158,6 +1187,9 @@ func (this *ScoreRequest) EqualVT(that *ScoreRequest) bool {
 		return false
 	}
 	if p, q := this.MinScore, that.MinScore; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.MaxAttributeBytes != that.MaxAttributeBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1797,6 +1829,12 @@ func (m *TextReference) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AttributesTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.AttributesTimestamp))
+		i--
+		dAtA[i] = 0x29
+	}
 	if m.MatchEnd != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MatchEnd))
 		i--
@@ -1851,6 +1889,23 @@ func (m *HitText) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSuperseded {
+		i--
+		if m.IsSuperseded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if len(m.Attributes) > 0 {
+		i -= len(m.Attributes)
+		copy(dAtA[i:], m.Attributes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Attributes)))
+		i--
+		dAtA[i] = 0x2a
 	}
 	if len(m.TitleHighlights) > 0 {
 		var pksize2 int
@@ -2141,6 +2196,22 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.OmitsRecentWrites {
+		i--
+		if m.OmitsRecentWrites {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.CountTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CountTimestamp))
+		i--
+		dAtA[i] = 0x71
+	}
 	if len(m.Facets) > 0 {
 		for iNdEx := len(m.Facets) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Facets[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2282,6 +2353,12 @@ func (m *PartitionRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxWriteTimestamp != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MaxWriteTimestamp))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.MinTimestamp != 0 {
 		i -= 8
@@ -2552,6 +2629,11 @@ func (m *ScoreRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxAttributeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxAttributeBytes))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.MinScore != nil {
 		i -= 8
@@ -3070,6 +3152,9 @@ func (m *TextReference) SizeVT() (n int) {
 	if m.MatchEnd != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MatchEnd))
 	}
+	if m.AttributesTimestamp != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3101,6 +3186,13 @@ func (m *HitText) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	l = len(m.Attributes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsSuperseded {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3239,6 +3331,12 @@ func (m *SearchResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.CountTimestamp != 0 {
+		n += 9
+	}
+	if m.OmitsRecentWrites {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3253,6 +3351,9 @@ func (m *PartitionRead) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
 	}
 	if m.MinTimestamp != 0 {
+		n += 9
+	}
+	if m.MaxWriteTimestamp != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3368,6 +3469,9 @@ func (m *ScoreRequest) SizeVT() (n int) {
 	}
 	if m.MinScore != nil {
 		n += 9
+	}
+	if m.MaxAttributeBytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxAttributeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4676,6 +4780,16 @@ func (m *TextReference) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AttributesTimestamp", wireType)
+			}
+			m.AttributesTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AttributesTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4943,6 +5057,60 @@ func (m *HitText) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TitleHighlights", wireType)
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Attributes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Attributes = append(m.Attributes[:0], dAtA[iNdEx:postIndex]...)
+			if m.Attributes == nil {
+				m.Attributes = []byte{}
+			}
+			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuperseded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuperseded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5815,6 +5983,36 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CountTimestamp", wireType)
+			}
+			m.CountTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CountTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsRecentWrites", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitsRecentWrites = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5894,6 +6092,16 @@ func (m *PartitionRead) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MinTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWriteTimestamp", wireType)
+			}
+			m.MaxWriteTimestamp = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MaxWriteTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
@@ -6625,6 +6833,25 @@ func (m *ScoreRequest) UnmarshalVT(dAtA []byte) error {
 			iNdEx += 8
 			v2 := float64(math.Float64frombits(v))
 			m.MinScore = &v2
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxAttributeBytes", wireType)
+			}
+			m.MaxAttributeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxAttributeBytes |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -92,7 +92,7 @@ func (w *window) probeTable(t *keyTable) {
 
 type scratchBuffers struct {
 	window, runTokens, runBigrams window
-	pipeline                      pipeline
+	pipeline, tail                pipeline
 	variants                      []locatedTerm[TermID] // of one token
 }
 
@@ -275,7 +275,7 @@ func (a *Analyzer) appendExpansion(value TermID, offset uint32, field *Field) {
 // appendPiece appends the tokens of piece, which is at offset in the text, from the cache if possible.
 func (a *Analyzer) appendPiece(piece []byte, offset uint32, field *Field) {
 	if len(piece) > maxCachedPieceBytes || isHexadecimalNumber(piece) || len(a.expansions) >= maxExpansionCount {
-		a.analyzePiece(piece, offset, field, false)
+		a.appendUncachedPiece(piece, offset, field)
 		return
 	}
 	key := a.pieces.encodeKey(piece)
@@ -294,7 +294,8 @@ func (a *Analyzer) appendPiece(piece []byte, offset uint32, field *Field) {
 // learnPiece appends the tokens of a piece that is not cached, and returns its value for a.pieces.
 func (a *Analyzer) learnPiece(piece []byte, offset uint32, field *Field) TermID {
 	firstEntry := len(a.expansions)
-	a.analyzePiece(piece, offset, field, true)
+	a.runPipeline(&a.scratch.pipeline, piece)
+	a.appendPipelineTokens(offset, field, true)
 	entries, tokens := a.expansions[firstEntry:], a.scratch.pipeline.tokens
 	switch isWhole := len(entries) > 0 && entries[0].kind == entryToken && int(entries[0].end-entries[0].start) == len(piece); {
 	case isWhole && len(entries) == 1:
@@ -310,11 +311,14 @@ func (a *Analyzer) learnPiece(piece []byte, offset uint32, field *Field) TermID 
 	}
 }
 
-// analyzePiece runs the pipeline, and appends the result to field and, if isCached, to a.expansions.
-func (a *Analyzer) analyzePiece(piece []byte, offset uint32, field *Field, isCached bool) {
-	p := &a.scratch.pipeline
-	p.tokenizeText(a.tokenize, piece)
+func (a *Analyzer) runPipeline(p *pipeline, text []byte) {
+	p.tokenizeText(a.tokenize, text)
 	p.applyFilters(a.filters)
+}
+
+// appendPipelineTokens appends the tokens of a.scratch.pipeline to field and, if isCached, to a.expansions.
+func (a *Analyzer) appendPipelineTokens(offset uint32, field *Field, isCached bool) {
+	p := &a.scratch.pipeline
 	appendEntry := func(kind entryKind, id TermID, source textRange) {
 		if field.appendEntry(kind, id, offset+source.start, offset+source.end); isCached {
 			a.expansions = append(a.expansions, expansionEntry{id, uint8(source.start), uint8(source.end), kind})

@@ -29,6 +29,8 @@ const (
 	prefixTerminator = '*'
 	// maxComposedBytes covers the runes of any decomposed letter or Hangul syllable.
 	maxComposedBytes = 9
+	// maxComposedCharacterCount bounds pipeline.composedCharacters.
+	maxComposedCharacterCount = 4096
 )
 
 // foldUnicode is the fold_unicode filter. It maps each character by itself, so a prefix that ends between two
@@ -50,13 +52,27 @@ func foldUnicode(p *pipeline) {
 // foldCharacter appends the folded form of a rune and the marks or jamo after it.
 func (p *pipeline) foldCharacter(folded, character []byte) []byte {
 	if _, firstSize := utf8.DecodeRune(character); firstSize < len(character) {
-		p.normalized = norm.NFKC.Append(p.normalized[:0], character...)
-		character = p.normalized
+		character = p.composeCharacter(character)
 	}
 	for _, r := range string(character) {
 		folded = append(folded, getFoldedRune(r)...)
 	}
 	return folded
+}
+
+// composeCharacter returns the NFKC form of character, which is slow to compute.
+func (p *pipeline) composeCharacter(character []byte) []byte {
+	composed, found := p.composedCharacters[string(character)]
+	if found {
+		return composed
+	}
+	if p.composedCharacters == nil || len(p.composedCharacters) == maxComposedCharacterCount {
+		p.composedCharacters = map[string][]byte{}
+	}
+	if composed = norm.NFKC.Append(nil, character...); len(character) <= maxComposedBytes {
+		p.composedCharacters[string(character)] = composed
+	}
+	return composed
 }
 
 // foldPrefix returns t with the first byteCount bytes of its term, folded, at the end of p.termBytes.
@@ -94,9 +110,15 @@ func (p *pipeline) addPrefixVariants(t pendingToken) {
 	for start := 0; start < len(term); {
 		size, _ := measureCharacter(term[start:])
 		character := term[start : start+size]
+		var whole []byte
 		for offset := 1; offset < min(size, maxComposedBytes); offset++ {
-			if utf8.RuneStart(character[offset]) &&
-				!bytes.HasPrefix(p.foldCharacter(wholeBuffer[:0], character), p.foldCharacter(partBuffer[:0], character[:offset])) {
+			if !utf8.RuneStart(character[offset]) {
+				continue
+			}
+			if whole == nil {
+				whole = p.foldCharacter(wholeBuffer[:0], character)
+			}
+			if !bytes.HasPrefix(whole, p.foldCharacter(partBuffer[:0], character[:offset])) {
 				addVariant(start + offset)
 			}
 		}

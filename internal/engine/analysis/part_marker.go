@@ -10,10 +10,11 @@ import (
 type PartMarker byte
 
 const (
-	// NonInitialMarker precedes a term that follows another part wherever the token has it.
-	NonInitialMarker PartMarker = '\t'
-	// NonFinalMarker precedes a term that another part follows wherever the token has it.
-	NonFinalMarker PartMarker = '\n'
+	// IdentifierMarker, with no term after it, marks a token of several parts.
+	IdentifierMarker PartMarker = '\t' + iota
+	// InitialMarker precedes each term at the start of such a token, and FinalMarker each at its end.
+	InitialMarker
+	FinalMarker
 )
 
 // HasPartMarkers reports whether a Field of s can have variants with a PartMarker.
@@ -23,12 +24,15 @@ func (s *Scheme) HasPartMarkers() bool {
 
 // AppendTerm appends the variant that marks term.
 func (m PartMarker) AppendTerm(buffer, term []byte) []byte {
+	if m == IdentifierMarker {
+		term = nil
+	}
 	marked := append(append(buffer, byte(m)), term...)
 	return marked[:len(buffer)+len(cutTerm(marked[len(buffer):]))]
 }
 
 func hasPartMarker(term string) bool {
-	return term[0] == byte(NonInitialMarker) || term[0] == byte(NonFinalMarker)
+	return IdentifierMarker <= PartMarker(term[0]) && PartMarker(term[0]) <= FinalMarker
 }
 
 // locatedTerm is the final term of a variant, and its range in the text.
@@ -37,7 +41,7 @@ type locatedTerm[Term comparable] struct {
 	textRange
 }
 
-// visitMarkers visits the markers that a token needs, each with its term. variants must include those with equal terms.
+// visitMarkers visits the markers that a token needs, each with its term or else the zero Term. variants must include those with equal terms.
 func visitMarkers[Term comparable](token Term, variants []locatedTerm[Term], visit func(PartMarker, Term)) {
 	minEnd, maxStart := uint32(math.MaxUint32), uint32(0)
 	for _, v := range variants {
@@ -46,17 +50,16 @@ func visitMarkers[Term comparable](token Term, variants []locatedTerm[Term], vis
 	if maxStart < minEnd {
 		return
 	}
-	visited := append(make([]Term, 0, 2*maxPartCount), token)
-	for i, v := range variants {
-		if slices.Contains(visited, v.term) {
-			continue
+	visit(IdentifierMarker, *new(Term))
+	for _, marker := range [...]PartMarker{InitialMarker, FinalMarker} {
+		terms := append(make([]Term, 0, 8), token)
+		for _, v := range variants {
+			if (marker == InitialMarker && v.start < minEnd || marker == FinalMarker && v.end > maxStart) && !slices.Contains(terms, v.term) {
+				terms = append(terms, v.term)
+			}
 		}
-		visited = append(visited, v.term)
-		if !slices.ContainsFunc(variants[i:], func(other locatedTerm[Term]) bool { return other.start < minEnd && other.term == v.term }) {
-			visit(NonInitialMarker, v.term)
-		}
-		if !slices.ContainsFunc(variants[i:], func(other locatedTerm[Term]) bool { return other.end > maxStart && other.term == v.term }) {
-			visit(NonFinalMarker, v.term)
+		for _, term := range terms {
+			visit(marker, term)
 		}
 	}
 }

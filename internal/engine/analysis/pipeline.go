@@ -125,7 +125,7 @@ type pipeline struct {
 	// exact when a filter splits a term whose length an earlier filter changed.
 	sourceOffsets []uint32
 
-	normalized         []byte // Scratch space of foldUnicode.
+	composedCharacters map[string][]byte // The cache of composeCharacter.
 	stemmerEnvironment snowballstem.Env
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
 )
@@ -23,6 +24,12 @@ type Lookup struct {
 	entries  []termEntry
 	postings []segment.Postings
 	isCached []bool // by term: the cache has its entries
+}
+
+// EstimateLookupBytes returns the memory that searching v for q takes for its pairs of a term and a segment.
+func (v *View) EstimateLookupBytes(q *Query) int64 {
+	const pairBytes = unsafe.Sizeof(termEntry{}) + unsafe.Sizeof(segment.Postings{})
+	return int64(len(v.segments)) * (int64(len(q.terms))*int64(pairBytes) + int64(q.scoredCount)*int64(unsafe.Sizeof(termList{})))
 }
 
 // NewLookup prepares q for the documents of v.

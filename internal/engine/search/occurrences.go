@@ -3,6 +3,7 @@ package search
 import (
 	"cmp"
 	"iter"
+	"math"
 	"slices"
 )
 
@@ -56,16 +57,33 @@ func (f *occurrenceFinder) loadPositions(term int, text *positionSource) positio
 	return f.positions
 }
 
+// loadUnmarked is loadPositions for the identifiers that lack a marker of s.
+func (f *occurrenceFinder) loadUnmarked(s *sequence, marker int, text *positionSource) positionSet {
+	if marker == noTerm {
+		return f.loadPositions(noTerm, text)
+	}
+	identifiers := f.loadPositions(s.identifierTerm, text)
+	for _, position := range text.getPositions(marker) {
+		identifiers.removeDocument(position - text.base)
+	}
+	return identifiers
+}
+
 // findStarts sets f.starts to the positions from which text has the complete tokens of s. Those tokens, unlike the
 // parts before them, may cross from the title into the body.
 func (f *occurrenceFinder) findStarts(s *sequence, text *positionSource) error {
-	if err := f.followParts(s.parts, text); err != nil {
+	if err := f.followParts(s, text); err != nil {
 		return err
 	}
-	for i, tokens := range [...][]sequenceToken{s.tokens, s.forbidden} {
-		inversion := -uint64(i)
+	for i, tokens := range [...][]sequenceToken{s.tokens, s.markers} {
 		for term, group := range f.groupByTerm(tokens) {
-			positions := f.loadPositions(term, text)
+			var positions positionSet
+			var inversion uint64
+			if i == 0 {
+				positions = f.loadPositions(term, text)
+			} else {
+				positions, inversion = f.loadUnmarked(s, term, text), math.MaxUint64
+			}
 			for _, token := range group {
 				for word := range f.starts {
 					f.starts[word] &= positions.loadWord(64*word+int(token.offset)) ^ inversion

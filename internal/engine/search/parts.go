@@ -10,7 +10,7 @@ import (
 const noTerm = -1
 
 // sequencePart is an analysis.QueryPart, and the markers of its term, as indexes in Query.terms.
-type sequencePart struct{ term, pair, nonInitial, nonFinal int }
+type sequencePart struct{ term, pair, initialMarker, finalMarker int }
 
 // addOptionalTerm is addTerm, but returns noTerm for the empty term.
 func (q *Query) addOptionalTerm(term string) int {
@@ -23,19 +23,20 @@ func (q *Query) addOptionalTerm(term string) int {
 // forbidInnerParts lets s continue at a later position only from the end of a token, and at the start of one.
 func (q *Query) forbidInnerParts(s *sequence) {
 	addMarker := func(marker analysis.PartMarker, term int) int {
+		s.identifierTerm = q.addTerm(string(analysis.IdentifierMarker.AppendTerm(nil, nil)))
 		return q.addTerm(string(marker.AppendTerm(nil, q.terms[term].text)))
 	}
 	for i, token := range s.tokens {
 		if i > 0 && s.tokens[i-1].offset < token.offset {
-			s.forbidden = append(s.forbidden, sequenceToken{addMarker(analysis.NonInitialMarker, token.term), token.offset})
+			s.markers = append(s.markers, sequenceToken{addMarker(analysis.InitialMarker, token.term), token.offset})
 		}
 		if token.offset < s.lastOffset && (i+1 == len(s.tokens) || token.offset < s.tokens[i+1].offset) {
-			s.forbidden = append(s.forbidden, sequenceToken{addMarker(analysis.NonFinalMarker, token.term), token.offset})
+			s.markers = append(s.markers, sequenceToken{addMarker(analysis.FinalMarker, token.term), token.offset})
 		}
 	}
 	for i := range s.parts {
 		if part := &s.parts[i]; part.term != noTerm {
-			part.nonInitial, part.nonFinal = addMarker(analysis.NonInitialMarker, part.term), addMarker(analysis.NonFinalMarker, part.term)
+			part.initialMarker, part.finalMarker = addMarker(analysis.InitialMarker, part.term), addMarker(analysis.FinalMarker, part.term)
 		}
 	}
 }
@@ -57,8 +58,9 @@ func (s sequence) listTerms(yield func(term int) bool) {
 // partPositions are the positions at which a part follows all earlier ones, by where the previous part is.
 type partPositions struct{ inSameToken, inNextToken positionSet }
 
-// followParts sets f.parts, and f.starts to the positions at which all of parts end.
-func (f *occurrenceFinder) followParts(parts []sequencePart, text *positionSource) error {
+// followParts sets f.parts, and f.starts to the positions at which the parts of s end.
+func (f *occurrenceFinder) followParts(s *sequence, text *positionSource) error {
+	parts := s.parts
 	f.starts.resetFull(int(text.positionCount))
 	f.parts = extendSlice(f.parts, len(parts))
 	for i, part := range parts {
@@ -66,13 +68,13 @@ func (f *occurrenceFinder) followParts(parts []sequencePart, text *positionSourc
 			same, next := &f.parts[i].inSameToken, &f.parts[i].inNextToken
 			same.copyFrom(f.starts)
 			same.retainAll(f.loadPositions(part.pair, text))
-			f.starts.removeAll(f.loadPositions(parts[i-1].nonFinal, text))
+			f.starts.removeAll(f.loadUnmarked(s, parts[i-1].finalMarker, text))
 			if text.bodyStart > 0 {
 				f.starts.removeDocument(text.bodyStart - 1)
 			}
 			next.resetEmpty(int(text.positionCount))
 			next.addShifted(f.starts, 1)
-			next.removeAll(f.loadPositions(part.nonInitial, text))
+			next.removeAll(f.loadUnmarked(s, part.initialMarker, text))
 			f.starts.copyFrom(*same)
 			f.starts.addShifted(*next, 0)
 		}

@@ -116,7 +116,7 @@ func (e *evaluator) findPhrase(tokens []sequenceToken, s *sequence, document *ev
 			switch {
 			case earliest < bodyStart && bodyStart <= earliest+lastOffset:
 				start, next = bodyStart, 0
-			case len(tokens) == len(s.tokens) && e.hasAnyToken(s.forbidden, document, earliest):
+			case len(tokens) == len(s.tokens) && e.lacksMarker(s, document, earliest):
 				start, next = earliest+1, 0
 			default:
 				return earliest, true
@@ -138,11 +138,14 @@ func (e *evaluator) findFirstStart(s *sequence, document *evaluation, start uint
 	return 0, false
 }
 
-// hasAnyToken reports whether a document has one of tokens at its offset from start.
-func (e *evaluator) hasAnyToken(tokens []sequenceToken, document *evaluation, start uint32) bool {
-	return slices.ContainsFunc(tokens, func(token sequenceToken) bool {
-		postings := &e.lookup.getPostings(int(document.sourceIndex))[token.term]
-		return postings.GetCount() > 0 && postings.HasPositionIn(start+token.offset, start+token.offset+1)
+// lacksMarker reports whether one of s.markers rules out an occurrence at start.
+func (e *evaluator) lacksMarker(s *sequence, document *evaluation, start uint32) bool {
+	hasTerm := func(term int, position uint32) bool {
+		postings := &e.lookup.getPostings(int(document.sourceIndex))[term]
+		return postings.GetCount() > 0 && postings.HasPositionIn(position, position+1)
+	}
+	return slices.ContainsFunc(s.markers, func(marker sequenceToken) bool {
+		return hasTerm(s.identifierTerm, start+marker.offset) && !hasTerm(marker.term, start+marker.offset)
 	})
 }
 

@@ -72,11 +72,13 @@ const noPrefix = -1
 // sequence is tokens at fixed distances, within the title or within the body. It may end with a prefix.
 type sequence struct {
 	tokens      []sequenceToken
-	parts       []sequencePart  // as in analysis.Sequence: they end with the first token
-	forbidden   []sequenceToken // terms that an occurrence must not have at their offsets
-	prefix      int             // index in Query.prefixes, or noPrefix
-	lastOffset  uint32          // of the prefix, or else of the last token
+	parts       []sequencePart // as in analysis.Sequence: they end with the first token
+	prefix      int            // index in Query.prefixes, or noPrefix
+	lastOffset  uint32         // of the prefix, or else of the last token
 	isTitleOnly bool
+	// An occurrence needs each of markers at its offset, if that position has identifierTerm.
+	markers        []sequenceToken
+	identifierTerm int
 }
 
 type sequenceToken struct {

@@ -37,6 +37,10 @@ type Search struct {
 	query   *pb.SearchRequest
 	// parts is in key order, so the home partition is the first.
 	parts []*part
+	// acceptsStale lets the current round omit the documents that were written after their baselines.
+	acceptsStale bool
+	// facetBatchSize is the number of partitions that count facets at a time.
+	facetBatchSize int
 }
 
 // part is one partition's share of a Search.
@@ -55,7 +59,7 @@ type part struct {
 
 // NewSearch returns the search of partitions, which are all those of the query's organization in key order.
 func NewSearch(cluster Cluster, partitions []*clustermap.Partition, query *pb.SearchRequest) *Search {
-	s := &Search{cluster: cluster, query: query, parts: make([]*part, len(partitions))}
+	s := &Search{cluster: cluster, query: query, parts: make([]*part, len(partitions)), facetBatchSize: len(partitions)}
 	for i, partition := range partitions {
 		s.parts[i] = &part{Partition: partition}
 	}
@@ -75,27 +79,29 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 		s.requireBarriers()
 	}
 	for round := 1; ; round++ {
+		s.acceptsStale = round >= minExactRounds && s.cluster.IsOverdue()
 		page, err := s.scoreParts(principals)
-		if err == nil {
-			page.Facets, err = s.mergeFacets()
-		}
 		if err != nil {
 			return nil, err
 		}
 		page.GenerationId, page.GenerationName, page.Statistics = plan.GenerationId, plan.GenerationName, s.query.Statistics
 		page.Stale = page.Stale || plan.Stale
-		// A count covers documents whose positions the answers do not state.
-		if !s.query.CountTotal && s.areHitsAtBaseline(page) {
-			if isComplete := s.areACLsAtBaseline(); isComplete || round >= minExactRounds && s.cluster.IsOverdue() {
-				page.Stale = page.Stale || !isComplete
-				_, err := s.fetchTexts(page, "")
-				return page, err
-			}
+		isComplete := s.areACLsAtBaseline()
+		isConfirmed, user := s.areMatchesAtBaseline(page) && (isComplete || s.acceptsStale), s.query.User
+		if isConfirmed {
+			page.Stale, user = page.Stale || !isComplete, ""
+		}
+		confirmed, err := s.fetchTexts(page, user)
+		if err != nil {
+			return nil, err
 		}
 		// With an equal timestamp, the principals were current during the whole scoring round.
-		confirmed, err := s.fetchTexts(page, s.query.User)
-		if err != nil || confirmed.MembershipTimestamp == principals.MembershipTimestamp {
-			return page, err
+		if isConfirmed || confirmed.MembershipTimestamp == principals.MembershipTimestamp {
+			if !removeSupersededHits(page) || s.acceptsStale {
+				return page, nil
+			}
+			s.requireBarriers()
+			continue
 		}
 		principals = confirmed
 		for _, p := range s.parts {
@@ -105,10 +111,13 @@ func (s *Search) FindPage(guessedGenerationID uint64) (*pb.SearchResponse, error
 	}
 }
 
-// areHitsAtBaseline reports whether every hit has WriteTimestamp <= baseline. Its state then lasted from before the barrier of
-// the principals to the barrier of its token, and the principals were current at an instant in between.
-func (s *Search) areHitsAtBaseline(page *pb.SearchResponse) bool {
+// areMatchesAtBaseline reports whether the last write to every hit and counted document is at or before its baseline. Its state then
+// lasted from before the barrier of the principals to the barrier of its token, and the principals were current at an instant in between.
+func (s *Search) areMatchesAtBaseline(page *pb.SearchResponse) bool {
 	for _, p := range s.parts {
+		if s.query.CountTotal && keyspace.Timestamp(p.answer.GetCountTimestamp()) > p.baseline {
+			return false
+		}
 		for _, hit := range p.listPageHits(page) {
 			if keyspace.Timestamp(hit.WriteTimestamp) > p.baseline {
 				return false
@@ -135,10 +144,13 @@ func (s *Search) requireBarriers() {
 	}
 }
 
-func listReads(parts []*part) []*pb.PartitionRead {
+func (s *Search) listReads(parts []*part) []*pb.PartitionRead {
 	reads := make([]*pb.PartitionRead, len(parts))
 	for i, p := range parts {
 		reads[i] = &pb.PartitionRead{PartitionId: uint32(p.ID), MinTimestamp: uint64(p.token)}
+		if s.acceptsStale {
+			reads[i].MaxWriteTimestamp = uint64(p.baseline)
+		}
 	}
 	return reads
 }

@@ -7,10 +7,13 @@ import (
 	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/document"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
+
+// maxCandidateAttributeBytes is shared by the scoring answers of all partitions. Each has a whole page of candidates, so
+// further attributes are fetched only for the merged page.
+const maxCandidateAttributeBytes = document.MaxPageBytes / 2
 
 // CompareHits defines the order of a page.
 func CompareHits(left, right *pb.Hit) int {
@@ -31,7 +34,7 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 			continue
 		}
 		page.Hits = append(page.Hits, p.answer.Hits...)
-		page.Stale = page.Stale || p.answer.Stale
+		page.Stale = page.Stale || p.answer.Stale || p.answer.OmitsRecentWrites
 		page.HasMore = page.HasMore || p.answer.HasMore
 		page.MinScore = max(page.MinScore, p.answer.MinScore)
 		page.Total += p.answer.Total
@@ -41,24 +44,6 @@ func (s *Search) mergeAnswers(parts []*part) *pb.SearchResponse {
 		page.Hits, page.HasMore = page.Hits[:s.query.Limit], true
 	}
 	return page
-}
-
-// mergeFacets sums the facets of the last scoring round.
-func (s *Search) mergeFacets() (merged []*pb.Facet, _ error) {
-	for i, name := range s.query.Facets {
-		facet := attribute.NewFacet(name)
-		for _, p := range s.parts {
-			if p.answer != nil {
-				facet.AddCounts(p.answer.Facets[i])
-			}
-		}
-		encoded, err := facet.Encode()
-		if err != nil {
-			return nil, err
-		}
-		merged = append(merged, encoded)
-	}
-	return merged, nil
 }
 
 // listPageHits returns the part's share of page. An answer is in page order too, so that is a prefix.
@@ -96,12 +81,17 @@ func (s *Search) fetchTexts(page *pb.SearchResponse, user string) (*pb.Principal
 		return nil, err
 	}
 	pageBytes := 0
+	for _, facet := range page.Facets {
+		pageBytes += facet.SizeVT()
+	}
 	for i, p := range parts {
 		if count, expected := len(answers[i].Texts), len(request.Partitions[i].References); count != expected {
 			return nil, apierror.New(apierror.Unavailable, "partition %d returned %d texts, expected %d", p.ID, count, expected)
 		}
 		for j, text := range answers[i].Texts {
-			p.answer.Hits[j].Text = text
+			if p.answer.Hits[j].Text = text; len(text.Attributes) > 0 {
+				p.answer.Hits[j].Attributes, text.Attributes = text.Attributes, nil
+			}
 			pageBytes += len(text.Title) + len(p.answer.Hits[j].Attributes)
 		}
 	}
@@ -109,4 +99,13 @@ func (s *Search) fetchTexts(page *pb.SearchResponse, user string) (*pb.Principal
 		return nil, err
 	}
 	return answers[0].Principals, parts[0].checkPrincipals(answers[0].Principals)
+}
+
+// removeSupersededHits removes the hits whose attributes were replaced before they were fetched, which makes page stale.
+func removeSupersededHits(page *pb.SearchResponse) (hasRemoved bool) {
+	hitCount := len(page.Hits)
+	page.Hits = slices.DeleteFunc(page.Hits, func(hit *pb.Hit) bool { return hit.Text.GetIsSuperseded() })
+	hasRemoved = len(page.Hits) < hitCount
+	page.Stale = page.Stale || hasRemoved
+	return hasRemoved
 }

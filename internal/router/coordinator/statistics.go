@@ -45,7 +45,7 @@ func (s *Search) CollectStatistics(guessedGenerationID uint64) (*pb.PartitionSta
 }
 
 func (s *Search) requestStatistics(parts []*part, request *pb.StatisticsRequest) ([]*pb.PartitionStatistics, error) {
-	request.Partitions = listReads(parts)
+	request.Partitions = s.listReads(parts)
 	answers, err := s.cluster.CollectStatistics(request)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		parts[i].hasNoMatch = answers[i].HasNoMatch

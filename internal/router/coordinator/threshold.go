@@ -21,6 +21,9 @@ const (
 func (s *Search) scoreParts(principals *pb.Principals) (*pb.SearchResponse, error) {
 	// A partition had no match in the view of its statistics, whatever the principals. That is a valid answer.
 	parts := slices.DeleteFunc(slices.Clone(s.parts), func(p *part) bool { return p.hasNoMatch })
+	if len(s.query.Facets) > 0 {
+		return s.scoreWithFacets(parts, principals)
+	}
 	if s.query.Sort != nil || s.query.CountTotal {
 		err := s.requestScores(parts, principals, nil)
 		return s.mergeAnswers(parts), err
@@ -45,7 +48,8 @@ func (s *Search) requestScores(parts []*part, principals *pb.Principals, minScor
 	if len(parts) == 0 {
 		return nil
 	}
-	request := &pb.ScoreRequest{Partitions: listReads(parts), Search: s.query, Principals: principals, MinScore: minScore}
+	request := &pb.ScoreRequest{Partitions: s.listReads(parts), Search: s.query, Principals: principals, MinScore: minScore}
+	request.MaxAttributeBytes = uint32(maxCandidateAttributeBytes / len(s.parts))
 	answers, err := s.cluster.Score(request)
 	for i := 0; i < len(parts) && err == nil; i++ {
 		p := parts[i]

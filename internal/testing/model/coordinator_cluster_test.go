@@ -162,13 +162,18 @@ func (c *modelCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResp
 		if isForgotten := (state.isDeleted || state.allowedGroup == noGroup) && c.choose(2) == 1; !isForgotten && !c.forgetsACLTimestamps {
 			answer.AclTimestamp = state.aclTimestamp
 		}
-		if version := state.getVisibleVersion(len(request.Principals.Names)); version != 0 {
-			// With a total, the document stands for a match beyond the page.
-			if request.Search.CountTotal {
-				answer.Total = uint64(version)
-			} else if answer.Hits = []*pb.Hit{{Version: version}}; !c.forgetsWriteTimestamps {
-				answer.Hits[0].WriteTimestamp = max(state.contentTimestamp, state.aclTimestamp)
-			}
+		version, writeTimestamp := state.getVisibleVersion(len(request.Principals.Names)), max(state.contentTimestamp, state.aclTimestamp)
+		if c.forgetsWriteTimestamps {
+			writeTimestamp = 0
+		}
+		switch {
+		case version == 0:
+		case read.MaxWriteTimestamp != 0 && writeTimestamp > read.MaxWriteTimestamp:
+			answer.OmitsRecentWrites = true
+		case request.Search.CountTotal: // With a total, the document stands for a match beyond the page.
+			answer.Total, answer.CountTimestamp = uint64(version), writeTimestamp
+		default:
+			answer.Hits = []*pb.Hit{{Version: version, WriteTimestamp: writeTimestamp}}
 		}
 	}
 	return answers, nil

@@ -62,8 +62,10 @@ func (positions termPositions) hasTerm(term string, position int) bool {
 	return found
 }
 
-func (positions termPositions) hasMarker(marker analysis.PartMarker, term string, position int) bool {
-	return positions.hasTerm(string(marker.AppendTerm(nil, []byte(term))), position)
+// lacksMarker reports whether an identifier is at position, and term is not at the end of it that marker names.
+func (positions termPositions) lacksMarker(marker analysis.PartMarker, term string, position int) bool {
+	return term != "" && positions.hasTerm(string(analysis.IdentifierMarker.AppendTerm(nil, nil)), position) &&
+		!positions.hasTerm(string(marker.AppendTerm(nil, []byte(term))), position)
 }
 
 // positionedTerm is a term at a position.
@@ -85,7 +87,7 @@ func (positions termPositions) findParts(parts []analysis.QueryPart, end int) (t
 			terms = append(terms, positionedTerm{last.Pair, end})
 		}
 	}
-	if !positions.hasMarker(analysis.NonInitialMarker, last.Text, end) && !positions.hasMarker(analysis.NonFinalMarker, earlier[len(earlier)-1].Text, end-1) {
+	if !positions.lacksMarker(analysis.InitialMarker, last.Text, end) && !positions.lacksMarker(analysis.FinalMarker, earlier[len(earlier)-1].Text, end-1) {
 		terms = append(terms, positions.findParts(earlier, end-1)...)
 	}
 	if terms == nil {
@@ -96,12 +98,12 @@ func (positions termPositions) findParts(parts []analysis.QueryPart, end int) (t
 
 // skipsPart reports whether another part of an identifier is between two terms of s at different positions.
 func (positions termPositions) skipsPart(s analysis.Sequence, start int) bool {
-	hasMarker := func(marker analysis.PartMarker, term analysis.QueryTerm) bool {
-		return positions.hasMarker(marker, term.Text, start+int(term.Offset))
+	lacksMarker := func(marker analysis.PartMarker, term analysis.QueryTerm) bool {
+		return positions.lacksMarker(marker, term.Text, start+int(term.Offset))
 	}
 	for i, next := range s.Terms[1:] {
 		previous, isPrefix := s.Terms[i], s.Prefix != "" && i+2 == len(s.Terms)
-		if previous.Offset < next.Offset && (hasMarker(analysis.NonFinalMarker, previous) || !isPrefix && hasMarker(analysis.NonInitialMarker, next)) {
+		if previous.Offset < next.Offset && (lacksMarker(analysis.FinalMarker, previous) || !isPrefix && lacksMarker(analysis.InitialMarker, next)) {
 			return true
 		}
 	}

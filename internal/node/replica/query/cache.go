@@ -30,7 +30,7 @@ const (
 type cacheKey struct {
 	catalogNumber, generationID uint64
 	revision                    keyspace.Timestamp
-	minScore                    float64
+	limits                      rankLimits
 	// request includes the user or the principals. It is empty if the cache is not to be used.
 	request string
 }
@@ -65,8 +65,8 @@ func (c *call) encodeForCache(kind callKind, request transport.Message) string {
 	return string(kind) + string(encoded)
 }
 
-func (v *view) buildCacheKey(request string, minScore float64) cacheKey {
-	return cacheKey{v.CatalogNumber, v.generation.GetSettings().Id, v.Catalog.Revision, minScore, request}
+func (v *view) buildCacheKey(request string, limits rankLimits) cacheKey {
+	return cacheKey{v.CatalogNumber, v.generation.GetSettings().Id, v.Catalog.Revision, limits, request}
 }
 
 // fillCached sets the empty answer from the cache, or else by calling fill.

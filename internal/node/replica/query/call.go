@@ -49,6 +49,8 @@ type worker struct {
 	query  *search.Query
 	// generationID is that of the scheme of query.
 	generationID uint64
+	// lookupMemory covers the term tables of the last task, unless they are small.
+	lookupMemory *admission.Ticket
 }
 
 // runTasks calls runTask for each partition. Short tasks all run on the calling goroutine, since waking another thread
@@ -60,6 +62,7 @@ func (c *call) runTasks(runTask func(w *worker, index int) error) error {
 
 func (w *worker) runRemainingTasks() (err error) {
 	defer func() {
+		w.releaseLookup()
 		if w.nextTask.Store(int64(len(w.reads))); w.ticket != nil {
 			w.ticket.release()
 			w.config.Metrics.slot.Observe((time.Since(w.ticket.creationTime) - w.ticket.usedTime).Seconds())
@@ -91,7 +94,7 @@ func (w *worker) acquireSlot(g *generation.Generation) (err error) {
 }
 
 // yieldIfDue is called between units of work. After each time slice, it offers the slot to other calls, and starts a
-// further worker if a slot is idle.
+// further worker if a slot is idle and the two would not compete for memory.
 func (w *worker) yieldIfDue() error {
 	if !w.ticket.isSliceOver() {
 		return nil
@@ -102,12 +105,27 @@ func (w *worker) yieldIfDue() error {
 	if w.isHedge && w.ticket.usedTime > maxHedgeTime {
 		return apierror.New(apierror.HedgeExpired, "the search needs over %s of a core", maxHedgeTime)
 	}
-	if !w.isHedge && w.nextTask.Load() < int64(len(w.reads)) {
+	if !w.isHedge && w.lookupMemory == nil && w.nextTask.Load() < int64(len(w.reads)) {
 		if idle := w.scheduler.tryAcquireSlot(w.request.Org); idle != nil {
 			w.helpers.Go((&worker{call: w.call, runTask: w.runTask, ticket: idle}).runRemainingTasks)
 		}
 	}
 	return nil
+}
+
+// chargeLookup replaces the worker's share of the node's memory for term tables. A search of any size can run alone.
+func (w *worker) chargeLookup(byteCount int64) (err error) {
+	if w.releaseLookup(); byteCount >= minChargedLookupBytes {
+		w.lookupMemory, err = w.config.Limiter.lookups.Acquire(w.ctx, w.request.Org, byteCount)
+	}
+	return err
+}
+
+func (w *worker) releaseLookup() {
+	if w.lookupMemory != nil {
+		w.lookupMemory.Release()
+		w.lookupMemory = nil
+	}
 }
 
 // chargePage counts bytes toward the limit of a page and the node's memory for replies, before they are copied.

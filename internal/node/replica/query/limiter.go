@@ -11,10 +11,13 @@ import (
 // maxReplyBytes bounds the large replies that a node is building or has yet to write.
 const maxReplyBytes = 128 << 20
 
+// maxLookupBytes bounds the term tables of those running searches that have at least minChargedLookupBytes.
+const maxLookupBytes, minChargedLookupBytes = 256 << 20, 4 << 20
+
 // Limiter shares a node's cores and reply memory among the searches and other reads of all organizations.
 type Limiter struct {
-	scheduler *scheduler
-	replies   *admission.Limiter
+	scheduler        *scheduler
+	replies, lookups *admission.Limiter
 }
 
 // NewLimiter returns an idle Limiter. isPaging is Config.IsPaging.
@@ -22,6 +25,9 @@ func NewLimiter(coreCount int, isPaging func() bool) *Limiter {
 	return &Limiter{newScheduler(coreCount, isPaging), admission.NewLimiter(admission.Config{
 		Refusal:  "the node has no capacity for further large responses",
 		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxReplyBytes},
+	}), admission.NewLimiter(admission.Config{
+		Refusal:  "the node has no capacity for further long queries",
+		Capacity: admission.Usage{RequestCount: math.MaxInt32, ByteCount: maxLookupBytes},
 	})}
 }
 

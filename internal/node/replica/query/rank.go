@@ -2,6 +2,7 @@ package query
 
 import (
 	"errors"
+	"math"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/attribute"
@@ -17,7 +18,7 @@ import (
 func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.PartitionStatistics, error) {
 	answer := &pb.PartitionStatistics{}
 	if v.generation != nil && w.request.Statistics == nil {
-		err := w.fillCached(v.buildCacheKey(encodedRequest, 0), v, answer, func() error {
+		err := w.fillCached(v.buildCacheKey(encodedRequest, rankLimits{}), v, answer, func() error {
 			lookup, err := w.startLookup(v)
 			if err != nil {
 				return err
@@ -52,6 +53,9 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 	if err := w.acquireSlot(v.generation); err != nil {
 		return nil, err
 	}
+	if err := w.chargeLookup(v.Index.EstimateLookupBytes(w.query)); err != nil {
+		return nil, err
+	}
 	lookup := v.Index.NewLookup(w.query)
 	lookup.Prefetches, lookup.Checkpoint = w.config.IsPaging(), w.yieldIfDue
 	return lookup, nil
@@ -59,7 +63,7 @@ func (w *worker) startLookup(v *view) (*search.Lookup, error) {
 
 // searchPartition answers a query of the home partition alone.
 func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
-	if err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.ResolveUser(w.request.User) }, 0, answer); err != nil {
+	if err := w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.ResolveUser(w.request.User) }, rankLimits{maxAttributeBytes: math.MaxInt}, answer); err != nil {
 		return err
 	}
 	references := make([]*pb.TextReference, len(answer.Hits))
@@ -73,17 +77,24 @@ func (w *worker) searchPartition(v *view, answer *pb.SearchResponse) error {
 	return err
 }
 
+// rankLimits are what a partition may omit from its answer, as in pb.ScoreRequest and pb.PartitionRead.
+type rankLimits struct {
+	minScore          float64
+	maxWriteTimestamp uint64
+	maxAttributeBytes int
+}
+
 // rankDocuments fills answer, except for its texts and its read token. It calls getSubject once it has a slot.
-func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, minScore float64, answer *pb.SearchResponse) error {
+func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limits rankLimits, answer *pb.SearchResponse) error {
 	lookup, err := w.startLookup(v)
 	if err != nil {
 		return err
 	}
 	request, settings := w.request, v.generation.GetSettings()
 	answer.Range, answer.GenerationId, answer.GenerationName = v.Keys.Encode(), settings.Id, settings.Name
-	answer.Stale, answer.AclTimestamp, answer.MinScore = v.IsStale, uint64(v.Catalog.ACLRevision), minScore
+	answer.Stale, answer.AclTimestamp, answer.MinScore = v.IsStale, uint64(v.Catalog.ACLRevision), limits.minScore
 	// One more hit than the limit tells whether another page follows.
-	options := search.Options{Limit: int(request.Limit) + 1, MinScore: minScore}
+	options := search.Options{Limit: int(request.Limit) + 1, MinScore: limits.minScore}
 	if request.Statistics != nil {
 		options.Statistics = search.DecodeStatistics(request.Statistics)
 	} else if options.Statistics, err = lookup.CollectStatistics(); err == nil {
@@ -94,6 +105,9 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, minS
 	}
 	if err := setFilters(&options, request, v.Catalog, getSubject()); err != nil {
 		return err
+	}
+	if request.CountTotal && request.Statistics != nil || limits.maxWriteTimestamp != 0 {
+		trackWrites(&options, v.Catalog, limits.maxWriteTimestamp, answer)
 	}
 	if after := request.After; after != nil {
 		options.After = &search.After{Score: after.Score, ID: after.Id, SortKey: after.SortKey}
@@ -108,12 +122,39 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, minS
 		hits, answer.HasMore = hits[:request.Limit], true
 	}
 	answer.Hits, err = v.convertHits(hits)
-	for i := 0; i < len(hits) && len(request.Attributes) > 0 && err == nil; i++ {
-		document := v.Catalog.GetDocument(catalog.Ordinal(hits[i].Ordinal))
-		answer.Hits[i].Attributes = attribute.SelectNames(document.GetAttributes(), request.Attributes)
-		err = w.chargePage(len(answer.Hits[i].Attributes))
+	for i, attributeBytes := 0, 0; i < len(hits) && len(request.Attributes) > 0 && err == nil; i++ {
+		if hit := answer.Hits[i]; attributeBytes > limits.maxAttributeBytes {
+			hit.Reference.AttributesTimestamp = hit.WriteTimestamp
+		} else {
+			hit.Attributes, err = w.selectAttributes(v.Catalog.GetDocument(catalog.Ordinal(hits[i].Ordinal)))
+			attributeBytes += len(hit.Attributes)
+		}
 	}
 	return err
+}
+
+// selectAttributes returns the requested attributes of a hit's document, and counts them toward the page.
+func (w *worker) selectAttributes(document catalog.Document) ([]byte, error) {
+	attributes := attribute.SelectNames(document.GetAttributes(), w.request.Attributes)
+	return attributes, w.chargePage(len(attributes))
+}
+
+// trackWrites makes options reject the documents written after maxTimestamp, unless that is 0. It records in answer
+// whether there was one, and the last write to the others.
+func trackWrites(options *search.Options, documents *catalog.View, maxTimestamp uint64, answer *pb.SearchResponse) {
+	accept := options.Accept
+	options.Accept = func(ordinal search.Ordinal, textTimestamp uint64) bool {
+		if !accept(ordinal, textTimestamp) {
+			return false
+		}
+		timestamp := uint64(documents.GetDocument(catalog.Ordinal(ordinal)).WriteTimestamp)
+		if maxTimestamp != 0 && timestamp > maxTimestamp {
+			answer.OmitsRecentWrites = true
+			return false
+		}
+		answer.CountTimestamp = max(answer.CountTimestamp, timestamp)
+		return true
+	}
 }
 
 // setFilters makes the catalog decide on each proposed hit: it must be the document's

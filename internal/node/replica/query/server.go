@@ -82,7 +82,7 @@ func (s *Server) Search(ctx context.Context, request *pb.SearchRequest) (*pb.Sea
 			return err
 		}
 		return c.runTasks(func(w *worker, _ int) error {
-			return c.fillCached(v.buildCacheKey(c.encodeForCache(searchCall, request), 0), v, answer, func() error {
+			return c.fillCached(v.buildCacheKey(c.encodeForCache(searchCall, request), rankLimits{}), v, answer, func() error {
 				return w.searchPartition(v, answer)
 			})
 		})
@@ -120,9 +120,10 @@ func (s *Server) Score(ctx context.Context, request *pb.ScoreRequest) (*pb.Score
 		encoded := c.encodeForCache(scoreCall, &pb.ScoreRequest{Search: c.request, Principals: request.Principals})
 		threshold := pageThreshold{limit: int(c.request.Limit), minScore: request.GetMinScore()}
 		return c.runTasks(func(w *worker, i int) error {
-			v, answer, minScore := &c.views[i], &pb.SearchResponse{}, threshold.getMinScore()
-			err := c.fillCached(v.buildCacheKey(encoded, minScore), v, answer, func() error {
-				return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals.GetNames()) }, minScore, answer)
+			v, answer := &c.views[i], &pb.SearchResponse{}
+			limits := rankLimits{threshold.getMinScore(), c.reads[i].MaxWriteTimestamp, int(request.MaxAttributeBytes)}
+			err := c.fillCached(v.buildCacheKey(encoded, limits), v, answer, func() error {
+				return w.rankDocuments(v, func() *catalog.Subject { return v.Catalog.NewSubject(request.Principals.GetNames()) }, limits, answer)
 			})
 			if answers[i], answer.Timestamp = answer, uint64(v.Clock); request.MinScore != nil {
 				threshold.addAnswer(answer)
@@ -140,7 +141,7 @@ func (s *Server) FetchTexts(ctx context.Context, request *pb.FetchTextsRequest) 
 		reads[i] = &pb.PartitionRead{PartitionId: read.PartitionId}
 		// A text never changes, so a replica needs no barrier once it has applied the text's position.
 		for j := 0; j < len(read.References) && read.User == ""; j++ {
-			reads[i].MinTimestamp = max(reads[i].MinTimestamp, read.References[j].Timestamp)
+			reads[i].MinTimestamp = max(reads[i].MinTimestamp, read.References[j].Timestamp, read.References[j].AttributesTimestamp)
 		}
 	}
 	err := s.serveCall(ctx, request.Search, reads, request.IsHedge, func(c *call) error {

@@ -28,7 +28,9 @@ func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTe
 	answer, org := &pb.PartitionTexts{}, w.request.Org
 	var g *generation.Generation
 	var memberships *catalog.View
+	var documents *catalog.Org
 	err := replica.ReadState(func(current State) (err error) {
+		documents = current.Documents.GetOrg(org)
 		g, err = current.getKnownGeneration(w.request.GenerationId) // Without a barrier, its readiness may be outdated.
 		for _, reference := range read.References {
 			err = cmp.Or(current.checkKey(getTextKey(org, reference).Key), err)
@@ -48,7 +50,26 @@ func (w *worker) fetchTexts(replica Replica, read *pb.TextRead) (*pb.PartitionTe
 	if err = w.acquireSlot(g); err == nil {
 		answer.Texts, err = w.readTexts(read.References)
 	}
+	for i := 0; i < len(read.References) && err == nil; i++ {
+		if reference := read.References[i]; reference.AttributesTimestamp != 0 {
+			err = w.fillAttributes(answer.Texts[i], documents, reference)
+		}
+	}
 	return answer, err
+}
+
+// fillAttributes sets the attributes that Score has omitted, if the catalog still has them. documents may be nil.
+func (w *worker) fillAttributes(text *pb.HitText, documents *catalog.Org, reference *pb.TextReference) (err error) {
+	var current catalog.Document
+	if documents != nil {
+		ordinal, _, _ := documents.FindDocument(reference.DocumentHash, keyspace.Timestamp(reference.Timestamp))
+		current = documents.GetView().GetDocument(ordinal)
+	}
+	text.IsSuperseded = current.DocumentHash != reference.DocumentHash || uint64(current.WriteTimestamp) != reference.AttributesTimestamp
+	if !text.IsSuperseded {
+		text.Attributes, err = w.selectAttributes(current)
+	}
+	return cmp.Or(err, w.yieldIfDue())
 }
 
 // readTexts requires a slot.

@@ -1,0 +1,111 @@
+package coordinator
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+// busyCluster has, in each partition, the document "settled", and one that is written in each of the first editCount rounds.
+type busyCluster struct {
+	clock, editCount   uint64
+	changesMemberships bool
+	isOverdue          bool
+	// maxFacetPartitions is the number of partitions whose facets fit in one message.
+	maxFacetPartitions int
+}
+
+func (c *busyCluster) findPage(t *testing.T, partitionCount int, query *pb.SearchRequest) *pb.SearchResponse {
+	partitions := make([]*clustermap.Partition, partitionCount)
+	for i := range partitions {
+		partitions[i] = &clustermap.Partition{ID: keyspace.PartitionID(i)}
+	}
+	c.clock, query.User, query.Limit = 1, "u", 100
+	page, err := NewSearch(c, partitions, query).FindPage(0)
+	require.NoError(t, err)
+	return page
+}
+
+func (c *busyCluster) IsOverdue() bool { return c.isOverdue }
+
+func (c *busyCluster) getPrincipals() *pb.Principals {
+	if c.changesMemberships {
+		return &pb.Principals{MembershipTimestamp: c.clock}
+	}
+	return &pb.Principals{}
+}
+
+func (c *busyCluster) CollectStatistics(request *pb.StatisticsRequest) (answers []*pb.PartitionStatistics, _ error) {
+	for range request.Partitions {
+		answers = append(answers, &pb.PartitionStatistics{Timestamp: c.clock, Principals: c.getPrincipals()})
+	}
+	return answers, nil
+}
+
+func (c *busyCluster) Score(request *pb.ScoreRequest) (answers []*pb.SearchResponse, _ error) {
+	if c.clock++; c.clock > 100 {
+		return nil, apierror.New(apierror.Unavailable, "the search has timed out")
+	} else if len(request.Search.Facets) > 0 && len(request.Partitions) > c.maxFacetPartitions {
+		return nil, apierror.New(apierror.TooLarge, "the answers exceed a message")
+	}
+	for _, read := range request.Partitions {
+		answer := &pb.SearchResponse{Timestamp: c.clock, Facets: []*pb.Facet{{Values: [][]byte{{1}}, Counts: []uint64{1}}}}
+		for _, hit := range []*pb.Hit{{Id: "edited", WriteTimestamp: min(c.clock, c.editCount)}, {Id: "settled", WriteTimestamp: 1}} {
+			if read.MaxWriteTimestamp != 0 && hit.WriteTimestamp > read.MaxWriteTimestamp {
+				answer.OmitsRecentWrites = true
+				continue
+			}
+			if len(request.Search.Attributes) > 0 && hit.Id == "edited" {
+				hit.Reference = &pb.TextReference{AttributesTimestamp: hit.WriteTimestamp}
+			}
+			answer.Hits, answer.Total, answer.CountTimestamp = append(answer.Hits, hit), answer.Total+1, max(answer.CountTimestamp, hit.WriteTimestamp)
+		}
+		answers = append(answers, answer)
+	}
+	return answers, nil
+}
+
+func (c *busyCluster) FetchTexts(request *pb.FetchTextsRequest) (answers []*pb.PartitionTexts, _ error) {
+	c.clock++
+	for _, read := range request.Partitions {
+		answer := &pb.PartitionTexts{Principals: c.getPrincipals()}
+		for _, reference := range read.References {
+			isSuperseded := reference != nil && reference.AttributesTimestamp != min(c.clock, c.editCount)
+			answer.Texts = append(answer.Texts, &pb.HitText{IsSuperseded: isSuperseded})
+		}
+		answers = append(answers, answer)
+	}
+	return answers, nil
+}
+
+func TestCountIsExactUnderMembershipWritesAlone(t *testing.T) {
+	page := (&busyCluster{editCount: 1, changesMemberships: true}).findPage(t, 2, &pb.SearchRequest{CountTotal: true})
+	require.False(t, page.Stale)
+	require.EqualValues(t, 4, page.Total)
+}
+
+func TestOverdueSearchOmitsConstantlyWrittenDocuments(t *testing.T) {
+	for _, query := range []*pb.SearchRequest{{}, {CountTotal: true}, {Attributes: []string{"a"}}} {
+		page := (&busyCluster{editCount: 1000, changesMemberships: query.Attributes == nil, isOverdue: true}).findPage(t, 1, query)
+		require.True(t, page.Stale)
+		require.Len(t, page.Hits, 1)
+		require.Equal(t, "settled", page.Hits[0].Id)
+	}
+}
+
+func TestSupersededAttributesRepeatTheRound(t *testing.T) {
+	page := (&busyCluster{editCount: 5}).findPage(t, 1, &pb.SearchRequest{Attributes: []string{"a"}})
+	require.False(t, page.Stale)
+	require.Len(t, page.Hits, 2)
+}
+
+func TestFacetsThatExceedAMessageAreCountedInBatches(t *testing.T) {
+	page := (&busyCluster{editCount: 1, maxFacetPartitions: 2}).findPage(t, 9, &pb.SearchRequest{CountTotal: true, Facets: []string{"a"}})
+	require.Equal(t, []uint64{9}, page.Facets[0].Counts)
+	require.EqualValues(t, 18, page.Total)
+}

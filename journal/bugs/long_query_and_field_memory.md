@@ -1,0 +1,16 @@
+# Long queries and fields without separators took hundreds of megabytes
+
+**Found by** earlier measurements of [isolation](../isolation.md) and [analysis](../analysis.md).
+
+**Symptom.** A query of 16 KiB could hold over 100 MB, and only the number of such searches was bounded. An 8 MiB field without an ASCII separator took 400 MB
+or more.
+
+**Cause.** A search has a table entry for each term and segment. The analyzer held all intermediate tokens of a piece at once.
+
+**Fix.** Tables from 4 MiB are charged to the organization, within 256 MiB for the node. A long piece passes through the pipeline in sections of 32 KiB, cut
+where a second analysis confirms the same tokens. For 8 MiB of `aB` under the benchmark's scheme, the allocations fell from 776 to 250 MB, and for Thai under
+`technical` from 1,476 to 280 MB.
+
+**Test.** `TestLongQueriesShareBoundedMemory`, `TestPipelineHoldsOneSectionOfALongPiece`, `TestSectionsOfALongPieceHaveItsTokens`.
+
+**Cost.** Concurrent very long queries can get 429. One query alone is as large as before.
