@@ -52,8 +52,16 @@ func (j *injection) damageFile(path string) error {
 	return os.WriteFile(path, content, 0o600)
 }
 
-// drawFiles returns up to maxFileCount of the files under state/subdirectory whose names end with suffix.
+func (r *run) markNodeDamaged(node process) { r.damagedNodes.Store(filepath.Base(node.LogPath), true) }
+
+func (r *run) isNodeDamaged(logPath string) bool {
+	_, isDamaged := r.damagedNodes.Load(filepath.Base(logPath))
+	return isDamaged
+}
+
+// drawFiles returns up to maxFileCount of the files under state/subdirectory whose names end with suffix, for the caller to damage.
 func (j *injection) drawFiles(node process, maxFileCount int, subdirectory, suffix string) (drawn []fileEntry) {
+	j.markNodeDamaged(node)
 	files := listFiles(filepath.Join(node.DataDirectory, "state", subdirectory), suffix)
 	for _, index := range j.random.Perm(len(files))[:min(len(files), 1+j.random.IntN(maxFileCount))] {
 		drawn = append(drawn, files[index])

@@ -53,6 +53,7 @@ func failSyncs(j *injection) error {
 	}
 	defer j.lockProcesses(node)()
 	j.logger.Info("failing syncs", "target", node.Name, "failure", failure)
+	j.markNodeDamaged(node)
 	node.AllowFailedExit(true)
 	defer node.AllowFailedExit(false)
 	failing := editPlans([]process{node}, func(plan *fault.Plan) { plan.SyncFailure, plan.BufferUnsyncedWrites = &failure, true })

@@ -27,6 +27,7 @@ var repairMessages = map[string]string{
 	"replica_proven":    "replica is proven",
 	"identity_replaced": "rejoining under a new identity",
 	"segment_reindexed": "index failure",
+	"text_fetched":      "fetched an unreadable text",
 	"segment_deleted":   "damaged segment file",
 }
 
@@ -36,10 +37,8 @@ var defectMarkers = []string{
 }
 
 // damagePattern matches a node's report of corrupt data. The node repairs that by itself, so only its log shows
-// a defect that corrupts data in a run without damagingKindNames.
+// a defect that corrupts data on a node whose files no fault has damaged.
 var damagePattern = regexp.MustCompile(`level=ERROR .*(corrupt|checksum).*`)
-
-var damagingKindNames = []string{"corrupt_segments", "corrupt_log", "corrupt_store", "failed_sync", "flip_segment_bits", "flip_durable_bits"}
 
 // Result is the outcome of one run.
 type Result struct {
@@ -66,7 +65,7 @@ func (r *Result) addFailure(err error) {
 func (r *Result) IsPassed() bool { return len(r.Failures) == 0 && r.Report.GetViolationCount() == 0 }
 
 // scanLogs counts repairs, and returns the reports of defects, even of a process that was about to be killed.
-func (r *Result) scanLogs(clusterDirectory string, expectsDamage bool) error {
+func (r *Result) scanLogs(clusterDirectory string, isNodeDamaged func(logPath string) bool) error {
 	r.RepairCounts = map[string]int{}
 	paths, err := localcluster.ListLogFiles(clusterDirectory)
 	for _, path := range paths {
@@ -75,7 +74,7 @@ func (r *Result) scanLogs(clusterDirectory string, expectsDamage bool) error {
 		for name, message := range repairMessages {
 			r.RepairCounts[name] += bytes.Count(content, []byte(message))
 		}
-		if report := damagePattern.Find(content); report != nil && !expectsDamage {
+		if report := damagePattern.Find(content); report != nil && !isNodeDamaged(path) {
 			err = errors.Join(err, fmt.Errorf("%s: %s", path, report))
 		}
 		for _, marker := range defectMarkers {

@@ -80,6 +80,8 @@ type run struct {
 	overlays     overlaySet
 	riskLocks    riskLocks
 	processLocks map[process]*sync.Mutex
+	// damagedNodes is the set of the log file names of the nodes whose files a fault has damaged.
+	damagedNodes sync.Map
 
 	mutex       sync.Mutex
 	faultCounts map[string]int
@@ -105,7 +107,7 @@ func runOnNewCluster(ctx context.Context, config Config, schedule Schedule, exec
 		result.Report, err = history.CheckFile(filepath.Join(r.directory, historyFileName))
 		result.addFailure(err)
 	}
-	result.addFailure(result.scanLogs(filepath.Join(r.directory, clusterName), slices.ContainsFunc(damagingKindNames, schedule.hasKind)))
+	result.addFailure(result.scanLogs(filepath.Join(r.directory, clusterName), r.isNodeDamaged))
 	if (result.IsPassed() || ctx.Err() != nil) && !config.KeepsPassingRuns {
 		result.addFailure(os.RemoveAll(r.directory))
 	} else {
