@@ -7,13 +7,14 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"math"
 	"os"
 	"runtime"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
+
+	"github.com/genswitch/genswitch/internal/base/formatversion"
 )
 
 const (
@@ -174,7 +175,7 @@ func parseFile(data []byte, file *File) ([]Entry, error) {
 	if len(data) < fileHeaderSize+fileFooterSize || string(data[:len(fileMagic)]) != fileMagic {
 		return nil, fmt.Errorf("no file header: size=%d", len(data))
 	}
-	if version := getUint32(data, 1); version > fileVersion && version <= math.MaxUint8 {
+	if version := getUint32(data, 1); formatversion.IsLater(version, fileVersion) {
 		return nil, fmt.Errorf("%w: file version=%d, expected %d", ErrNewerVersion, version, fileVersion)
 	} else if version != fileVersion {
 		return nil, fmt.Errorf("file version=%d, expected %d", version, fileVersion)
