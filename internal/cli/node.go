@@ -44,7 +44,7 @@ func newNodeCommand() *cobra.Command {
 			}
 			return flags.runServer(command, func(environment serverEnvironment) error {
 				go limitHeapGrowth(command.Context())
-				return node.Run(command.Context(), node.Config{
+				return node.RunUntilExit(command.Context(), node.Config{
 					DataDirectory: dataDirectory,
 					MarkDirectory: markDirectory,
 					Listen:        string(flags.listen),

@@ -78,7 +78,7 @@ func (d *dataDirectory) loadIdentity() (*pb.NodeIdentity, error) {
 	switch {
 	case err == nil && identity.Joined:
 		return identity, nil
-	case errors.Is(err, statefile.ErrCorrupt):
+	case errors.Is(err, statefile.ErrCorrupt) && !isReadError(err):
 		d.logger.Error("the identity file is corrupt", "error", err)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return nil, err

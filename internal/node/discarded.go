@@ -52,11 +52,7 @@ func (m *member) mayNeedDiscardedData(ctx context.Context, ids []clustermap.Node
 		return true
 	}
 	descriptions := current.DescribeNodes(ctx, m.pool)
-	lacksLeader := func(group *clustermap.Partition) bool {
-		return !slices.ContainsFunc(group.Replicas, func(node clustermap.Node) bool {
-			return descriptions[node.ID][group.ID].GetLeaderNodeId() == uint64(node.ID)
-		})
-	}
+	lacksLeader := func(group *clustermap.Partition) bool { return !hasLeaderWithMajority(group, descriptions) }
 	return slices.ContainsFunc(current.GetGroups(), lacksLeader) ||
 		slices.ContainsFunc(current.Nodes, func(node clustermap.Node) bool { return mayBeDiscarded(node.ID) && descriptions[node.ID] == nil })
 }

@@ -49,6 +49,12 @@ func (p *process) runMember(parent context.Context) (err error) {
 	if err != nil {
 		return err
 	}
+	// The identity file may have been unreadable when the process started.
+	if identity.ClusterId != 0 {
+		if err := p.pool.BindCluster(identity.ClusterId); err != nil {
+			return err
+		}
+	}
 	batchClock, err := batching.NewClock()
 	if err != nil {
 		return err
@@ -64,7 +70,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	}
 	replicas, err := replica.Open(replica.Config{
 		FS: p.directory.filesystem, Directory: p.directory.getStatePath(replicasName),
-		Pool: p.pool, ResolveAddress: p.resolveAddress,
+		Pool: p.pool, ResolveAddress: p.resolveAddress, GetMap: p.watcher.GetMap,
 		NodeID: changelog.NodeID(m.id), DialNode: p.dialNode, GetGroup: m.getGroup, OnFatalError: stop, Logger: p.Logger,
 		ResultCacheBytes: p.ResultCacheBytes, PurgeLog: m.purgeLog, Pressure: m.pressure,
 	})
@@ -92,6 +98,9 @@ func (p *process) runMember(parent context.Context) (err error) {
 		return fmt.Errorf("open the change log: %w", err)
 	}
 	defer func() { err = errors.Join(err, host.Close()) }()
+	if err := replicas.DeleteOrphanedSegments(); err != nil {
+		return fmt.Errorf("delete the segment files of absent replicas: %w", err)
+	}
 	host.SetRecovering(true)
 	m.replicas, m.startTime = replicas, time.Now()
 	m.host.Store(host)
@@ -119,6 +128,7 @@ func (p *process) runMember(parent context.Context) (err error) {
 	pb.RegisterSegmentsServer(server, replicas)
 	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)
 	pb.RegisterDigestsServer(server, replicas)
+	pb.RegisterPeerStoreServer(server, replicas)
 	pb.RegisterControlServer(server, controlService)
 	pb.RegisterNodeServer(server, m)
 
@@ -126,10 +136,13 @@ func (p *process) runMember(parent context.Context) (err error) {
 	tasks.Go(func() { stop(server.Serve(listener)) })
 	tasks.Go(func() { controlService.Run(ctx) })
 	tasks.Go(func() { replicas.DetectDivergence(ctx) })
+	tasks.Go(func() { replicas.FollowRemovalsWhileFull(ctx) })
 	tasks.Go(func() { p.finishRecovery(ctx, host, replicas) })
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })
 	p.Logger.Info("node is serving", "node_id", m.id.String(), "listen", p.Listen, "advertise", p.Advertise)
+	start := time.Now()
 	<-ctx.Done()
+	p.corruptions.recordRun(m.id, time.Since(start))
 	if parent.Err() != nil {
 		host.HandOverLeadership(context.WithoutCancel(ctx))
 		requests.drainRequests(context.WithoutCancel(ctx))

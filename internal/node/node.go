@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,13 +17,11 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
-	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog"
-	"github.com/genswitch/genswitch/internal/node/replica"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
 )
 
@@ -38,6 +37,8 @@ var errNodeDrained = errors.New("the node is drained")
 // Config describes a data node.
 type Config struct {
 	DataDirectory string
+	// FS holds DataDirectory. It defaults to the operating system's filesystem.
+	FS vfs.FS
 	// MarkDirectory is volatile and outside DataDirectory. Empty means changelog's default.
 	MarkDirectory string
 	// LogRetentionBytes is the size above which the write-ahead log is truncated. 0 means
@@ -70,16 +71,17 @@ type process struct {
 	dispatcher    *dispatch.Dispatcher
 	countFailures grpc.UnaryServerInterceptor
 	queryMetrics  *query.Metrics
+	corruptions   corruptionHistory
 }
 
-// Run serves until ctx ends or the node is drained, and then returns nil. If the node's data is corrupt,
-// or its identity is retired or in use by a later copy, it moves the data aside and rejoins under a new
-// identity. If it is fenced, or a write that cannot wait finds the disk full, it recovers as from a crash.
+// Run serves until ctx ends or the node is drained, and then returns nil. If the node's data is corrupt and unneeded,
+// or its identity is retired or in use by a later copy, it moves the data aside and rejoins under a new identity.
+// After other corruption, if it is fenced, or if a write that cannot wait finds the disk full, it recovers as from a crash.
 func Run(ctx context.Context, config Config) (err error) {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	directory, err := openDataDirectory(fault.WrapFilesystem(vfs.Default), config.DataDirectory, config.Logger)
+	directory, err := openDataDirectory(fault.WrapFilesystem(cmp.Or(config.FS, vfs.Default)), config.DataDirectory, config.Logger)
 	if err != nil {
 		return err
 	}
@@ -106,32 +108,40 @@ func Run(ctx context.Context, config Config) (err error) {
 			config.Logger.Info("the node is drained and retired; delete its data directory to let it join again")
 			return nil
 		}
-		if (diskspace.IsFull(err) || errors.Is(err, changelog.ErrFenced)) && !isCorruption(err) && ctx.Err() == nil {
-			config.Logger.Error("reopening the data directory", "cause", err)
-			if !ctxtime.TrySleep(ctx, rejoinDelay) {
-				return nil
-			}
-			continue
-		}
-		if ctx.Err() != nil || !isCorruption(err) && !errors.Is(err, errIdentityRetired) && !errors.Is(err, changelog.ErrDuplicate) {
-			return err
-		}
-		if current := p.watcher.GetMap(); isCorruption(err) && current != nil && current.Encoded.ReplicaCount == 1 {
-			return fmt.Errorf("the cluster has no other replica to rebuild from: %w", err)
-		}
-		config.Logger.Error("rejoining under a new identity", "cause", err)
-		if isCorruption(err) {
-			err = directory.discardCorruptState(config.MarkDirectory)
-		} else {
-			err = directory.discardState()
-		}
-		if err != nil {
-			return err
-		}
-		if !ctxtime.TrySleep(ctx, rejoinDelay) {
+		if ctx.Err() != nil && isCorruption(err) {
+			config.Logger.Error("stopping with damaged or unreadable data", "cause", err)
 			return nil
 		}
+		if ctx.Err() != nil {
+			return err
+		}
+		if err := p.prepareNextMember(ctx, err); err != nil || !ctxtime.TrySleep(ctx, rejoinDelay) {
+			return err
+		}
 	}
+}
+
+// prepareNextMember keeps or discards the data of a member that cause has ended. It returns an error if the node must stop.
+func (p *process) prepareNextMember(ctx context.Context, cause error) error {
+	switch {
+	case isCorruption(cause):
+		return p.handleCorruption(ctx, cause)
+	case diskspace.IsFull(cause) || errors.Is(cause, changelog.ErrFenced):
+		p.Logger.Error("reopening the data directory", "cause", cause)
+		return nil
+	case errors.Is(cause, errIdentityRetired) || errors.Is(cause, changelog.ErrDuplicate):
+		return p.discardIdentity(cause)
+	default:
+		return cause
+	}
+}
+
+func (p *process) discardIdentity(cause error) error {
+	p.Logger.Error("rejoining under a new identity", "cause", cause)
+	if p.corruptions = (corruptionHistory{}); isCorruption(cause) {
+		return p.directory.discardCorruptState(p.MarkDirectory)
+	}
+	return p.directory.discardState()
 }
 
 // loadCluster binds the process to the cluster that its data belongs to, before it opens any connection.
@@ -151,10 +161,6 @@ func (p *process) loadCluster() error {
 		return fmt.Errorf("load %s in %s: %w", mapFileName, p.directory.root, err)
 	}
 	return nil
-}
-
-func isCorruption(err error) bool {
-	return errors.Is(err, changelog.ErrCorrupt) || errors.Is(err, statefile.ErrCorrupt) || replica.IsCorruption(err)
 }
 
 // openListener binds the listen address, and fixes it and the advertised one for later identities.

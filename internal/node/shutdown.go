@@ -14,6 +14,8 @@ import (
 )
 
 const (
+	// exitTimeout exceeds the sum of the timeouts of the handover, the requests and the shutdown tokens.
+	exitTimeout = 8 * time.Second
 	// requestDrainTimeout bounds the wait for running requests. Their callers retry on other replicas.
 	requestDrainTimeout = 1500 * time.Millisecond
 	// requestDrainInterval is also the time that the last responses get to leave the process.
@@ -49,5 +51,25 @@ func (t *requestTracker) drainRequests(ctx context.Context) {
 	for isDrained := false; !isDrained; {
 		isDrained = t.runningCount.Load() == 0
 		isDrained = !ctxtime.TrySleep(ctx, requestDrainInterval) || isDrained
+	}
+}
+
+// RunUntilExit is Run for a caller that then ends the process. It returns nil at most exitTimeout after ctx has ended, and may
+// leave goroutines running: a flush waits without a limit for a full disk, and the restore of a snapshot can take minutes.
+// The next start treats that as a crash, which loses nothing.
+func RunUntilExit(ctx context.Context, config Config) error {
+	result := make(chan error, 1)
+	go func() { result <- Run(ctx, config) }()
+	var timeout <-chan time.Time
+	for stopped := ctx.Done(); ; {
+		select {
+		case err := <-result:
+			return err
+		case <-stopped:
+			stopped, timeout = nil, time.After(exitTimeout)
+		case <-timeout:
+			config.Logger.Warn("exiting without closing the data directory", "timeout", exitTimeout)
+			return nil
+		}
 	}
 }

@@ -8,11 +8,12 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// ErrCorrupt marks bytes that Encode did not produce for the expected Magic.
+// ErrCorrupt marks bytes that Encode did not produce for the expected Magic, or that the disk cannot read.
 var ErrCorrupt = errors.New("corrupt state file")
 
 // Magic is the four bytes that name the kind of a file.
@@ -47,6 +48,9 @@ func Encode(magic Magic, message Message) ([]byte, error) {
 // error, but not ErrCorrupt.
 func Decode(reader io.Reader, magic Magic, message Message) error {
 	content, err := io.ReadAll(reader)
+	if errors.Is(err, syscall.EIO) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
 	if err != nil {
 		return err
 	}

@@ -48,6 +48,9 @@ func (u Usage) AllowsEdits() bool { return u.AvailableBytes > u.getReserveBytes(
 // AllowsReplication reports whether a replica may store edits that the other replicas have accepted.
 func (u Usage) AllowsReplication() bool { return u.AvailableBytes > u.getReserveBytes()/2 }
 
+// AllowsRewrites reports whether the live part of a file may be copied, so that the file can be deleted.
+func (u Usage) AllowsRewrites() bool { return u.AvailableBytes > u.getReserveBytes()/8 }
+
 // GetBuildBytes returns the space left for builds and bulk writes, which stop at 0.
 func (u Usage) GetBuildBytes() uint64 {
 	return u.AvailableBytes - min(u.AvailableBytes, 2*u.getReserveBytes())

@@ -65,26 +65,15 @@ func (h *Host) compactLog() {
 	}
 }
 
-// PurgeLog returns nil once no file of the log holds an entry that was applied before the call.
+// PurgeLog returns nil once no segment of the log holds an entry that was applied before the call. It does not
+// wait for incoming snapshots, whose files are deleted when their transfer fails or their restore ends.
 func (h *Host) PurgeLog(ctx context.Context) error {
-	result := make(chan error, 1)
-	h.startGoroutine(func() { result <- h.purgeAppliedEntries() })
-	select {
-	case err := <-result:
-		return err
-	case <-h.context.Done():
-		return errHostStopped
-	case <-ctx.Done():
-		return ctx.Err()
-	}
+	return h.runTask(ctx, h.purgeAppliedEntries)
 }
 
 func (h *Host) purgeAppliedEntries() error {
 	h.compactionMutex.Lock()
 	defer h.compactionMutex.Unlock()
-	if len(h.incomingSnapshots) > 0 || slices.ContainsFunc(h.GetGroups(), (*Group).hasIncomingSnapshot) {
-		return errors.New("the log directory holds a snapshot that is not restored yet")
-	}
 	if err := h.endSegment(); err != nil {
 		return err
 	}
@@ -104,11 +93,6 @@ func (h *Host) purgeAppliedEntries() error {
 		}
 	}
 	return errors.Join(fmt.Errorf("the segments before %d are not deleted", cutoff), err)
-}
-
-func (g *Group) hasIncomingSnapshot() (isPresent bool) {
-	g.update(func() { isPresent = g.incomingSnapshot != nil })
-	return isPresent
 }
 
 func (h *Host) endSegment() error {

@@ -72,6 +72,10 @@ func (g *Group) ProposeFork(ctx context.Context, data []byte, founders ForkFound
 		if !isCurrent || !g.isMembershipStable() || !founders.IgnoresPlacement && !g.hasSettledVoters() {
 			return nil, g.newNotReadyError("is changing its voters")
 		}
+		// Applying the entry waits for a sync of the state machine, and reads wait for that.
+		if err := g.checkDiskSpace(ClassEdit); err != nil {
+			return nil, err
+		}
 		appended, err := g.appendProposal(data, ClassUrgent)
 		if err == nil {
 			g.proposals.lastForkIndex = appended.id.index

@@ -64,6 +64,8 @@ type Group struct {
 	voteRequests voteRequestSeries
 	// isSuspended means that the leader sends this replica no entries.
 	isSuspended bool
+	// needsRecreation is set by RequestRecreation.
+	needsRecreation bool
 
 	appliedIndex uint64
 	applyQueue   []applyTask

@@ -15,6 +15,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog/backlog"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -53,6 +54,8 @@ type Host struct {
 	outgoingSnapshots, incomingSnapshots chan struct{}
 	// snapshotLimiter paces the bytes of all outgoing snapshots.
 	snapshotLimiter *rate.Limiter
+	// restoreSpace holds the disk space that the restores of incoming snapshots will need.
+	restoreSpace *diskspace.Ledger
 
 	// context is canceled by Close or a fatal error.
 	context    context.Context
@@ -92,6 +95,7 @@ func Open(config Config) (*Host, error) {
 	h.context, h.cancel = context.WithCancel(context.Background())
 	h.backlog.GroupLimit, h.backlog.NodeLimit = h.config.GroupBacklogBytes, h.config.NodeBacklogBytes
 	h.messenger = newMessenger(h)
+	h.restoreSpace = diskspace.NewLedger(h.config.FS, h.config.Directory)
 	h.snapshotLimiter = rate.NewLimiter(rate.Limit(h.config.SnapshotBytesPerSecond), snapshotChunkBytes)
 	h.groups.Store(&map[GroupID]*Group{})
 	if err := h.recoverReplicas(); err != nil {
@@ -235,6 +239,20 @@ func (h *Host) startGoroutine(task func()) {
 	defer h.mutex.Unlock()
 	if h.context.Err() == nil {
 		h.goroutines.Go(task)
+	}
+}
+
+// runTask is startGoroutine, and waits for the result unless ctx ends or the host stops first.
+func (h *Host) runTask(ctx context.Context, task func() error) error {
+	result := make(chan error, 1)
+	h.startGoroutine(func() { result <- task() })
+	select {
+	case err := <-result:
+		return err
+	case <-h.context.Done():
+		return errHostStopped
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 

@@ -84,7 +84,7 @@ type transferPacer struct {
 
 func (g *Group) measureFitness() fitness {
 	return fitness{
-		delay: g.host.delay.getMean(), space: g.host.getSpaceLevel(),
+		delay: g.host.delay.getMean(), space: g.getReportedSpaceLevel(),
 		unreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
 		hearsCandidate:   g.leader != 0 && g.voteRequests.isPersistent(g.tick),
 	}

@@ -224,6 +224,9 @@ func (h *Host) destroyStateMachine(groupID GroupID, state *pb.RaftReplicaState, 
 func (g *Group) removeReplica() {
 	g.logger.Info("removing replica")
 	g.stopReplica()
+	if g.incomingSnapshot != nil {
+		g.releaseRestoreSpace(g.incomingSnapshot)
+	}
 	durable := g.host.writeTombstone(g.id, g.state, pb.RaftReplicaState_LIFECYCLE_REMOVED)
 	g.host.startGoroutine(func() {
 		if g.host.waitUntilDurable(durable) != nil {

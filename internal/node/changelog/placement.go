@@ -102,7 +102,8 @@ func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
 
 func (g *Group) isMemberLost(member memberID) bool {
 	isReplaced, nodeID := g.host.config.IsNodeReplaced, member.getNodeID()
-	return g.getPeer(member).blockedQueryCount >= blockedQueryLimit || isReplaced != nil && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
+	return g.getPeer(member).blockedQueryCount >= blockedQueryLimit || g.grantsRecreation(g.getPeer(member)) ||
+		isReplaced != nil && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
 }
 
 func (g *Group) listProgressingLearners() []NodeID {

@@ -30,8 +30,7 @@ func TestPurgeRemovesAppliedEntriesFromAllFiles(t *testing.T) {
 	values := c.requireValues(1, c.appendValues(1, 1, 0), nodeA, nodeB, nodeC)
 	for nodeIndex := range c.nodes {
 		wasPresent := bytes.Contains(c.readLogFiles(nodeIndex), encodeValue(values[0], 0))
-		// The leader's purge can cause a snapshot, during which a purge is refused. The store retries it too.
-		c.waitUntil("the purge succeeds", func() bool { return c.getHost(nodeIndex).PurgeLog(t.Context()) == nil })
+		c.requireNoError(c.getHost(nodeIndex).PurgeLog(t.Context()))
 		if isPresent := bytes.Contains(c.readLogFiles(nodeIndex), encodeValue(values[0], 0)); isPresent || !wasPresent {
 			t.Fatalf("node %d has the entry before the purge: %t, after it: %t", nodeIndex, wasPresent, isPresent)
 		}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,9 @@ type incomingSnapshot struct {
 	isAccepted bool
 	// cancelTransfer has no effect once the file is complete.
 	cancelTransfer context.CancelFunc
+	// The remaining fields belong to claimRestoreSpace.
+	measureFreedBytes func() (int64, error)
+	claimedBytes      atomic.Int64
 }
 
 // snapshotProgress is what an outgoing transfer reports, without the group's mutex.
@@ -161,6 +165,7 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	ctx, cancel := context.WithCancel(g.context)
 	defer cancel()
 	sender, snapshot := memberID(header.FromMemberId), &incomingSnapshot{id: drawNonzeroBits(64), header: header, cancelTransfer: cancel}
+	snapshot.measureFreedBytes = sync.OnceValues(g.measureStoredBytes)
 	isStarted := false
 	g.update(func() {
 		if isStarted = g.incomingSnapshot == nil && header.LeaderTerm >= g.state.Term && g.acceptsMessagesFrom(sender); isStarted {
@@ -174,7 +179,7 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 		chunkContext, cancel := context.WithTimeout(ctx, g.host.convertToDuration(snapshotStallTicks))
 		defer cancel()
 		return receiveUnlessCanceled(chunkContext, readChunk)
-	}, g.reserveSnapshot)
+	}, func(fileBytes int64) error { return g.claimRestoreSpace(snapshot, fileBytes) }, g.reserveSnapshot)
 	if err == nil {
 		err = g.settleForks(ctx, header.Membership.GetForks())
 	}
@@ -192,6 +197,7 @@ func (g *Group) receiveSnapshot(header *pb.RaftSnapshotHeader, readChunk func() 
 	})
 	if !snapshot.isAccepted {
 		g.host.discardSnapshotFile(snapshot.id)
+		g.releaseRestoreSpace(snapshot)
 	}
 	return err
 }
@@ -218,6 +224,7 @@ func (g *Group) acceptSnapshot() *incomingSnapshot {
 
 // restoreSnapshot runs on the apply goroutine.
 func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
+	defer g.releaseRestoreSpace(snapshot)
 	g.syncMutex.Lock()
 	defer g.syncMutex.Unlock()
 	g.applyMutex.Lock()

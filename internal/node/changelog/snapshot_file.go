@@ -13,7 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/formatversion"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -62,22 +62,22 @@ func (h *Host) getSnapshotPath(snapshotID uint64) string {
 }
 
 // writeSnapshotFile durably stores the chunks that readChunk returns before io.EOF, verifies them, and
-// passes the stream to check.
-func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), check func(io.Reader) error) error {
+// passes the stream to check. It passes the file's size to checkSpace after every snapshotSyncBytes.
+func (h *Host) writeSnapshotFile(snapshotID uint64, readChunk func() ([]byte, error), checkSpace func(int64) error, check func(io.Reader) error) error {
 	file, err := h.config.SnapshotFS.Create(h.getSnapshotPath(snapshotID), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	for unsyncedBytes := 0; err == nil; {
+	for fileBytes, unsyncedBytes := int64(0), 0; err == nil; {
 		var chunk []byte
 		if chunk, err = readChunk(); err == nil {
 			h.writeCount.Add(1)
 			_, err = file.Write(chunk)
 		}
 		if unsyncedBytes += len(chunk); err == nil && unsyncedBytes >= snapshotSyncBytes {
-			unsyncedBytes, err = 0, file.SyncData()
-			if err == nil && !h.getSpaceLevel().allowsClass(ClassEdit) {
-				err = apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
+			fileBytes, unsyncedBytes = fileBytes+int64(unsyncedBytes), 0
+			if err = file.SyncData(); err == nil {
+				err = checkSpace(fileBytes)
 			}
 		}
 	}
@@ -115,8 +115,8 @@ func (h *Host) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error
 	if err := errors.Join(headerErr, streamErr, trailerErr); err != nil {
 		return wal.ClassifyReadError(err)
 	}
-	if string(header[:4]) == snapshotHeader[:4] && string(header) != snapshotHeader {
-		return fmt.Errorf("snapshot %s has format version %d, expected 1", path, binary.LittleEndian.Uint32(header[4:]))
+	if version := binary.LittleEndian.Uint32(header[4:]); string(header[:4]) == snapshotHeader[:4] && formatversion.IsLater(version, 1) {
+		return fmt.Errorf("snapshot %s has format version %d, expected 1", path, version)
 	}
 	if string(header) != snapshotHeader || !bytes.Equal(trailer, checksum.encodeTrailer()) {
 		return fmt.Errorf("%w: snapshot %s has an invalid header or checksum", ErrCorrupt, path)

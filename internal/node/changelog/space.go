@@ -1,6 +1,9 @@
 package changelog
 
 import (
+	"context"
+	"sync/atomic"
+
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 )
@@ -14,6 +17,8 @@ const (
 	spaceForUrgent = spaceLevel(ClassUrgent)
 	// spaceExhausted means that half of the reserve is used. The rest is kept for a majority that needs this node.
 	spaceExhausted = spaceForUrgent + 1
+	// spaceNeedsRecreation is spaceExhausted as a replica reports it after RequestRecreation.
+	spaceNeedsRecreation = spaceExhausted + 1
 )
 
 func (l spaceLevel) allowsClass(class Class) bool { return min(l, spaceForUrgent) <= spaceLevel(class) }
@@ -33,7 +38,11 @@ func (h *Host) measureDiskSpace() {
 		level = spaceForEdits
 	}
 	if spaceLevel(h.spaceLevel.Swap(int32(level))) != level {
-		h.wakeGroups(func(*Group) bool { return true }) // Leaders learn the level from heartbeat responses.
+		// Leaders learn the level from heartbeat responses.
+		h.wakeGroups(func(g *Group) bool {
+			g.needsRecreation = false
+			return true
+		})
 	}
 }
 
@@ -70,5 +79,79 @@ func (g *Group) checkDiskSpace(class Class) error {
 
 // isReplicationSuspended reports whether this leader sends neither entries nor snapshots to peer.
 func (g *Group) isReplicationSuspended(peer *peerState) bool {
-	return peer.space == spaceExhausted && g.isLeader() && g.id != ControlGroupID && g.hasMajorityWithSpace()
+	return peer.space >= spaceExhausted && g.isLeader() && g.id != ControlGroupID && g.hasMajorityWithSpace()
+}
+
+// IsSuspended reports whether the leader withholds its entries from this replica, whose disk is full.
+func (g *Group) IsSuspended() (isSuspended bool) {
+	g.update(func() { isSuspended = g.isSuspended && !g.isLeader() })
+	return isSuspended
+}
+
+// RequestRecreation is for a replica that must delete data, but whose disk is too full for the entries that say so. Unless a
+// majority needs it, its leader removes it and creates an empty one, which gets a snapshot once that fits. The request
+// ends when the disk has space.
+func (g *Group) RequestRecreation() {
+	g.update(func() {
+		if g.host.getSpaceLevel() != spaceExhausted {
+			return
+		}
+		if !g.needsRecreation {
+			g.logger.Warn("asking the leader to recreate the replica, whose disk is too full to receive a deletion")
+		}
+		g.needsRecreation = true
+		g.wakeAllReplicas()
+	})
+}
+
+func (g *Group) getReportedSpaceLevel() spaceLevel {
+	if g.needsRecreation {
+		return spaceNeedsRecreation
+	}
+	return g.host.getSpaceLevel()
+}
+
+func (g *Group) grantsRecreation(peer *peerState) bool {
+	return peer.space == spaceNeedsRecreation && g.isReplicationSuspended(peer)
+}
+
+// SizedStateMachine is a StateMachine whose Restore frees the previous state before it needs that space.
+type SizedStateMachine interface {
+	// MeasureStoredBytes is called concurrently with the other methods.
+	MeasureStoredBytes(ctx context.Context) (int64, error)
+}
+
+// claimRestoreSpace is called as the file of snapshot grows. The restore needs fileBytes again, less what it frees.
+// It must be called without mutex, and releaseRestoreSpace must follow.
+func (g *Group) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes int64) error {
+	if !g.host.getSpaceLevel().allowsClass(ClassEdit) {
+		return apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
+	}
+	freedBytes, err := snapshot.measureFreedBytes()
+	if addedBytes := fileBytes - freedBytes - snapshot.claimedBytes.Load(); err == nil && addedBytes > 0 {
+		if err := g.host.restoreSpace.ClaimSpace(addedBytes, diskspace.Usage.AllowsReplication); err != nil {
+			return apierror.New(apierror.Overloaded, "the restore of a snapshot needs at least %d bytes: %v", fileBytes-freedBytes, err)
+		}
+		snapshot.claimedBytes.Add(addedBytes)
+	}
+	return err
+}
+
+func (g *Group) releaseRestoreSpace(snapshot *incomingSnapshot) {
+	g.host.restoreSpace.ReleaseSpace(snapshot.claimedBytes.Swap(0))
+}
+
+// measureStoredBytes runs on a goroutine that Close waits for, since the state machine is closed afterwards.
+func (g *Group) measureStoredBytes() (byteCount int64, err error) {
+	sized, isSized := g.stateMachine.(SizedStateMachine)
+	if !isSized {
+		return 0, nil
+	}
+	var measured atomic.Int64
+	err = g.host.runTask(g.context, func() error {
+		byteCount, err := sized.MeasureStoredBytes(g.context)
+		measured.Store(byteCount)
+		return err
+	})
+	return measured.Load(), err
 }

@@ -83,6 +83,14 @@ func (s *registry) ListStoredGroups() (groups []changelog.GroupID, _ error) {
 	return groups, err
 }
 
+// DeleteOrphanedSegments deletes the segment files of the partitions without a replica, which a crash during a split leaves.
+// The change log must have opened its state machines.
+func (s *registry) DeleteOrphanedSegments() error {
+	s.rangeMutex.Lock()
+	defer s.rangeMutex.Unlock()
+	return s.indexer.DeletePartitions(func(id keyspace.PartitionID) bool { return s.getReplica(id) == nil })
+}
+
 func (s *registry) getReplica(id keyspace.PartitionID) *replica {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()

@@ -60,7 +60,8 @@ func (r *replica) getState() (*state, error) {
 	if r.isDiverged.Load() {
 		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d on this node has diverged from another replica", r.id)
 	}
-	if current := r.state.Load(); current != nil {
+	// A generation is missing after dropGenerationsEarly.
+	if current := r.state.Load(); current != nil && len(current.generations) == len(current.configuration.GetGenerations()) {
 		return current, nil
 	}
 	return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is not loaded on this node", r.id)

@@ -16,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
@@ -41,6 +42,8 @@ type Config struct {
 	// Pool and ResolveAddress serve the copies of segments.
 	Pool           *transport.Pool
 	ResolveAddress func(changelog.NodeID) (address string, found bool)
+	// GetMap returns nil while the node has no cluster map.
+	GetMap func() *clustermap.Map
 	// GetGroup returns nil while the change log has no such group.
 	GetGroup func(changelog.GroupID) *changelog.Group
 	// PurgeLog removes the applied entries from the files of the change log.
@@ -56,6 +59,7 @@ type Config struct {
 type Service struct {
 	pb.UnimplementedDataServer
 	pb.UnimplementedDigestsServer
+	pb.UnimplementedPeerStoreServer
 	pb.UnimplementedSegmentsServer
 	registry
 	limiter     *requestLimiter
@@ -73,7 +77,7 @@ func IsCorruption(err error) bool { return store.IsCorruption(err) }
 func Open(config Config) (*Service, error) {
 	documents, err := store.Open(store.Config{
 		FS: config.Pressure.WrapBackground(config.FS, pressure.Store), Directory: config.FS.PathJoin(config.Directory, "store"),
-		Logger: config.Logger, OnFatalError: config.OnFatalError, PurgeLog: config.PurgeLog,
+		Logger: config.Logger, OnFatalError: config.OnFatalError, PurgeLog: config.PurgeLog, FetchText: config.fetchText,
 		SpendDiskBudget: func(ctx context.Context, byteCount int64) error {
 			return config.Pressure.Spend(ctx, pressure.Merge, byteCount)
 		},
@@ -124,17 +128,23 @@ func (s *Service) Close() error {
 	return s.closeAll()
 }
 
+// addStoreUser returns false after Close. Otherwise storeUsers.Done must follow.
+func (s *Service) addStoreUser() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.isClosed {
+		s.storeUsers.Add(1)
+	}
+	return !s.isClosed
+}
+
 // serveRequest runs handle on the replica of a partition, while the store stays open.
 func serveRequest[Response any](s *Service, partition uint32, handle func(*replica, *changelog.Group) (*Response, error)) (*Response, error) {
 	group := s.config.GetGroup(changelog.GroupID(partition))
-	s.mutex.RLock()
-	r := s.replicas[keyspace.PartitionID(partition)]
-	if r == nil || group == nil || s.isClosed {
-		s.mutex.RUnlock()
+	r := s.getReplica(keyspace.PartitionID(partition))
+	if r == nil || group == nil || !s.addStoreUser() {
 		return nil, newNoReplicaError(partition)
 	}
-	s.storeUsers.Add(1)
-	s.mutex.RUnlock()
 	defer s.storeUsers.Done()
 	response, err := handle(r, group)
 	if err == nil {

@@ -3,11 +3,13 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/rollout"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -26,8 +28,32 @@ const (
 	maxLagForEdits = 4 * time.Second
 )
 
-// Write implements pb.DataServer.
+// Write implements pb.DataServer. It keeps the operations of erased organizations out of the log. An erasure is
+// irreversible, so they need no position in it.
 func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
+	var erasedIndexes []int
+	for i, operation := range request.Operations {
+		if operation.Kind != pb.OperationKind_OPERATION_KIND_ERASE_ORG && s.store.IsErased(operation.Org, keyspace.GetOperationKey(operation)) {
+			erasedIndexes = append(erasedIndexes, i)
+		}
+	}
+	if len(erasedIndexes) > 0 {
+		request = request.CloneVT()
+	}
+	for _, index := range slices.Backward(erasedIndexes) {
+		request.Operations = slices.Delete(request.Operations, index, index+1)
+	}
+	response, err := s.writeOperations(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, index := range erasedIndexes {
+		response.Results = slices.Insert(response.Results, index, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED})
+	}
+	return response, nil
+}
+
+func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.WriteResponse, error) {
 		class := changelog.ClassUrgent
 		if request.Class != pb.WriteClass_WRITE_CLASS_PERMISSION {

@@ -54,7 +54,7 @@ func TestCorruptionIsRepairedWithoutAWrongAnswer(t *testing.T) {
 		{"segments", "replicas/segments", ".seg", true},
 		{"log", "log", ".wal", false},
 		{"store tables", "replicas/store", ".sst", false},
-		{"store texts", "replicas/store", ".text", false},
+		{"store texts", "replicas/store", ".text", true},
 	}
 	t.Parallel()
 	for _, test := range tests {

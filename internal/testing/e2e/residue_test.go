@@ -64,13 +64,7 @@ func TestErasedDataLeavesEveryFile(t *testing.T) {
 	f.killProcesses(f.Nodes[1:]...)
 	f.restartProcesses(f.Nodes[1:]...)
 	start := time.Now()
-	waitUntil(t, "no file has erased data", func() error {
-		if paths := f.findFilesWith(marker); len(paths) > 0 {
-			time.Sleep(time.Second)
-			return fmt.Errorf("the marker is in %q", paths)
-		}
-		return nil
-	})
+	f.waitUntilNoFileHas(marker)
 	t.Logf("the files were clean %s after the restart", time.Since(start))
 	f.killProcesses(f.Nodes...)
 	f.restartProcesses(f.Nodes...)

@@ -23,6 +23,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -55,6 +56,7 @@ type IndexerConfig struct {
 type Indexer struct {
 	IndexerConfig
 	scheduler      *scheduler
+	space          *diskspace.Ledger
 	recentSegments recentSegments
 	builders       idleCache[*builder.Builder]
 	workers        idleCache[*builder.Worker]
@@ -91,6 +93,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 		unitSlots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), sendSlots: map[NodeID]*semaphore.Weighted{},
 		maxHeapBytes: min(int64(coreCount)*heapBytesPerCore, maxHeapBytes), generations: map[*Generation]struct{}{},
 	}
+	x.space = diskspace.NewLedger(config.FS, config.Directory)
 	x.context, x.stop = context.WithCancel(context.Background())
 	x.freeCopyCount.Store(int64(copiesPerCore * (coreCount + 1)))
 	x.freeBatchBytes.Store(int64(coreCount) * batchBytesPerCore)

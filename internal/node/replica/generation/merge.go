@@ -8,6 +8,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 )
 
@@ -92,7 +93,10 @@ func (o *orgIndex) runMerge(merge *search.Merge, pinned *fileVersion) (succeeded
 	var file *storedFile
 	var err error
 	if merge.GetInputBytes() > maxNodeMergeBytes {
-		file, err = o.mergeInWorker(merge)
+		err = g.indexer.writeOutsideReserve(merge.GetInputBytes(), func() (err error) {
+			file, err = o.mergeInWorker(merge)
+			return err
+		})
 	} else {
 		err = merge.Run()
 	}
@@ -104,7 +108,7 @@ func (o *orgIndex) runMerge(merge *search.Merge, pinned *fileVersion) (succeeded
 	o.index.FinishMerge(merge)
 	o.publishLocked()
 	o.mutex.Unlock()
-	if err != nil {
+	if err != nil && !errors.Is(err, diskspace.ErrReserved) {
 		o.handleIndexError(err)
 	} else if file != nil {
 		g.files.addFile(file)

@@ -2,12 +2,14 @@ package generation
 
 import (
 	"cmp"
+	"errors"
 	"io"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/engine/segment"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 )
 
@@ -91,7 +93,9 @@ func (g *Generation) finishPersist(completesScan bool, err error) {
 	defer g.mutex.Unlock()
 	g.isPersisting = false
 	if err != nil {
-		g.indexer.Logger.Error("cannot write segments", "directory", g.files.directory, "error", err)
+		if !errors.Is(err, diskspace.ErrReserved) {
+			g.indexer.Logger.Error("cannot write segments", "directory", g.files.directory, "error", err)
+		}
 		g.needsSweep.Store(true)
 		g.retryTime = time.Now().Add(persistRetryInterval)
 		return
@@ -134,6 +138,15 @@ func (g *Generation) persistSegments(heapBytes int64) error {
 	for _, file := range obsolete {
 		written = append(written, byFile[file.File]...)
 	}
+	err := g.indexer.writeOutsideReserve(sumSizes(written), func() error { return g.replaceFiles(written, obsolete) })
+	if errors.Is(err, diskspace.ErrReserved) {
+		return cmp.Or(g.shrinkFiles(obsolete, byFile), err)
+	}
+	return err
+}
+
+// replaceFiles requires that written has all live segments of obsolete.
+func (g *Generation) replaceFiles(written []ownedSegment, obsolete []*storedFile) error {
 	if err := g.moveToNewFile(written); err != nil || len(written)+len(obsolete) == 0 {
 		return err
 	}

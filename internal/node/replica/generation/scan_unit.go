@@ -7,6 +7,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
@@ -87,6 +88,12 @@ func (a *unitAttempts) indexUnit() (err error) {
 }
 
 func (a *unitAttempts) obtainFile() (*storedFile, error) {
+	// A build pauses on a full disk. A generation that serves leaves its documents to rounds, which index them in memory.
+	if g := a.generation; g.GetSettings().Ready {
+		if err := g.indexer.space.ClaimSpace(0, diskspace.Usage.AllowsEdits); err != nil {
+			return nil, err
+		}
+	}
 	var cancel context.CancelFunc
 	a.context, cancel = context.WithCancel(a.generation.context)
 	defer func() {

@@ -80,7 +80,7 @@ func (b *Batch) applyToRegisters(operation *pb.Operation, timestamp keyspace.Tim
 	case operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG:
 		return b.eraseOrg(operation, timestamp)
 	case b.findErasure(operation) != nil:
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, nil
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED}, schedulePurge(b.batch, b.findErasure(operation))
 	case b.RecordVersion <= maxLegacyRecordVersion:
 		return b.applyLegacyOperation(operation, timestamp)
 	default:

@@ -96,9 +96,9 @@ func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired tex
 	return hasMore, nil
 }
 
-// scanLocations visits every text that has one location throughout the call. visit must not retain key.
-func (s *Store) scanLocations(ctx context.Context, visit func(key []byte, location textfile.Location) error) error {
-	for span := getRangeSpan(tableTexts, keyspace.FullRange); span.Start != nil; {
+// scanLocations visits every text in span that has one location throughout the call. visit must not retain key.
+func (s *Store) scanLocations(ctx context.Context, span pebble.KeyRange, visit func(key []byte, location textfile.Location) error) error {
+	for span.Start != nil {
 		var keyCount int
 		var nextKey []byte
 		err := s.scanSpan(span, func(key, value []byte) error {
@@ -123,7 +123,7 @@ func (s *Store) scanLocations(ctx context.Context, visit func(key []byte, locati
 // measureFiles is approximate for a file that is being appended to. Safety does not depend on it.
 func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error) {
 	files, liveBytes := s.texts.ListFiles(), map[textfile.Number]int64{}
-	err = s.scanLocations(ctx, func(_ []byte, location textfile.Location) error {
+	err = s.scanLocations(ctx, getRangeSpan(tableTexts, keyspace.FullRange), func(_ []byte, location textfile.Location) error {
 		liveBytes[location.File] += int64(location.Length)
 		return nil
 	})
@@ -140,6 +140,36 @@ func (s *Store) measureFiles(ctx context.Context) (usages []fileUsage, err error
 		return nil, fmt.Errorf("%w: file %08x with %d live bytes", textfile.ErrNoFile, number, count)
 	}
 	return usages, nil
+}
+
+// MeasureRange returns the disk space that deleting keys would free.
+func (s *Store) MeasureRange(ctx context.Context, keys keyspace.Range) (byteCount int64, _ error) {
+	for _, span := range getDataSpans(keys) {
+		tableBytes, err := s.db.EstimateDiskUsage(span.Start, span.End)
+		if err != nil {
+			return 0, err
+		}
+		byteCount += int64(tableBytes)
+	}
+	err := s.scanLocations(ctx, getRangeSpan(tableTexts, keys), func(_ []byte, location textfile.Location) error {
+		byteCount += int64(location.Length)
+		return nil
+	})
+	return byteCount, err
+}
+
+// reclaimReserve collects every file that has garbage, the emptiest first, for as long as the disk is under its reserve.
+// It reports whether a later call could reclaim more.
+func (s *Store) reclaimReserve(ctx context.Context) bool {
+	for {
+		if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err != nil || usage.AllowsEdits() {
+			return true
+		}
+		hasMore, err := s.collectTexts(ctx, time.Now(), math.MaxUint32)
+		if s.logBackgroundError(ctx, err); !hasMore {
+			return false
+		}
+	}
 }
 
 // selectFiles picks the files to collect, whose live bytes do not exceed spareBytes.
@@ -184,22 +214,26 @@ type relocation struct {
 	records   *textfile.Buffer
 }
 
+func (r *relocation) addText(key []byte, location textfile.Location, record []byte) {
+	r.keys, r.locations = append(r.keys, bytes.Clone(key)), append(r.locations, location)
+	r.records.AddRecord(key, record)
+}
+
 // relocateTexts leaves no reference to the selected files, which must be sealed. It copies in key order, which
 // brings the texts of an organization together.
 func (s *Store) relocateTexts(ctx context.Context, selected map[textfile.Number]bool) error {
 	pending, input := relocation{records: textfile.NewBuffer()}, textfile.NewBuffer()
 	defer pending.records.Release()
 	defer input.Release()
-	err := s.scanLocations(ctx, func(key []byte, location textfile.Location) error {
+	err := s.scanLocations(ctx, getRangeSpan(tableTexts, keyspace.FullRange), func(key []byte, location textfile.Location) error {
 		if !selected[location.File] {
 			return nil
 		}
-		record, err := s.texts.Read(key, location, input)
+		record, err := s.readOrRepairRecord(key, location, input)
 		if err != nil {
 			return err
 		}
-		pending.keys, pending.locations = append(pending.keys, bytes.Clone(key)), append(pending.locations, location)
-		pending.records.AddRecord(key, record)
+		pending.addText(key, location, record)
 		if int64(pending.records.GetSize()) < min(relocationBatchBytes, s.config.TextFileBytes) {
 			return nil
 		}
@@ -223,13 +257,9 @@ func (s *Store) relocateBatch(ctx context.Context, pending *relocation) error {
 	return err
 }
 
-// commitRelocation empties pending. It skips the texts that were deleted or replaced since the scan.
+// commitRelocation empties pending. It does not write the texts that were deleted or replaced since they were
+// read: a scrub may already have passed the file that would get them.
 func (s *Store) commitRelocation(pending *relocation) (err error) {
-	appended, finishAppend, err := s.texts.Append(textfile.RelocatedRecords, pending.records)
-	if err != nil {
-		return err
-	}
-	defer finishAppend()
 	s.garbage.sweepMutex.Lock()
 	defer s.garbage.sweepMutex.Unlock()
 	iterator, err := s.db.NewIter(nil)
@@ -238,16 +268,30 @@ func (s *Store) commitRelocation(pending *relocation) (err error) {
 	}
 	batch := s.db.NewBatch()
 	defer func() { err = errors.Join(err, iterator.Close(), batch.Close()) }()
+	var live pendingTexts
+	defer live.release()
 	for i, key := range pending.keys {
 		location, err := seekLocation(iterator, key)
-		if err == nil && location == pending.locations[i] {
-			err = setLocation(batch, key, pending.records.GetLocation(appended, i))
-		}
 		if err != nil {
 			return err
 		}
+		if location == pending.locations[i] {
+			live.addText(key, pending.records.GetValue(i))
+		}
 	}
 	pending.keys, pending.locations = pending.keys[:0], pending.locations[:0]
-	pending.records.Reset()
+	if pending.records.Reset(); live.records == nil {
+		return nil
+	}
+	appended, finishAppend, err := s.texts.Append(textfile.RelocatedRecords, live.records)
+	if err != nil {
+		return err
+	}
+	defer finishAppend()
+	for i, key := range live.keys {
+		if err := setLocation(batch, key, live.records.GetLocation(appended, i)); err != nil {
+			return err
+		}
+	}
 	return batch.Commit(pebble.NoSync)
 }

@@ -120,8 +120,12 @@ func (r Reader) scanRegisters(table byte, keys keyspace.Range, visit func(key, v
 
 // writeErasure stores erasure and schedules its purge.
 func writeErasure(batch *pebble.Batch, erasure *pb.Erasure) error {
-	return errors.Join(setMessage(batch, encodeErasureKey(tableErasures, erasure), erasure),
-		setMessage(batch, encodeErasureKey(tablePurges, erasure), erasure))
+	return errors.Join(setMessage(batch, encodeErasureKey(tableErasures, erasure), erasure), schedulePurge(batch, erasure))
+}
+
+// schedulePurge also leads to a scrub, which removes from the log what a later record has put there.
+func schedulePurge(batch *pebble.Batch, erasure *pb.Erasure) error {
+	return setMessage(batch, encodeErasureKey(tablePurges, erasure), erasure)
 }
 
 // addErasure gives only the home partition's erasure a position. It is applied last, so the feed has exactly one.
@@ -150,7 +154,7 @@ func (b *Batch) findErasure(operation *pb.Operation) *pb.Erasure {
 
 func (b *Batch) eraseOrg(operation *pb.Operation, timestamp keyspace.Timestamp) (*pb.WriteResult, error) {
 	if erasure := b.findErasure(operation); erasure != nil {
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_DUPLICATE, Version: operation.Version, Timestamp: erasure.Timestamp}, nil
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_DUPLICATE, Version: operation.Version, Timestamp: erasure.Timestamp}, schedulePurge(b.batch, erasure)
 	}
 	b.Updates = append(b.Updates, Update{ErasedOrg: operation.Org, Timestamp: timestamp})
 	return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: operation.Version, Timestamp: uint64(timestamp)},

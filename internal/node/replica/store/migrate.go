@@ -30,7 +30,14 @@ func (s *Store) upgradeFormat() error {
 	if err := s.detachACLs(keyspace.FullRange); err != nil {
 		return err
 	}
-	return s.db.Delete([]byte{tableUpgrade}, pebble.NoSync)
+	// Earlier versions left deleted data in files, such as that of a replica which 0.1.0 had moved away.
+	s.garbage.sweepMutex.Lock()
+	defer s.garbage.sweepMutex.Unlock()
+	batch := s.db.NewBatch()
+	if err = errors.Join(s.requestScrub(batch), batch.Delete([]byte{tableUpgrade}, nil)); err == nil {
+		err = batch.Commit(pebble.NoSync)
+	}
+	return errors.Join(err, batch.Close())
 }
 
 func (s *Store) raiseFormatVersion() error {

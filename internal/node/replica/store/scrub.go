@@ -157,7 +157,7 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := pollUntil(ctx, s.texts.WatchPins()); err != nil {
+	if err := pollUntil(ctx, s.watchSnapshots(snapshotTimeout)); err != nil {
 		return err
 	}
 	if err := errors.Join(s.texts.DeleteRetiredFiles(), s.compactTables(ctx), s.replaceManifests(ctx), s.config.PurgeLog(ctx)); err != nil {
@@ -172,12 +172,12 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 	return s.db.Delete([]byte{tableScrub}, pebble.NoSync)
 }
 
-// compactTables merges every tombstone into the last level, which drops it with the key that it names. Pebble would only move
-// a table that overlaps no other, so a second table, with keys at both ends of the key space, is flushed on top.
+// compactTables rewrites every table into the last level, which drops each tombstone with the key that it names. Pebble rewrites
+// only tables that overlap, and a last-level table can hold both if a snapshot was open. So a tombstone for range keys, of which the
+// store has none, is flushed over the whole key space.
 func (s *Store) compactTables(ctx context.Context) error {
 	first, last := []byte{0}, []byte{0xff}
-	err := errors.Join(s.syncUnlessCanceled(ctx), s.db.Delete(first, pebble.NoSync),
-		s.db.Delete(last, pebble.NoSync), s.syncUnlessCanceled(ctx))
+	err := errors.Join(s.syncUnlessCanceled(ctx), s.db.RangeKeyDelete(first, last, pebble.NoSync), s.syncUnlessCanceled(ctx))
 	if err != nil {
 		return err
 	}

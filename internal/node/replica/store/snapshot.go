@@ -3,6 +3,7 @@ package store
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -22,12 +23,18 @@ type Snapshot struct {
 	ReserveBytes func(byteCount int) error
 	partition    keyspace.PartitionID
 	unpinFiles   func()
+	// number orders the snapshots of a store. isRepetition means that a scrub has interrupted the partition's previous transfer.
+	number       uint64
+	isRepetition bool
 }
 
 // NewSnapshot returns the current state of partition. The caller must close it.
 func (s *Store) NewSnapshot(partition keyspace.PartitionID) *Snapshot {
-	unpinFiles := s.texts.PinFiles()
-	return &Snapshot{Reader: Reader{s.db.NewSnapshot(), s}, partition: partition, unpinFiles: unpinFiles}
+	number, unpinFiles := s.transfers.lastNumber.Add(1), s.texts.PinFiles()
+	_, isRepetition := s.transfers.interruptedPartitions.Load(partition)
+	return &Snapshot{
+		Reader: Reader{s.db.NewSnapshot(), s}, partition: partition, unpinFiles: unpinFiles, number: number, isRepetition: isRepetition,
+	}
 }
 
 // Close releases the snapshot.
@@ -59,8 +66,11 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 	buffer := textfile.NewBuffer()
 	defer buffer.Release()
 	writePair := func(key, value []byte) (err error) {
+		if err := s.checkInterruption(); err != nil {
+			return err
+		}
 		if key[0] == tableTexts {
-			if value, err = s.resolveRecord(key, value, buffer); err != nil {
+			if value, err = resolveRecord(key, value, buffer, s.store.readOrRepairRecord); err != nil {
 				return s.store.reportTextError(err)
 			}
 		}
@@ -76,7 +86,9 @@ func (s *Snapshot) WriteTo(output io.Writer) (written int64, err error) {
 			return written, err
 		}
 	}
-	err = errors.Join(writeFrame(nil), buffered.Flush())
+	if err = errors.Join(writeFrame(nil), buffered.Flush()); err == nil {
+		s.store.transfers.interruptedPartitions.Delete(s.partition)
+	}
 	return written, err
 }
 
@@ -161,7 +173,7 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 	var key, value []byte
 	// A garbage key precedes its text in the stream. An earlier sweep would leave that text for ever.
 	var garbage []garbageItem
-	for {
+	for mayReclaim := true; ; {
 		if key, err = readFrame(input, key); err != nil {
 			return err
 		}
@@ -187,6 +199,8 @@ func (s *Store) restorePairs(input io.Reader) (err error) {
 			garbage = append(garbage, garbageItem{key: textKey})
 		}
 		if batch.Len()+texts.getSize() > restoreBatchBytes {
+			// The previous texts of the partition are garbage by now.
+			mayReclaim = mayReclaim && s.reclaimReserve(context.Background())
 			if err := s.commitWithTexts(batch, &texts); err != nil {
 				return err
 			}

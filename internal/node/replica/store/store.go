@@ -51,10 +51,12 @@ type Config struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
-	// OnFatalError is called when any read or compaction finds damaged data, or a write fails for another reason than a full disk.
+	// OnFatalError is called when a read or compaction finds damage that FetchText cannot cover, or a write fails for another reason than a full disk.
 	OnFatalError func(error)
 	// PurgeLog removes the applied entries from the files of the change log. It may be nil.
 	PurgeLog func(context.Context) error
+	// FetchText returns the result of ReadLocalRecord on another replica. Nil is equivalent to returning ErrNoOtherReplica.
+	FetchText func(key TextKey, encodedKey []byte) ([]byte, error)
 	// SpendDiskBudget waits until garbage collection may cause byteCount of I/O besides its writes. It may be nil.
 	SpendDiskBudget func(ctx context.Context, byteCount int64) error
 	// TextFileBytes is the size at which a text file is complete. The default is 64 MiB.
@@ -71,6 +73,7 @@ type Store struct {
 	locations locationCache
 	erasures  erasureSet
 	failure   failure
+	transfers transferState
 	// scrubRequestCount is guarded by garbage.sweepMutex.
 	scrubRequestCount uint64
 
@@ -96,6 +99,9 @@ func Open(config Config) (*Store, error) {
 	if config.PurgeLog == nil {
 		config.PurgeLog = func(context.Context) error { return nil }
 	}
+	if config.FetchText == nil {
+		config.FetchText = func(TextKey, []byte) ([]byte, error) { return nil, ErrNoOtherReplica }
+	}
 	if config.SpendDiskBudget == nil {
 		config.SpendDiskBudget = func(context.Context, int64) error { return nil }
 	}
@@ -108,8 +114,8 @@ func Open(config Config) (*Store, error) {
 	if err = removeOptionsFiles(config.FS, config.Directory); err == nil {
 		db, err = pebble.Open(config.Directory, buildOptions(config, texts, failure))
 	}
-	// Pebble marks neither a missing nor a truncated table as corruption, and has no type for the latter.
-	if errors.Is(err, fs.ErrNotExist) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
+	// Pebble marks neither a missing file nor a truncated table as corruption, and has no type for the latter.
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, pebble.ErrDBNotPristine) || err != nil && strings.Contains(err.Error(), "object size mismatch") {
 		err = errors.Join(ErrCorrupt, err)
 	}
 	if err != nil {
@@ -128,6 +134,7 @@ func Open(config Config) (*Store, error) {
 	s.background.Go(func() { s.runWriteback(ctx) })
 	s.background.Go(func() { s.runCollector(ctx) })
 	s.background.Go(func() { s.runScrubber(ctx) })
+	s.background.Go(func() { s.runVerifier(ctx) })
 	s.background.Go(func() {
 		repeatUntilCanceled(ctx, collectorInterval, func(time.Time) { s.logBackgroundError(ctx, s.PurgeErasures(ctx)) })
 	})

@@ -98,14 +98,17 @@ func (s *Store) commitWithTexts(batch *pebble.Batch, texts *pendingTexts) error 
 	return batch.Commit(pebble.NoSync)
 }
 
+// recordReader is textfile.Set.Read or Store.readOrRepairRecord.
+type recordReader func(key []byte, location textfile.Location, buffer *textfile.Buffer) ([]byte, error)
+
 // resolveRecord returns the record that a value of the text table holds or refers to. The result
-// is a subslice of value or of buffer.
-func (r Reader) resolveRecord(key, value []byte, buffer *textfile.Buffer) ([]byte, error) {
+// may be a subslice of value or of buffer.
+func resolveRecord(key, value []byte, buffer *textfile.Buffer, read recordReader) ([]byte, error) {
 	record, location, err := decodeTextValue(value)
 	if record != nil || err != nil {
 		return record, err
 	}
-	return r.store.texts.Read(key, location, buffer)
+	return read(key, location, buffer)
 }
 
 func consumeRecord(record []byte, consume func(id, text []byte) error) error {
@@ -127,9 +130,9 @@ func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consum
 	buffer := textfile.NewBuffer()
 	defer buffer.Release()
 	encodedKey := key.encode(tableTexts)
-	readOnce := func() error {
+	readOnce := func(read recordReader) error {
 		found, err := r.readValue(encodedKey, func(value []byte) error {
-			record, err := r.resolveRecord(encodedKey, value, buffer)
+			record, err := resolveRecord(encodedKey, value, buffer, read)
 			if err != nil {
 				return err
 			}
@@ -142,11 +145,11 @@ func (r Reader) readText(key TextKey, onLocation func(textfile.Location), consum
 		}
 		return err
 	}
-	err := readOnce()
-	if errors.Is(err, textfile.ErrNoFile) {
+	err := readOnce(r.store.texts.Read)
+	if _, isUnreadable := errors.AsType[*textfile.ReadError](err); isUnreadable {
 		// The text may have been relocated between the lookup and the read. Under a pin it cannot be.
 		defer r.store.texts.PinFiles()()
-		err = readOnce()
+		err = readOnce(r.store.readOrRepairRecord)
 	}
 	return r.store.reportTextError(err)
 }

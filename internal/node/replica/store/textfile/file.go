@@ -11,12 +11,15 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/base/formatversion"
 )
 
 const (
-	magic      = "GSWTEXT"
-	fileHeader = magic + "\x01"
-	nameFormat = "%08x.text"
+	magic       = "GSWTEXT"
+	fileVersion = 1
+	fileHeader  = magic + string(rune(fileVersion))
+	nameFormat  = "%08x.text"
 )
 
 // Number identifies a file of a Set. No file has the number 0.
@@ -54,9 +57,10 @@ func openFile(filesystem vfs.FS, path string, number Number) (*file, error) {
 	f := &file{number: number, path: path, createdAt: info.ModTime(), handle: handle}
 	f.syncedSize.Store(info.Size())
 	f.size.Store(info.Size())
-	if header := make([]byte, len(fileHeader)); info.Size() > int64(len(header)) {
-		if err = f.readAt(header, 0); err == nil && strings.HasPrefix(string(header), magic) && string(header) != fileHeader {
-			err = fmt.Errorf("%w: %s has header %q, expected %q", ErrCorrupt, path, header, fileHeader)
+	// A damaged header is harmless, since every record has a checksum.
+	if header := make([]byte, len(fileHeader)); info.Size() > int64(len(header)) && f.readAt(header, 0) == nil {
+		if version := uint32(header[len(magic)]); strings.HasPrefix(string(header), magic) && formatversion.IsLater(version, fileVersion) {
+			err = fmt.Errorf("%s has format version %d, expected %d", path, version, fileVersion)
 		}
 	}
 	if err != nil {
@@ -108,13 +112,16 @@ func ClassifyReadError(err error) error {
 	return err
 }
 
-// appendData must not be called concurrently. The next call overwrites a partial write.
+// appendData must not be called concurrently. A partial write counts toward the size, so that it is collected as garbage.
 func (f *file) appendData(data []byte) (offset int64, err error) {
 	offset = f.size.Load()
 	return offset, f.useHandle(func(handle vfs.File) error {
 		_, err := handle.WriteAt(data, offset)
 		if err == nil {
 			f.size.Add(int64(len(data)))
+		} else if info, statErr := handle.Stat(); statErr == nil {
+			// The count of os.File.WriteAt omits what the failing call has written.
+			f.size.Store(max(offset, info.Size()))
 		}
 		return err
 	})

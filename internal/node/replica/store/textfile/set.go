@@ -101,14 +101,22 @@ func (s *Set) getFile(number Number) (*file, error) {
 	return nil, fmt.Errorf("%w: %s", ErrNoFile, s.getPath(number))
 }
 
+// ReadError means that a record is damaged or unreadable, or that its file is absent.
+type ReadError struct{ error }
+
+func (e *ReadError) Unwrap() error { return e.error }
+
 // Read verifies the record at location and returns its value, which is valid until the next use
-// of buffer.
-func (s *Set) Read(key []byte, location Location, buffer *Buffer) ([]byte, error) {
+// of buffer. Every error is a *ReadError.
+func (s *Set) Read(key []byte, location Location, buffer *Buffer) (value []byte, _ error) {
 	f, err := s.getFile(location.File)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		value, err = buffer.readRecord(f, key, location)
 	}
-	return buffer.readRecord(f, key, location)
+	if err != nil {
+		return nil, &ReadError{err}
+	}
+	return value, nil
 }
 
 // Prefetch starts reading the record at location into the page cache. It is only a hint.

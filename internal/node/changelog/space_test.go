@@ -1,0 +1,109 @@
+package changelog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
+)
+
+// startSizedCluster returns three voters, and the free space that each reports.
+func startSizedCluster(t *testing.T) (*testCluster, *[3]atomic.Uint64) {
+	t.Parallel()
+	var availableBytes [3]atomic.Uint64
+	byAddress := map[string]*atomic.Uint64{}
+	for i := range availableBytes {
+		availableBytes[i].Store(5 << 30)
+		byAddress[fmt.Sprint("node-", i)] = &availableBytes[i]
+	}
+	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.FS = sizedFS{config.FS, byAddress[config.Address]} })
+	c.setPlacement(nodeA, nodeB, nodeC)
+	c.waitUntilPlaced(nodeA, nodeB, nodeC)
+	return c, &availableBytes
+}
+
+type sizedMachine struct {
+	StateMachine
+	storedBytes int64
+}
+
+func (m sizedMachine) MeasureStoredBytes(context.Context) (int64, error) { return m.storedBytes, nil }
+
+func TestSnapshotIsRefusedUnlessItsRestoreFits(t *testing.T) {
+	t.Parallel()
+	const snapshotBytes = 3 * snapshotSyncBytes
+	for storedBytes, isRefused := range map[int64]bool{0: true, snapshotBytes: false} {
+		var availableBytes atomic.Uint64
+		availableBytes.Store(300 << 20)
+		host := startCluster(t, 1, 1, 1, 1, func(config *Config) {
+			open := config.OpenStateMachine
+			config.FS, config.OpenStateMachine = sizedFS{config.FS, &availableBytes}, func(id GroupID) (StateMachine, error) {
+				machine, err := open(id)
+				return sizedMachine{machine, storedBytes}, err
+			}
+		}).getHost(nodeA)
+		// Other snapshots leave 12 MiB above half of the reserve.
+		require.NoError(t, host.restoreSpace.ClaimSpace(160<<20, diskspace.Usage.AllowsReplication))
+		sentBytes := 0
+		err := host.GetGroup(1).receiveSnapshot(&pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64}, func() ([]byte, error) {
+			if sentBytes += snapshotChunkBytes; sentBytes > snapshotBytes {
+				return nil, errLinkDown
+			}
+			return make([]byte, snapshotChunkBytes), nil
+		})
+		require.Equal(t, [2]bool{isRefused, !isRefused}, [2]bool{apierror.HasCode(err, apierror.Overloaded), errors.Is(err, errLinkDown)}, err)
+		require.NoError(t, host.restoreSpace.ClaimSpace(11<<20, diskspace.Usage.AllowsReplication), "the transfer has kept its claim")
+	}
+}
+
+func TestForkIsRefusedOnFullDisks(t *testing.T) {
+	c, availableBytes := startSizedCluster(t)
+	for i := range availableBytes {
+		availableBytes[i].Store(0)
+	}
+	c.waitUntil("the fork is refused", func() bool {
+		group := c.getHost(c.waitForLeader(1)).GetGroup(1)
+		_, err := group.ProposeFork(t.Context(), encodeValue(0, 0), group.GetForkFounders())
+		return apierror.HasCode(err, apierror.Overloaded)
+	})
+}
+
+func TestFullReplicaIsRecreatedOnlyIfNoMajorityNeedsIt(t *testing.T) {
+	c, availableBytes := startSizedCluster(t)
+	values := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+	c.stopNode(nodeB)
+	availableBytes[nodeC].Store(1 << 20)
+	leader, full := c.getHost(nodeA).GetGroup(1), c.getHost(nodeC).GetGroup(1)
+	c.waitUntil("the leader needs the full replica", func() (isNeeded bool) {
+		leader.update(func() {
+			leader.wakeAllReplicas()
+			isNeeded = leader.isLeader() && leader.getPeer(full.memberID).space == spaceExhausted && !leader.hasMajorityWithSpace()
+		})
+		return isNeeded
+	})
+	full.RequestRecreation()
+	c.waitUntil("the leader has the request", func() (isRequested bool) {
+		leader.update(func() {
+			if isRequested = leader.getPeer(full.memberID).space == spaceNeedsRecreation; leader.isMemberLost(full.memberID) {
+				t.Error("the leader gives up a replica that its majority needs")
+			}
+		})
+		return isRequested
+	})
+	c.startNode(nodeB)
+	c.waitUntil("the full node has a new, empty replica", func() bool {
+		group := c.getHost(nodeC).GetGroup(1)
+		return group != nil && group != full && group.GetStatus().AppliedIndex == 0
+	})
+	availableBytes[nodeC].Store(5 << 30)
+	c.waitUntilPlaced(nodeA, nodeB, nodeC)
+	c.requireValues(1, values, nodeA, nodeB, nodeC)
+}

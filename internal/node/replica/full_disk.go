@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
+	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/node/replica/generation"
+)
+
+// A node under half of its disk reserve receives no records, so neither those that would free its disk.
+const (
+	fullDiskInterval = 2 * time.Second
+	// A disk that is full for a shorter time than minFullDiskDuration costs no replica.
+	minFullDiskDuration = 20 * time.Second
+)
+
+var errNoMissedErasure = errors.New("the peer has no further erasure")
+
+// FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while the disk is too full for
+// replication, until ctx ends. It must return before Close is called.
+func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
+	for lastSpaceTime := time.Now(); ctxtime.TrySleep(ctx, fullDiskInterval); {
+		usage, err := diskspace.Measure(s.config.FS, s.config.Directory)
+		current := s.config.GetMap()
+		if err != nil || usage.AllowsReplication() || current == nil {
+			lastSpaceTime = time.Now()
+			continue
+		}
+		for _, r := range s.getReplicas() {
+			group := s.config.GetGroup(changelog.GroupID(r.id))
+			if group == nil || !group.IsSuspended() {
+				continue
+			}
+			r.dropGenerationsEarly(current.Encoded.Configuration)
+			if time.Since(lastSpaceTime) >= minFullDiskDuration && r.hasMissedErasure(ctx, current) {
+				group.RequestRecreation()
+			}
+		}
+	}
+}
+
+// dropGenerationsEarly deletes the generations that latest has dropped, before its record arrives. The record's
+// result does not depend on them.
+func (r *replica) dropGenerationsEarly(latest *pb.Configuration) {
+	// A write of the store may be waiting for space.
+	if !r.applyMutex.TryLock() {
+		return
+	}
+	defer r.applyMutex.Unlock()
+	previous := r.state.Load()
+	if previous == nil || latest.GetRevision() <= previous.configuration.Revision {
+		return
+	}
+	next := *previous
+	next.generations = maps.Clone(previous.generations)
+	var dropped []*generation.Generation
+	for id, g := range previous.generations {
+		if isDropped(latest, id) {
+			delete(next.generations, id)
+			dropped = append(dropped, g)
+		}
+	}
+	if len(dropped) > 0 {
+		r.state.Store(&next)
+		// An earlier configuration in the log would open them again, so applyMutex stays locked.
+		r.deleteGenerations(dropped, latest)
+	}
+}
+
+// hasMissedErasure reports whether another voter has applied an erasure in this replica's range that this one has not. Applying
+// it out of order would change the results of the records before it, so the replica can only be deleted as a whole.
+func (r *replica) hasMissedErasure(ctx context.Context, current *clustermap.Map) bool {
+	loaded := r.state.Load()
+	if loaded == nil {
+		return false
+	}
+	isMissed := func(erasure *pb.Erasure) bool {
+		key := keyspace.DecodeRange(erasure.Range).First
+		if !loaded.keys.Contains(key) {
+			key = loaded.keys.First
+		}
+		return !r.registry.store.IsErased(erasure.Org, key)
+	}
+	return slices.ContainsFunc(current.FindPartitions(loaded.keys), func(partition *clustermap.Partition) bool {
+		return r.registry.config.callPeers(ctx, partition, func(ctx context.Context, peer pb.PeerStoreClient) error {
+			listed, err := peer.ListErasures(ctx, loaded.keys.Encode())
+			if err == nil && !slices.ContainsFunc(listed.Erasures, isMissed) {
+				return errNoMissedErasure
+			}
+			return err
+		}) == nil
+	})
+}
+
+// MeasureStoredBytes implements changelog.SizedStateMachine.
+func (r *replica) MeasureStoredBytes(ctx context.Context) (int64, error) {
+	if current := r.state.Load(); current != nil {
+		return r.registry.store.MeasureRange(ctx, current.keys)
+	}
+	return 0, nil
+}
+
+var _ changelog.SizedStateMachine = (*replica)(nil)

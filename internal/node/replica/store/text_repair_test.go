@@ -1,0 +1,142 @@
+package store_test
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+// overwriteTextFiles writes data at offset of every text file.
+func overwriteTextFiles(t *testing.T, filesystem vfs.FS, offset int64, data []byte) {
+	_, names := readTextFiles(t, filesystem)
+	for _, name := range names {
+		file, err := filesystem.OpenReadWrite(filesystem.PathJoin(textDirectory, name), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.WriteAt(data, offset)
+		require.NoError(t, errors.Join(err, file.Sync(), file.Close()))
+	}
+}
+
+func failFetch(store.TextKey, []byte) ([]byte, error) {
+	return nil, errors.New("the other replicas are down")
+}
+
+func readAllTexts(writer *storetest.Writer) error {
+	return writer.ScanDocuments(keyspace.FullRange, func(document store.Document) error {
+		if !document.IsLive() {
+			return nil
+		}
+		return writer.ReadText(document.GetTextKey(), func(_, _ []byte) error { return nil })
+	})
+}
+
+// openIdleWriter fails the test at any fatal error.
+func TestEveryReaderRepairsDamagedTexts(t *testing.T) {
+	for name, read := range map[string]func(*storetest.Writer) error{
+		"read":     readAllTexts,
+		"verifier": func(writer *storetest.Writer) error { return writer.VerifyAllTexts(t.Context()) },
+		"snapshot": func(writer *storetest.Writer) error {
+			snapshot := writer.NewSnapshot(storetest.Partition)
+			_, err := snapshot.WriteTo(io.Discard)
+			return errors.Join(err, snapshot.Close())
+		},
+		"collection": func(writer *storetest.Writer) error {
+			if err := collectGarbage(writer, 8*24*time.Hour); err != nil {
+				return err
+			}
+			return readAllTexts(writer)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			filesystem, operations := vfs.NewMem(), drawEdits(rand.New(rand.NewPCG(1, 9)), 150, 80)
+			damaged, intact := openIdleWriter(t, filesystem), openWithOperations(t, operations)
+			for _, operation := range operations {
+				damaged.ApplyOperation(operation)
+			}
+			overwriteTextFiles(t, filesystem, 100, []byte("damage"))
+			damaged.SetFetchText(failFetch)
+			err := read(damaged)
+			require.ErrorIs(t, err, store.ErrTextUnreadable)
+			require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady) && !store.IsCorruption(err), err)
+
+			damaged.SetFetchText(func(_ store.TextKey, key []byte) ([]byte, error) { return intact.ReadLocalRecord(key) })
+			require.NoError(t, read(damaged))
+			damaged.SetFetchText(failFetch)
+			require.NoError(t, readAllTexts(damaged))
+			requireEqualRegisters(t, intact, damaged)
+		})
+	}
+}
+
+func TestLaterTextFormatIsRefusedAndFlippedVersionBitIsHarmless(t *testing.T) {
+	const versionOffset = 7
+	original := vfs.NewCrashableMem()
+	writer := storetest.OpenWriter(t, original)
+	writer.ApplyOperation(newLongPut(1, 1))
+	require.NoError(t, writer.Sync())
+	cloneWithVersion := func(version byte) vfs.FS {
+		filesystem := original.CrashClone(vfs.CrashCloneCfg{})
+		overwriteTextFiles(t, filesystem, versionOffset, []byte{version})
+		return filesystem
+	}
+	for bit := range 8 {
+		require.NoError(t, readAllTexts(storetest.OpenWriter(t, cloneWithVersion(1^1<<bit))))
+	}
+	_, err := store.Open(store.Config{FS: cloneWithVersion(2), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorContains(t, err, "format version 2")
+	require.False(t, store.IsCorruption(err))
+}
+
+func TestMissingFormatMarkerIsCorruption(t *testing.T) {
+	directory := createFlushedStore(t)
+	paths, err := filepath.Glob(filepath.Join(directory, "marker.format-version.*"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(paths[0]))
+	err = readWholeStore(directory)
+	require.True(t, store.IsCorruption(err), err)
+}
+
+// textQuotaFS reports the space that the text files leave of capacityBytes.
+type textQuotaFS struct {
+	vfs.FS
+	capacityBytes int64
+}
+
+func (f *textQuotaFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	availableBytes := f.capacityBytes
+	names, err := f.List(textDirectory)
+	for _, name := range names {
+		if info, err := f.Stat(f.PathJoin(textDirectory, name)); err == nil {
+			availableBytes -= info.Size()
+		}
+	}
+	return vfs.DiskUsage{AvailBytes: uint64(availableBytes), TotalBytes: 1 << 30}, err
+}
+
+func TestRestoreFreesPreviousTextsInsteadOfUsingTheReserve(t *testing.T) {
+	const reserveBytes, textCount, textBytes = 256 << 20, 16, 1 << 20
+	filesystem := &textQuotaFS{vfs.NewMem(), reserveBytes + textCount*textBytes*3/2}
+	writer, text, random := openIdleWriter(t, filesystem), make([]byte, textBytes), rand.NewChaCha8([32]byte{})
+	for index := range textCount {
+		_, _ = random.Read(text) // It cannot fail.
+		writer.ApplyOperation(storetest.NewPut("org", fmt.Sprint(index), 1, string(text), nil))
+	}
+	require.NoError(t, writer.RestorePartition(storetest.Partition, 100, writeSnapshot(t, writer)))
+	usage, err := filesystem.GetDiskUsage("")
+	require.NoError(t, errors.Join(err, readAllTexts(writer)))
+	require.Greater(t, usage.AvailBytes, uint64(reserveBytes))
+}
