@@ -99,6 +99,10 @@ type feedSource struct {
 	// isComplete means that a read reached the partition's clock. The changes up to there are its
 	// whole state at one instant: none is missing for having been superseded later.
 	isComplete bool
+	// readTime and membershipTimestamp are of the last reply. readDuration is that of the slowest read of a present state.
+	readTime            time.Time
+	membershipTimestamp uint64
+	readDuration        time.Duration
 	// membershipBaseline is the clock of a split organization's home partition before the page read an instant.
 	membershipBaseline uint64
 	// hasDeferredChange means that the last read ended before a change of over maxBytes.
@@ -295,6 +299,7 @@ func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error
 // readSource extends the buffer of source from its state at the timestamp instant, or from its
 // present state if instant is math.MaxUint64.
 func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant uint64, defersLargeChange bool) error {
+	startTime := time.Now()
 	reply, err := p.server.readChanges(ctx, source.partition, &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes),
 		FirstTimestamp: source.scanned + 1, LastTimestamp: instant, WaitsForLastTimestamp: instant != math.MaxUint64, DefersLargeChange: defersLargeChange})
 	if err := cmp.Or(err, p.ticket.ReserveBytes(int64(reply.SizeVT()))); err != nil {
@@ -308,6 +313,9 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant u
 		source.buffer = source.buffer[1:]
 	}
 	source.isComplete, source.hasDeferredChange = source.isComplete || source.scanned >= source.clock, reply.HasDeferredChange
+	if source.readTime, source.membershipTimestamp = time.Now(), reply.MembershipTimestamp; instant == math.MaxUint64 {
+		source.readDuration = max(source.readDuration, time.Since(startTime))
+	}
 	source.limit, source.maxBytes = min(2*source.limit, maxPageLimit), min(2*source.maxBytes, maxPageBytes/2)
 	return nil
 }

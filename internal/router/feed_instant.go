@@ -14,13 +14,14 @@ import (
 )
 
 const (
-	// An instant is chosen this far ahead of every clock, so that each partition has the request
+	// An instant is ahead of every clock by more than a read takes, so that each partition has the request
 	// before its clock passes it. The margin grows by instantMarginFactor after a request came late.
-	minInstantMargin    = 20 * time.Millisecond
+	minInstantMargin    = 2 * time.Millisecond
 	maxInstantMargin    = 1280 * time.Millisecond
 	instantMarginFactor = 4
 	maxInstantAttempts  = 6
-	// A hold of memberships expires this long after the margin, if the router does not end it.
+	// A hold of memberships lasts for the margin, a close and two reads. It expires after that
+	// and this long, if the router does not end it.
 	membershipHoldTimeout = 400 * time.Millisecond
 )
 
@@ -43,7 +44,14 @@ func (p *feedPage) endAtInstant(ctx context.Context) (bool, error) {
 			return err == nil, err
 		}
 	}
-	margin, holdsMemberships, deadline := minInstantMargin, false, time.Now().Add(pageTimeout)
+	margin, deadline := minInstantMargin, time.Now().Add(pageTimeout)
+	for _, source := range p.sources {
+		margin = min(max(margin, source.readDuration*3/2), maxInstantMargin)
+	}
+	// On a slow link, there is time for only one attempt.
+	holdsMemberships := slices.ContainsFunc(homes, func(home *feedSource) bool {
+		return home.membershipTimestamp+uint64(3*margin) > home.clock
+	})
 	for attempt := 0; attempt < maxInstantAttempts && !p.isFull() && time.Now().Before(deadline); attempt++ {
 		hasMembershipChanged, err := p.readInstant(ctx, homes, margin, holdsMemberships)
 		if err == nil {
@@ -84,12 +92,12 @@ func (p *feedPage) readInstant(ctx context.Context, homes []*feedSource, margin 
 	}
 	if holdsMemberships {
 		defer func() { err = errors.Join(err, p.holdMemberships(ctx, homes, 0)) }()
-		if err := p.holdMemberships(ctx, homes, margin+membershipHoldTimeout); err != nil {
+		if err := p.holdMemberships(ctx, homes, 3*margin+membershipHoldTimeout); err != nil {
 			return false, err
 		}
 	}
 	for _, source := range p.sources {
-		p.horizon = max(p.horizon, source.clock, source.scanned, source.membershipBaseline)
+		p.horizon = max(p.horizon, source.clock+uint64(time.Since(source.readTime)), source.scanned, source.membershipBaseline)
 	}
 	p.horizon += uint64(margin)
 	err = forEachSource(ctx, p.sources, func(ctx context.Context, source *feedSource) error { return p.readAtHorizon(ctx, source, margin) })

@@ -102,3 +102,24 @@ func TestFeedRefusesPositionOfAnotherHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, page.Changes, len(m.versions))
 }
+
+func TestFeedCatchesUpOverSlowLink(t *testing.T) {
+	const latency = 200 * time.Millisecond
+	m, readCount := newFeedModel(1), 0
+	m.org = splitOrg
+	m.onReadChanges = func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+		m.holdsMemberships = true
+		if readCount++; readCount == 1 {
+			time.Sleep(latency)
+		}
+		if clock := &m.clocks[request.PartitionId]; request.WaitsForLastTimestamp && request.LastTimestamp < *clock+uint64(latency) {
+			t.Errorf("the instant is %s ahead, expected at least %s", time.Duration(request.LastTimestamp-*clock), latency)
+		}
+		m.writeDocuments(3)
+		return m.answerRead(request)
+	}
+	page, err := startFixture(t, &m.fakeNode).client.ReadChanges(t.Context(), client.ChangesRequest{})
+	require.NoError(t, err)
+	require.True(t, page.CaughtUp)
+	m.runLocked(func() { require.Greater(t, m.clocks[1], uint64(latency), "no instant was read") })
+}
