@@ -7,7 +7,7 @@
 **Cause.** The parts of an identifier share one position, and the index did not say which of them are at its ends.
 
 **Fix.** An identifier also has [marker terms](../../docs/development/formats/segment.md#part-markers). A sequence leaves a token only at its end, and enters
-one only at its start. Markers are not scored. A final prefix may still complete to any part.
+one only at its start. Markers are not scored.
 
 **Test.** `TestSequenceSkipsNoPartOfAnIdentifier`; the reference search applies the same rule.
 

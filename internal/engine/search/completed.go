@@ -2,6 +2,8 @@ package search
 
 import (
 	"slices"
+
+	"github.com/genswitch/genswitch/internal/engine/segment"
 )
 
 // completedSearch holds the buffers for finding a sequence that ends with a prefix.
@@ -53,6 +55,13 @@ func (s *searcher) collectStarts(alternative *sequence) error {
 // joinCompletions is visitCompleted for documents whose starts, if alternative has complete tokens, are in s.completed.
 func (s *searcher) joinCompletions(alternative *sequence, documents documentSet, visit func(document, start uint32)) error {
 	source, completion := s.source.segment, &s.postings[s.query.completionTerm]
+	var identifiers *segment.Postings // which the completions must not be in
+	isInIdentifier := func(position uint32) bool {
+		return identifiers != nil && identifiers.HasPositionIn(position, position+1)
+	}
+	isStart := func(start uint32) bool {
+		return len(alternative.tokens) == 0 || findPosition(s.completed.starts, start) == start
+	}
 	visitPositions := func(document uint32, positions []uint32) {
 		titleStart, bodyStart := source.GetStart(document), s.evaluator.loadLayout(source, document).BodyStart
 		for _, position := range positions {
@@ -62,7 +71,7 @@ func (s *searcher) joinCompletions(alternative *sequence, documents documentSet,
 					return
 				}
 			}
-			if position-fieldStart >= alternative.lastOffset && (len(alternative.tokens) == 0 || findPosition(s.completed.starts, start) == start) {
+			if position-fieldStart >= alternative.lastOffset && isStart(start) && !isInIdentifier(position) {
 				visit(document, start)
 			}
 		}
@@ -70,6 +79,14 @@ func (s *searcher) joinCompletions(alternative *sequence, documents documentSet,
 	if s.selection.reset(documents); s.selection.count == 0 {
 		return nil
 	}
-	return s.reader.visitCompletions(source, s.query.prefixes[alternative.prefix], 0, completion,
-		func() error { return s.visitSelected(completion, visitPositions) })
+	joinPrefix := func(prefix queryPrefix) error {
+		return s.reader.visitCompletions(source, prefix, 0, completion, func() error { return s.visitSelected(completion, visitPositions) })
+	}
+	if alternative.markedPrefix != nil && s.postings[alternative.identifierTerm].GetCount() > 0 {
+		if err := joinPrefix(*alternative.markedPrefix); err != nil {
+			return err
+		}
+		identifiers = &s.postings[alternative.identifierTerm]
+	}
+	return joinPrefix(s.query.prefixes[alternative.prefix])
 }

@@ -1,6 +1,7 @@
 package search
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"slices"
@@ -78,7 +79,7 @@ func (a *textAnalyzer) findMatches(q *Query, field []byte, part byteRange, isTit
 	return a.matches
 }
 
-// collectTokens sets a.tokens to the query's terms and the completions in text, grouped by term.
+// collectTokens sets a.tokens to the query's terms and the completions in text, with their markers, grouped by term.
 func (a *textAnalyzer) collectTokens(q *Query, text []byte) {
 	f := &a.field
 	a.analyzer.AnalyzeField(text, f)
@@ -92,6 +93,7 @@ func (a *textAnalyzer) collectTokens(q *Query, text []byte) {
 		if !exists {
 			index = -1
 		}
+		term = bytes.TrimPrefix(term, []byte{byte(analysis.InitialMarker)})
 		if exists || slices.ContainsFunc(q.prefixes[:q.scoredPrefixCount], func(p queryPrefix) bool { return p.matchesTerm(term) }) {
 			a.tokens = append(a.tokens, textToken{start: start, end: end, position: position, id: id, term: int32(index)})
 		}
@@ -124,17 +126,26 @@ func (a *textAnalyzer) measureContext(part byteRange) (before, after uint32) {
 	return before, after
 }
 
-// visitTokens visits those of a.tokens that have a term of s. Query.completionTerm stands for its prefix.
+// markedCompletionTerm stands for sequence.markedPrefix, as Query.completionTerm does for its prefix.
+const markedCompletionTerm = math.MaxInt32
+
+// visitTokens visits those of a.tokens that have a term of s.
 func (a *textAnalyzer) visitTokens(q *Query, s *sequence, term int, visit func(*textToken)) {
-	tokens, isPrefix := a.tokens, s.hasPrefix() && term == q.completionTerm
-	if !isPrefix {
+	var prefix *queryPrefix
+	tokens := a.tokens
+	switch {
+	case term == markedCompletionTerm:
+		prefix = s.markedPrefix
+	case s.hasPrefix() && term == q.completionTerm:
+		prefix = &q.prefixes[s.prefix]
+	default:
 		compareTerm := func(token textToken, term int) int { return cmp.Compare(int(token.term), term) }
 		start, _ := slices.BinarySearchFunc(tokens, term, compareTerm)
 		end, _ := slices.BinarySearchFunc(tokens, term+1, compareTerm)
 		tokens = tokens[start:end]
 	}
 	for i := 0; i < len(tokens) && a.addWork(0) == nil; i++ {
-		if !isPrefix || q.prefixes[s.prefix].matchesTerm(a.analyzer.GetTerm(tokens[i].id)) {
+		if prefix == nil || prefix.matchesTerm(a.analyzer.GetTerm(tokens[i].id)) {
 			visit(&tokens[i])
 		}
 	}
@@ -148,6 +159,9 @@ func (a *textAnalyzer) markOccurrences(q *Query, s *sequence) error {
 	completed := *s
 	if s.hasPrefix() {
 		completed.tokens = append(slices.Clip(s.tokens), sequenceToken{q.completionTerm, s.lastOffset})
+	}
+	if s.markedPrefix != nil {
+		completed.markers = append(slices.Clip(s.markers), sequenceToken{markedCompletionTerm, s.lastOffset})
 	}
 	text := positionSource{positionCount: a.countPositions(), meter: &a.workMeter, getPositions: func(term int) []uint32 {
 		a.positions = a.positions[:0]

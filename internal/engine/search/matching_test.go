@@ -85,6 +85,7 @@ func TestSequenceSkipsNoPartOfAnIdentifier(t *testing.T) {
 		{`"v1 v2"`, "compare v4 v1 v3 v2", false}, {`"v1 v2"`, "compare v4 v1 v2", true}, {"v1", "v4 x1", false},
 		{`"get user"`, "getName user", false}, {`"get user"`, "get myUsers", false}, {`"get user"`, "forceGet userName", true},
 		{"getUser", "getName myUser", false}, {"get_us*", "getName user", false}, {"get_us*", "getName user, forceGet user", true},
+		{"get_us*", "get myUser", false}, {"getUs*", "get myUser, get userName", true}, {"get_users*", "get userName", true},
 		{`"user list"`, "usersToUser list", true}, {`"getuser list"`, "getUser list", true},
 	} {
 		checkMatch(t, getPreset(t, "technical"), test.query, test.body, test.isMatch)

@@ -34,6 +34,10 @@ func (q *Query) forbidInnerParts(s *sequence) {
 			s.markers = append(s.markers, sequenceToken{addMarker(analysis.FinalMarker, token.term), token.offset})
 		}
 	}
+	if s.hasPrefix() && len(s.tokens) > 0 && s.tokens[len(s.tokens)-1].offset < s.lastOffset {
+		markTerm := func(term string) string { return string(analysis.InitialMarker.AppendTerm(nil, []byte(term))) }
+		s.markedPrefix = &queryPrefix{markTerm(q.prefixes[s.prefix].text), markTerm(q.prefixes[s.prefix].stem)}
+	}
 	for i := range s.parts {
 		if part := &s.parts[i]; part.term != noTerm {
 			part.initialMarker, part.finalMarker = addMarker(analysis.InitialMarker, part.term), addMarker(analysis.FinalMarker, part.term)

@@ -79,6 +79,8 @@ type sequence struct {
 	// An occurrence needs each of markers at its offset, if that position has identifierTerm.
 	markers        []sequenceToken
 	identifierTerm int
+	// markedPrefix, unless nil, matches the markers of which it likewise needs one at lastOffset.
+	markedPrefix *queryPrefix
 }
 
 type sequenceToken struct {

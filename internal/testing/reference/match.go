@@ -1,6 +1,7 @@
 package reference
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -98,12 +99,19 @@ func (positions termPositions) findParts(parts []analysis.QueryPart, end int) (t
 
 // skipsPart reports whether another part of an identifier is between two terms of s at different positions.
 func (positions termPositions) skipsPart(s analysis.Sequence, start int) bool {
-	lacksMarker := func(marker analysis.PartMarker, term analysis.QueryTerm) bool {
-		return positions.lacksMarker(marker, term.Text, start+int(term.Offset))
-	}
 	for i, next := range s.Terms[1:] {
-		previous, isPrefix := s.Terms[i], s.Prefix != "" && i+2 == len(s.Terms)
-		if previous.Offset < next.Offset && (lacksMarker(analysis.FinalMarker, previous) || !isPrefix && lacksMarker(analysis.InitialMarker, next)) {
+		previous, position := s.Terms[i], start+int(next.Offset)
+		if previous.Offset == next.Offset {
+			continue
+		}
+		terms := []string{next.Text}
+		if s.Prefix != "" {
+			terms = slices.Collect(maps.Keys(positions))
+		}
+		isInitial := func(term string) bool {
+			return matchesTerm(s, i+1, term) && positions.hasTerm(term, position) && !positions.lacksMarker(analysis.InitialMarker, term, position)
+		}
+		if positions.lacksMarker(analysis.FinalMarker, previous.Text, start+int(previous.Offset)) || !slices.ContainsFunc(terms, isInitial) {
 			return true
 		}
 	}
