@@ -232,8 +232,8 @@ func (s *server) sendRecord(ctx context.Context, request *pb.WriteRequest) (reco
 		}
 		return reply, err
 	})
-	if err == nil && len(reply.Results) != len(operations) {
-		err = apierror.New(apierror.Unavailable, "partition %d returned %d results, expected %d", partition, len(reply.Results), len(operations))
+	if err == nil && (len(reply.Results) == 0 || len(reply.Results) > len(operations)) {
+		err = apierror.New(apierror.Unavailable, "partition %d returned %d results, expected 1 to %d", partition, len(reply.Results), len(operations))
 	}
 	if err != nil {
 		return recordOutcome{hasUnknownAttempt: unrefusedCount.Load() > 0}, err

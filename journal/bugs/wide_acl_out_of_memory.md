@@ -15,4 +15,8 @@ could have put 250 ACLs into one batch.
 **Test** `store.TestDetachedACLsBehaveLikeEmbeddedOnes`, `store.TestEmbeddedACLIsDetachedCopiedAndErased`,
 `replica.TestCatalogEnforcesTheStoredWideACLs`.
 
-**Cost** The first start after the upgrade scans the documents once more.
+**Cost** The first start after the upgrade scans the documents once more. A leader reads the row of each put or delete once more.
+
+**Failed attempts** Separate rows alone left a stall: alternating deletes and puts remove and add 10,000 names each time, and another
+organization got 503 for 64 of 66 revocations. The leader now charges that work, and ends a record at 1 MiB of it. The router sends the remaining
+operations again (`node.TestRecordEndsAtTheCostOfItsStoredACLs`).

@@ -322,7 +322,7 @@ func (x *WriteResult) GetAncestorId() uint32 {
 
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// One for each operation.
+	// One for each of the first operations, at least one. The others were not applied.
 	Results       []*WriteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -15,6 +15,9 @@ const (
 	// A record whose cost exceeds largeRecordBytes delays the requests behind it noticeably.
 	largeRecordBytes = 128 << 10
 
+	// A record ends with the operation that brings its work on stored ACLs to maxRecordACLBytes. The router sends the rest again.
+	maxRecordACLBytes = 1 << 20
+
 	// permissionCostBytes bounds the encoding of an operation without its ACL and content.
 	permissionCostBytes = 1 << 10
 	// The sum of these is below the log's reserve for changelog.ClassUrgent, which has no share for each organization.

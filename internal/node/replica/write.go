@@ -48,11 +48,14 @@ func (s *Service) Write(ctx context.Context, request *pb.WriteRequest) (*pb.Writ
 		return nil, err
 	}
 	for _, index := range erasedIndexes {
-		response.Results = slices.Insert(response.Results, index, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED})
+		if index <= len(response.Results) {
+			response.Results = slices.Insert(response.Results, index, &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_ORG_ERASED})
+		}
 	}
 	return response, nil
 }
 
+// writeOperations truncates request.Operations at maxRecordACLBytes.
 func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.WriteResponse, error) {
 		class := changelog.ClassUrgent
@@ -67,7 +70,12 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				}
 			}
 		}
-		cost := estimateCost(request.Operations)
+		operationCount, aclBytes, err := s.store.MeasureACLWork(request.Operations, maxRecordACLBytes)
+		if err != nil {
+			return nil, err
+		}
+		request.Operations = request.Operations[:operationCount]
+		cost := estimateCost(request.Operations) + aclBytes
 		if group.GetStatus().IsLeader {
 			release, err := s.limiter.admitRecord(ctx, request, cost)
 			if err != nil {

@@ -147,6 +147,35 @@ func (b *Batch) CompleteUpdate(update Update) (Update, error) {
 	return update, nil
 }
 
+// The catalog's work depends on the number of names, which a reference does not state. Short names cost
+// maxNameWorkFactor times their bytes, and the largest number of names costs maxNameWorkBytes.
+const (
+	maxNameWorkFactor = 16
+	maxNameWorkBytes  = 2 << 20
+)
+
+// MeasureACLWork estimates, in bytes of text, the work on detached lists that the first operationCount of operations
+// cause by reviving or deleting documents. It ends with the operation that reaches maxBytes.
+func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (operationCount int, byteCount int64, err error) {
+	iterator, err := s.db.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		return 0, 0, err
+	}
+	for ; operationCount < len(operations) && byteCount < maxBytes && err == nil; operationCount++ {
+		operation := operations[operationCount]
+		isDelete := operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
+		if !isDelete && operation.Kind != pb.OperationKind_OPERATION_KIND_PUT {
+			continue
+		}
+		document := Document{keyspace.GetOperationKey(operation), operation.Org, operation.Id, &pb.StoredDocument{}}
+		if err = seekMessage(iterator, document.encodeKey(), inPlaceDocument{document.StoredDocument}); document.IsLive() == isDelete {
+			listsBytes := int64(document.Acl.GetListsBytes())
+			byteCount += min(listsBytes*maxNameWorkFactor, max(listsBytes, maxNameWorkBytes))
+		}
+	}
+	return operationCount, byteCount, errors.Join(err, iterator.Close())
+}
+
 // detachACLs converts the documents of keys from a format version that embeds every ACL. It can be repeated after a crash.
 func (s *Store) detachACLs(keys keyspace.Range) error {
 	return s.scanSpan(getRangeSpan(tableDocuments, keys), func(key, value []byte) error {

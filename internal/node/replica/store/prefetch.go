@@ -34,19 +34,25 @@ func (b *Batch) PrefetchDocuments(operations []*pb.Operation) error {
 	b.prefetched = make(map[string]*pb.StoredDocument, len(keys))
 	for _, key := range keys {
 		stored := &pb.StoredDocument{}
-		// The comparer's prefix is the whole key.
-		if iterator.SeekPrefixGE([]byte(key)) {
-			var value []byte
-			if value, err = iterator.ValueAndErr(); err == nil {
-				err = decodeMessage(value, stored)
-			}
-		}
-		if err = errors.Join(err, iterator.Error()); err != nil {
+		if err = seekMessage(iterator, []byte(key), stored); err != nil {
 			break
 		}
 		b.prefetched[key] = stored
 	}
 	return errors.Join(err, iterator.Close())
+}
+
+// seekMessage is Reader.readMessage through iterator.
+func seekMessage(iterator *pebble.Iterator, key []byte, output message) error {
+	// The comparer's prefix is the whole key.
+	if !iterator.SeekPrefixGE(key) {
+		return iterator.Error()
+	}
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return err
+	}
+	return decodeMessage(value, output)
 }
 
 // takeDocument uses a prefetched document only once, since the batch may then change it.
