@@ -17,11 +17,16 @@ The chain misses a register that changes without a record, until a write's resul
 
 ## Who compares
 
-The leader could put its digest in each record, with no new message. But an idle partition would never be checked, and a diverged leader would stop all its followers.
-So each node asks its peers once a second, in one call for all partitions that have changed. Busy replicas are rarely at one index. Each keeps the digests of the records at which the
-partition's clock crossed a multiple of 2^30 ns, and since that clock is a function of the log, equal replicas pick the same records.
+At first each node polled its peers once a second, outside the change log. [That left several holes](bugs/k3_diverged_replica.md), so every Raft message now carries the digest.
+
+| Option | Verdict |
+| --- | --- |
+| The leader's digest in each record | An idle partition's last record would never be checked. |
+| Polling once a second | A diverged replica answered meanwhile, and Raft did not know of it. |
+| **A digest in every message, and a second voter's before each read** | Each replica keeps its last 128 digests, and holds a later one until it has applied that index. |
+| A second voter's digest before each acknowledgement, and after each read | Not built. It adds a round trip and a remote apply to every write. |
 
 ## What follows
 
-After a difference, a replica answers only while a majority of the voters equals it. With one against one and the third down, both stop. The state is stored, so a restart does not clear it.
-The replica is not rebuilt automatically: in the known cases the minority held the only copy of an acknowledged revocation. It can answer wrongly for the second or two before the comparison, and it goes on voting.
+After a difference, a replica serves only while a majority of the voters equals it. With one against one and the third down, both stop, but keep replicating so that the third can catch up.
+The state is stored, so a restart does not clear it. The replica is not rebuilt automatically: in the known cases the minority held the only copy of an acknowledged revocation.

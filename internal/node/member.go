@@ -127,7 +127,6 @@ func (p *process) runMember(parent context.Context) (err error) {
 	pb.RegisterBatchServer(server, control.NewBatchServer(replicas))
 	pb.RegisterSegmentsServer(server, replicas)
 	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)
-	pb.RegisterDigestsServer(server, replicas)
 	pb.RegisterPeerStoreServer(server, replicas)
 	pb.RegisterControlServer(server, controlService)
 	pb.RegisterNodeServer(server, m)
@@ -135,7 +134,6 @@ func (p *process) runMember(parent context.Context) (err error) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { stop(server.Serve(listener)) })
 	tasks.Go(func() { controlService.Run(ctx) })
-	tasks.Go(func() { replicas.DetectDivergence(ctx) })
 	tasks.Go(func() { replicas.FollowRemovalsWhileFull(ctx) })
 	tasks.Go(func() { p.finishRecovery(ctx, host, replicas) })
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })

@@ -17,7 +17,7 @@ const maxClockSkew = 2 * time.Second
 // formatHistoryID names the sequence of positions that the cluster continues. Another cluster can
 // use the same positions for other changes, and so can this one once a recovery has discarded entries.
 func formatHistoryID(current *clustermap.Map) string {
-	return fmt.Sprintf("%016x", current.Encoded.ClusterId)
+	return fmt.Sprintf("%016x-%x", current.Encoded.ClusterId, current.Configuration.GetRecoveryNumber())
 }
 
 func isInFuture(position keyspace.Position) bool {

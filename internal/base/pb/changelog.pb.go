@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{22, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type RaftEmpty struct {
@@ -593,7 +593,9 @@ type RaftMessage struct {
 	//	*RaftMessage_Reply
 	//	*RaftMessage_MemberAbsent
 	//	*RaftMessage_Wake
-	Body          isRaftMessage_Body `protobuf_oneof:"body"`
+	Body isRaftMessage_Body `protobuf_oneof:"body"`
+	// A message with a digest may have no body.
+	Digest        *RaftDigest `protobuf:"bytes,40,opt,name=digest,proto3" json:"digest,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -701,6 +703,13 @@ func (x *RaftMessage) GetWake() *RaftEmpty {
 	return nil
 }
 
+func (x *RaftMessage) GetDigest() *RaftDigest {
+	if x != nil {
+		return x.Digest
+	}
+	return nil
+}
+
 type isRaftMessage_Body interface {
 	isRaftMessage_Body()
 }
@@ -737,6 +746,85 @@ func (*RaftMessage_MemberAbsent) isRaftMessage_Body() {}
 
 func (*RaftMessage_Wake) isRaftMessage_Body() {}
 
+// A hash of all entries that the sender has applied, and of their results.
+type RaftDigest struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	AppliedIndex uint64                 `protobuf:"varint,1,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	Digest       uint64                 `protobuf:"fixed64,2,opt,name=digest,proto3" json:"digest,omitempty"`
+	// The sender's last comparison with the recipient.
+	ComparedIndex uint64 `protobuf:"varint,3,opt,name=compared_index,json=comparedIndex,proto3" json:"compared_index,omitempty"`
+	IsDifferent   bool   `protobuf:"varint,4,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
+	// The recipient is to send its digest once it has applied applied_index.
+	ExpectsReply  bool `protobuf:"varint,5,opt,name=expects_reply,json=expectsReply,proto3" json:"expects_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaftDigest) Reset() {
+	*x = RaftDigest{}
+	mi := &file_changelog_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftDigest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftDigest) ProtoMessage() {}
+
+func (x *RaftDigest) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftDigest.ProtoReflect.Descriptor instead.
+func (*RaftDigest) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *RaftDigest) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
+}
+
+func (x *RaftDigest) GetDigest() uint64 {
+	if x != nil {
+		return x.Digest
+	}
+	return 0
+}
+
+func (x *RaftDigest) GetComparedIndex() uint64 {
+	if x != nil {
+		return x.ComparedIndex
+	}
+	return 0
+}
+
+func (x *RaftDigest) GetIsDifferent() bool {
+	if x != nil {
+		return x.IsDifferent
+	}
+	return false
+}
+
+func (x *RaftDigest) GetExpectsReply() bool {
+	if x != nil {
+		return x.ExpectsReply
+	}
+	return false
+}
+
 // The fields of raftpb.Message that cross the network.
 type RaftProtocolMessage struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -768,7 +856,7 @@ type RaftProtocolMessage struct {
 
 func (x *RaftProtocolMessage) Reset() {
 	*x = RaftProtocolMessage{}
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +868,7 @@ func (x *RaftProtocolMessage) String() string {
 func (*RaftProtocolMessage) ProtoMessage() {}
 
 func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[10]
+	mi := &file_changelog_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +881,7 @@ func (x *RaftProtocolMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftProtocolMessage.ProtoReflect.Descriptor instead.
 func (*RaftProtocolMessage) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{10}
+	return file_changelog_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RaftProtocolMessage) GetType() int32 {
@@ -927,7 +1015,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -939,7 +1027,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[11]
+	mi := &file_changelog_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -952,7 +1040,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{11}
+	return file_changelog_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RaftEntry) GetType() int32 {
@@ -996,7 +1084,7 @@ type RaftStateQuery struct {
 
 func (x *RaftStateQuery) Reset() {
 	*x = RaftStateQuery{}
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1008,7 +1096,7 @@ func (x *RaftStateQuery) String() string {
 func (*RaftStateQuery) ProtoMessage() {}
 
 func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[12]
+	mi := &file_changelog_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1021,7 +1109,7 @@ func (x *RaftStateQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateQuery.ProtoReflect.Descriptor instead.
 func (*RaftStateQuery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{12}
+	return file_changelog_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RaftStateQuery) GetNonce() uint64 {
@@ -1064,7 +1152,7 @@ type RaftStateReply struct {
 
 func (x *RaftStateReply) Reset() {
 	*x = RaftStateReply{}
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1076,7 +1164,7 @@ func (x *RaftStateReply) String() string {
 func (*RaftStateReply) ProtoMessage() {}
 
 func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[13]
+	mi := &file_changelog_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1089,7 +1177,7 @@ func (x *RaftStateReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftStateReply.ProtoReflect.Descriptor instead.
 func (*RaftStateReply) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{13}
+	return file_changelog_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RaftStateReply) GetNonce() uint64 {
@@ -1178,7 +1266,7 @@ type RaftMembership struct {
 
 func (x *RaftMembership) Reset() {
 	*x = RaftMembership{}
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1278,7 @@ func (x *RaftMembership) String() string {
 func (*RaftMembership) ProtoMessage() {}
 
 func (x *RaftMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[14]
+	mi := &file_changelog_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1291,7 @@ func (x *RaftMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembership.ProtoReflect.Descriptor instead.
 func (*RaftMembership) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{14}
+	return file_changelog_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RaftMembership) GetIndex() uint64 {
@@ -1305,7 +1393,7 @@ type RaftRecovery struct {
 
 func (x *RaftRecovery) Reset() {
 	*x = RaftRecovery{}
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1405,7 @@ func (x *RaftRecovery) String() string {
 func (*RaftRecovery) ProtoMessage() {}
 
 func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1418,7 @@ func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftRecovery.ProtoReflect.Descriptor instead.
 func (*RaftRecovery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15}
+	return file_changelog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftRecovery) GetNumber() uint64 {
@@ -1378,13 +1466,14 @@ type RaftReplicaReport struct {
 	HasLeader bool `protobuf:"varint,9,opt,name=has_leader,json=hasLeader,proto3" json:"has_leader,omitempty"`
 	// The replica leads, and has applied all entries of earlier terms.
 	IsEstablishedLeader bool `protobuf:"varint,10,opt,name=is_established_leader,json=isEstablishedLeader,proto3" json:"is_established_leader,omitempty"`
+	IsDiverged          bool `protobuf:"varint,11,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
 
 func (x *RaftReplicaReport) Reset() {
 	*x = RaftReplicaReport{}
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1485,7 @@ func (x *RaftReplicaReport) String() string {
 func (*RaftReplicaReport) ProtoMessage() {}
 
 func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1498,7 @@ func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaReport.ProtoReflect.Descriptor instead.
 func (*RaftReplicaReport) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{16}
+	return file_changelog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftReplicaReport) GetGroupId() uint32 {
@@ -1482,6 +1571,13 @@ func (x *RaftReplicaReport) GetIsEstablishedLeader() bool {
 	return false
 }
 
+func (x *RaftReplicaReport) GetIsDiverged() bool {
+	if x != nil {
+		return x.IsDiverged
+	}
+	return false
+}
+
 // A group that an entry of another group creates.
 type RaftFork struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1497,7 +1593,7 @@ type RaftFork struct {
 
 func (x *RaftFork) Reset() {
 	*x = RaftFork{}
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1605,7 @@ func (x *RaftFork) String() string {
 func (*RaftFork) ProtoMessage() {}
 
 func (x *RaftFork) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1618,7 @@ func (x *RaftFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftFork.ProtoReflect.Descriptor instead.
 func (*RaftFork) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{17}
+	return file_changelog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftFork) GetGroupId() uint32 {
@@ -1564,7 +1660,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1576,7 +1672,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1589,7 +1685,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{18}
+	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1622,7 +1718,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1634,7 +1730,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1647,7 +1743,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{19}
+	return file_changelog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -1717,7 +1813,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1729,7 +1825,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1742,7 +1838,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{20}
+	return file_changelog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -1775,7 +1871,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1883,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1896,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{21}
+	return file_changelog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -1840,13 +1936,15 @@ type RaftReplicaState struct {
 	ShutdownToken *RaftShutdownToken `protobuf:"bytes,24,opt,name=shutdown_token,json=shutdownToken,proto3" json:"shutdown_token,omitempty"`
 	// The holder's member, if every quorum included it or this member when the token was written, or else 0.
 	TokenHolderMemberId uint64 `protobuf:"fixed64,25,opt,name=token_holder_member_id,json=tokenHolderMemberId,proto3" json:"token_holder_member_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The replica's digest has differed from a voter's, and no majority has equaled it since.
+	Diverged      bool `protobuf:"varint,40,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1956,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1969,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{22}
+	return file_changelog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -1993,6 +2091,13 @@ func (x *RaftReplicaState) GetTokenHolderMemberId() uint64 {
 	return 0
 }
 
+func (x *RaftReplicaState) GetDiverged() bool {
+	if x != nil {
+		return x.Diverged
+	}
+	return false
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -2030,7 +2135,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\asegment\x18\x03 \x01(\x04R\asegment\"\x88\x01\n" +
 	"\x17RaftDepositTokenRequest\x126\n" +
 	"\benvelope\x18\x01 \x01(\v2\x1a.genswitch.v1.RaftEnvelopeR\benvelope\x125\n" +
-	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\x94\x03\n" +
+	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\"\xc6\x03\n" +
 	"\vRaftMessage\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12$\n" +
 	"\x0efrom_member_id\x18\x02 \x01(\x06R\ffromMemberId\x12 \n" +
@@ -2040,8 +2145,16 @@ const file_changelog_proto_rawDesc = "" +
 	"\x05query\x18\x05 \x01(\v2\x1c.genswitch.v1.RaftStateQueryH\x00R\x05query\x124\n" +
 	"\x05reply\x18\x06 \x01(\v2\x1c.genswitch.v1.RaftStateReplyH\x00R\x05reply\x12>\n" +
 	"\rmember_absent\x18\a \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\fmemberAbsent\x12-\n" +
-	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wakeB\x06\n" +
-	"\x04body\"\xf2\x04\n" +
+	"\x04wake\x18\x14 \x01(\v2\x17.genswitch.v1.RaftEmptyH\x00R\x04wake\x120\n" +
+	"\x06digest\x18( \x01(\v2\x18.genswitch.v1.RaftDigestR\x06digestB\x06\n" +
+	"\x04body\"\xb8\x01\n" +
+	"\n" +
+	"RaftDigest\x12#\n" +
+	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x16\n" +
+	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12%\n" +
+	"\x0ecompared_index\x18\x03 \x01(\x04R\rcomparedIndex\x12!\n" +
+	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12#\n" +
+	"\rexpects_reply\x18\x05 \x01(\bR\fexpectsReply\"\xf2\x04\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2102,7 +2215,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\vvoter_count\x18\x02 \x01(\rR\n" +
 	"voterCount\x12!\n" +
 	"\fproven_count\x18\x03 \x01(\rR\vprovenCount\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\x83\x03\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xa4\x03\n" +
 	"\x11RaftReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12<\n" +
@@ -2118,7 +2231,9 @@ const file_changelog_proto_rawDesc = "" +
 	"\n" +
 	"has_leader\x18\t \x01(\bR\thasLeader\x122\n" +
 	"\x15is_established_leader\x18\n" +
-	" \x01(\bR\x13isEstablishedLeader\"g\n" +
+	" \x01(\bR\x13isEstablishedLeader\x12\x1f\n" +
+	"\vis_diverged\x18\v \x01(\bR\n" +
+	"isDiverged\"g\n" +
 	"\bRaftFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2148,7 +2263,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xa5\x06\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xc1\x06\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -2172,7 +2287,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\vstale_index\x18\x17 \x01(\x04R\n" +
 	"staleIndex\x12F\n" +
 	"\x0eshutdown_token\x18\x18 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\rshutdownToken\x123\n" +
-	"\x16token_holder_member_id\x18\x19 \x01(\x06R\x13tokenHolderMemberId\"Q\n" +
+	"\x16token_holder_member_id\x18\x19 \x01(\x06R\x13tokenHolderMemberId\x12\x1a\n" +
+	"\bdiverged\x18( \x01(\bR\bdiverged\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
@@ -2196,7 +2312,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
@@ -2209,19 +2325,20 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftShutdownToken)(nil),         // 8: genswitch.v1.RaftShutdownToken
 	(*RaftDepositTokenRequest)(nil),   // 9: genswitch.v1.RaftDepositTokenRequest
 	(*RaftMessage)(nil),               // 10: genswitch.v1.RaftMessage
-	(*RaftProtocolMessage)(nil),       // 11: genswitch.v1.RaftProtocolMessage
-	(*RaftEntry)(nil),                 // 12: genswitch.v1.RaftEntry
-	(*RaftStateQuery)(nil),            // 13: genswitch.v1.RaftStateQuery
-	(*RaftStateReply)(nil),            // 14: genswitch.v1.RaftStateReply
-	(*RaftMembership)(nil),            // 15: genswitch.v1.RaftMembership
-	(*RaftRecovery)(nil),              // 16: genswitch.v1.RaftRecovery
-	(*RaftReplicaReport)(nil),         // 17: genswitch.v1.RaftReplicaReport
-	(*RaftFork)(nil),                  // 18: genswitch.v1.RaftFork
-	(*RaftSnapshotChunk)(nil),         // 19: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 20: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 21: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 22: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 23: genswitch.v1.RaftReplicaState
+	(*RaftDigest)(nil),                // 11: genswitch.v1.RaftDigest
+	(*RaftProtocolMessage)(nil),       // 12: genswitch.v1.RaftProtocolMessage
+	(*RaftEntry)(nil),                 // 13: genswitch.v1.RaftEntry
+	(*RaftStateQuery)(nil),            // 14: genswitch.v1.RaftStateQuery
+	(*RaftStateReply)(nil),            // 15: genswitch.v1.RaftStateReply
+	(*RaftMembership)(nil),            // 16: genswitch.v1.RaftMembership
+	(*RaftRecovery)(nil),              // 17: genswitch.v1.RaftRecovery
+	(*RaftReplicaReport)(nil),         // 18: genswitch.v1.RaftReplicaReport
+	(*RaftFork)(nil),                  // 19: genswitch.v1.RaftFork
+	(*RaftSnapshotChunk)(nil),         // 20: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 21: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 22: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 23: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 24: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
 	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
@@ -2230,43 +2347,44 @@ var file_changelog_proto_depIdxs = []int32{
 	6,  // 3: genswitch.v1.RaftProbeResponse.salvaged_log:type_name -> genswitch.v1.RaftSalvagedLog
 	3,  // 4: genswitch.v1.RaftSalvagedLog.owner:type_name -> genswitch.v1.RaftIncarnation
 	7,  // 5: genswitch.v1.RaftSalvagedLog.replicas:type_name -> genswitch.v1.RaftSalvagedReplica
-	14, // 6: genswitch.v1.RaftSalvagedReplica.reply:type_name -> genswitch.v1.RaftStateReply
+	15, // 6: genswitch.v1.RaftSalvagedReplica.reply:type_name -> genswitch.v1.RaftStateReply
 	2,  // 7: genswitch.v1.RaftDepositTokenRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
 	8,  // 8: genswitch.v1.RaftDepositTokenRequest.token:type_name -> genswitch.v1.RaftShutdownToken
-	11, // 9: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
-	13, // 10: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
-	14, // 11: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
+	12, // 9: genswitch.v1.RaftMessage.protocol:type_name -> genswitch.v1.RaftProtocolMessage
+	14, // 10: genswitch.v1.RaftMessage.query:type_name -> genswitch.v1.RaftStateQuery
+	15, // 11: genswitch.v1.RaftMessage.reply:type_name -> genswitch.v1.RaftStateReply
 	1,  // 12: genswitch.v1.RaftMessage.member_absent:type_name -> genswitch.v1.RaftEmpty
 	1,  // 13: genswitch.v1.RaftMessage.wake:type_name -> genswitch.v1.RaftEmpty
-	12, // 14: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
-	8,  // 15: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
-	15, // 16: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	3,  // 17: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	18, // 18: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
-	16, // 19: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
-	15, // 20: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
-	20, // 21: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 22: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	15, // 23: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 24: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	15, // 25: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 26: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	15, // 27: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	15, // 28: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 29: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
-	19, // 30: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	21, // 31: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 32: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	9,  // 33: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
-	1,  // 34: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	22, // 35: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 36: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	1,  // 37: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
-	34, // [34:38] is the sub-list for method output_type
-	30, // [30:34] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	11, // 14: genswitch.v1.RaftMessage.digest:type_name -> genswitch.v1.RaftDigest
+	13, // 15: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
+	8,  // 16: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
+	16, // 17: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	3,  // 18: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
+	19, // 19: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
+	17, // 20: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
+	16, // 21: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
+	21, // 22: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 23: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	16, // 24: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 25: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	16, // 26: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 27: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	16, // 28: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	16, // 29: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 30: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	20, // 31: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	22, // 32: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 33: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 34: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 35: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	23, // 36: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 37: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 38: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	35, // [35:39] is the sub-list for method output_type
+	31, // [31:35] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -2287,7 +2405,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

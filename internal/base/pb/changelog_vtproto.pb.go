@@ -206,6 +206,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.GroupId = m.GroupId
 	r.FromMemberId = m.FromMemberId
 	r.ToMemberId = m.ToMemberId
+	r.Digest = m.Digest.CloneVT()
 	if m.Body != nil {
 		r.Body = m.Body.(interface{ CloneVT() isRaftMessage_Body }).CloneVT()
 	}
@@ -263,6 +264,27 @@ func (m *RaftMessage_Wake) CloneVT() isRaftMessage_Body {
 	r := new(RaftMessage_Wake)
 	r.Wake = m.Wake.CloneVT()
 	return r
+}
+
+func (m *RaftDigest) CloneVT() *RaftDigest {
+	if m == nil {
+		return (*RaftDigest)(nil)
+	}
+	r := new(RaftDigest)
+	r.AppliedIndex = m.AppliedIndex
+	r.Digest = m.Digest
+	r.ComparedIndex = m.ComparedIndex
+	r.IsDifferent = m.IsDifferent
+	r.ExpectsReply = m.ExpectsReply
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RaftDigest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
 }
 
 func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
@@ -481,6 +503,7 @@ func (m *RaftReplicaReport) CloneVT() *RaftReplicaReport {
 	r.IsProven = m.IsProven
 	r.HasLeader = m.HasLeader
 	r.IsEstablishedLeader = m.IsEstablishedLeader
+	r.IsDiverged = m.IsDiverged
 	if rhs := m.ProposedMembers; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -625,6 +648,7 @@ func (m *RaftReplicaState) CloneVT() *RaftReplicaState {
 	r.StaleIndex = m.StaleIndex
 	r.ShutdownToken = m.ShutdownToken.CloneVT()
 	r.TokenHolderMemberId = m.TokenHolderMemberId
+	r.Diverged = m.Diverged
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -899,6 +923,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 	if this.ToMemberId != that.ToMemberId {
 		return false
 	}
+	if !this.Digest.EqualVT(that.Digest) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1034,6 +1061,37 @@ func (this *RaftMessage_Wake) EqualVT(thatIface isRaftMessage_Body) bool {
 	return true
 }
 
+func (this *RaftDigest) EqualVT(that *RaftDigest) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
+	if this.Digest != that.Digest {
+		return false
+	}
+	if this.ComparedIndex != that.ComparedIndex {
+		return false
+	}
+	if this.IsDifferent != that.IsDifferent {
+		return false
+	}
+	if this.ExpectsReply != that.ExpectsReply {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RaftDigest) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RaftDigest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
 func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 	if this == that {
 		return true
@@ -1406,6 +1464,9 @@ func (this *RaftReplicaReport) EqualVT(that *RaftReplicaReport) bool {
 	if this.IsEstablishedLeader != that.IsEstablishedLeader {
 		return false
 	}
+	if this.IsDiverged != that.IsDiverged {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1611,6 +1672,9 @@ func (this *RaftReplicaState) EqualVT(that *RaftReplicaState) bool {
 		return false
 	}
 	if this.TokenHolderMemberId != that.TokenHolderMemberId {
+		return false
+	}
+	if this.Diverged != that.Diverged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2138,6 +2202,18 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.Digest != nil {
+		size, err := m.Digest.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
+	}
 	if m.ToMemberId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ToMemberId))
@@ -2277,6 +2353,75 @@ func (m *RaftMessage_Wake) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *RaftDigest) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RaftDigest) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RaftDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExpectsReply {
+		i--
+		if m.ExpectsReply {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.IsDifferent {
+		i--
+		if m.IsDifferent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ComparedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ComparedIndex))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Digest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Digest))
+		i--
+		dAtA[i] = 0x11
+	}
+	if m.AppliedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *RaftProtocolMessage) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2893,6 +3038,16 @@ func (m *RaftReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDiverged {
+		i--
+		if m.IsDiverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.IsEstablishedLeader {
 		i--
 		if m.IsEstablishedLeader {
@@ -3290,6 +3445,18 @@ func (m *RaftReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Diverged {
+		i--
+		if m.Diverged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.TokenHolderMemberId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TokenHolderMemberId))
@@ -3607,6 +3774,10 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if vtmsg, ok := m.Body.(interface{ SizeVT() int }); ok {
 		n += vtmsg.SizeVT()
 	}
+	if m.Digest != nil {
+		l = m.Digest.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3681,6 +3852,31 @@ func (m *RaftMessage_Wake) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *RaftDigest) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.AppliedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
+	if m.Digest != 0 {
+		n += 9
+	}
+	if m.ComparedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ComparedIndex))
+	}
+	if m.IsDifferent {
+		n += 2
+	}
+	if m.ExpectsReply {
+		n += 2
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
 func (m *RaftProtocolMessage) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3940,6 +4136,9 @@ func (m *RaftReplicaReport) SizeVT() (n int) {
 	if m.IsEstablishedLeader {
 		n += 2
 	}
+	if m.IsDiverged {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4113,6 +4312,9 @@ func (m *RaftReplicaState) SizeVT() (n int) {
 	}
 	if m.TokenHolderMemberId != 0 {
 		n += 10
+	}
+	if m.Diverged {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5360,6 +5562,181 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				m.Body = &RaftMessage_Wake{Wake: v}
 			}
 			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Digest == nil {
+				m.Digest = &RaftDigest{}
+			}
+			if err := m.Digest.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RaftDigest) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RaftDigest: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RaftDigest: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Digest", wireType)
+			}
+			m.Digest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Digest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparedIndex", wireType)
+			}
+			m.ComparedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ComparedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDifferent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDifferent = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExpectsReply", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExpectsReply = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7258,6 +7635,26 @@ func (m *RaftReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEstablishedLeader = bool(v != 0)
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8352,6 +8749,26 @@ func (m *RaftReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.TokenHolderMemberId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 40:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Diverged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Diverged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

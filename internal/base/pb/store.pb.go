@@ -600,7 +600,7 @@ type StoredPartition struct {
 	Erasures []*Erasure `protobuf:"bytes,12,rep,name=erasures,proto3" json:"erasures,omitempty"`
 	// A hash chain over the applied records and their results.
 	Digest uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
-	// Set while digest differs from that of another replica, and no majority shares it.
+	// Only formats before 4 set this. It moves to RaftReplicaState.diverged.
 	IsDiverged    bool `protobuf:"varint,14,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

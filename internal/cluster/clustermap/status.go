@@ -114,11 +114,12 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		if state.IsHealthy() && group != m.Control {
 			if survey.Nodes[node.ID] == nil {
 				state = ReplicaUnreachable
-			} else if survey.GetReplica(node.ID, group.ID).GetIsDiverged() {
-				state = ReplicaDiverged
 			} else if lacksReadyGeneration(survey.GetReplica(node.ID, group.ID), m.Configuration) {
 				state = ReplicaIndexing
 			}
+		}
+		if survey.GetReplica(node.ID, group.ID).GetIsDiverged() {
+			state = ReplicaDiverged
 		}
 		replica := api.Replica{
 			NodeID: node.ID.String(), Address: node.Address, State: string(state), Healthy: state.IsHealthy(), AppliedIndex: info.GetAppliedIndex(),

@@ -93,7 +93,8 @@ func (g *Group) applyEntries(task applyTask) error {
 		return err
 	}
 	g.update(func() {
-		g.setAppliedIndex(entries[len(entries)-1].Index)
+		g.appliedIndex = entries[len(entries)-1].Index
+		g.recordDigests(entries)
 		for i, entry := range task.entries {
 			g.log.evictEntry(entry.GetIndex())
 			g.resolveProposals(entryID{entry.GetTerm(), entry.GetIndex()}, results[i])
@@ -106,9 +107,4 @@ func (g *Group) applyEntries(task applyTask) error {
 		}
 	})
 	return nil
-}
-
-func (g *Group) setAppliedIndex(index uint64) {
-	g.appliedIndex = index
-	g.barrier.releaseRounds(index)
 }

@@ -44,7 +44,7 @@ func (r *readRound) finishRound(err error) {
 type readBarrier struct {
 	nonce, roundCount, readCount uint64
 	collecting, requested        *readRound
-	// confirmed holds the rounds that wait for their readIndex to be applied.
+	// confirmed holds the rounds that wait for their readIndex to be applied, and for its digest to be confirmed.
 	confirmed []*readRound
 	// lastResponder sent the last heartbeat response, and fastestFollower the last that confirmed a round.
 	lastResponder, fastestFollower memberID
@@ -100,6 +100,8 @@ func (g *Group) findUnreadableReason() string {
 	switch {
 	case g.proof != nil:
 		return "has not proven that its disk is current"
+	case g.state.Diverged:
+		return "has diverged from another replica"
 	case g.isEmpty() || g.isRestoring():
 		return "is loading a snapshot"
 	case !g.isLeader() && g.isSuspended:
@@ -165,17 +167,16 @@ func (g *Group) answerReadIndex(sender memberID, request *pb.RaftProtocolMessage
 	return true
 }
 
-func (b *readBarrier) confirmRound(readState raft.ReadState, appliedIndex uint64) {
+func (b *readBarrier) confirmRound(readState raft.ReadState) {
 	if b.requested != nil && bytes.Equal(readState.RequestCtx, b.requested.requestContext) {
 		b.requested.readIndex, b.fastestFollower = readState.Index, b.lastResponder
 		b.confirmed, b.requested = append(b.confirmed, b.requested), nil
-		b.releaseRounds(appliedIndex)
 	}
 }
 
-func (b *readBarrier) releaseRounds(appliedIndex uint64) {
-	count := 0
-	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= appliedIndex; count++ {
+func (g *Group) releaseRounds() {
+	b, count := &g.barrier, 0
+	for ; count < len(b.confirmed) && b.confirmed[count].readIndex <= g.appliedIndex && g.confirmDigest(b.confirmed[count].readIndex, 0); count++ {
 		b.confirmed[count].finishRound(nil)
 	}
 	b.confirmed = slices.Delete(b.confirmed, 0, count)

@@ -112,13 +112,14 @@ type forkParent struct {
 	provenIndex uint64
 	// staleIndex is the same for a disk whose loss is certain.
 	staleIndex uint64
+	isDiverged bool
 }
 
 func newForkParent(id GroupID, state *pb.RaftReplicaState, provenIndex uint64) forkParent {
 	parent := forkParent{
 		memberID:    state.MemberId,
 		lineage:     append([]uint32{uint32(id)}, state.Membership.GetAncestors()...),
-		provenIndex: provenIndex, staleIndex: state.StaleIndex,
+		provenIndex: provenIndex, staleIndex: state.StaleIndex, isDiverged: state.Diverged,
 	}
 	if state.Stale {
 		parent.staleIndex = math.MaxUint64
@@ -202,7 +203,7 @@ func (h *Host) createFork(fork Fork, parent forkParent) error {
 	if tombstone == nil && slices.Contains(membership.Voters, parent.memberID) {
 		// Without the state, the member still votes, so that the fork has the majority that its parent has.
 		state := &pb.RaftReplicaState{
-			MemberId: parent.memberID, Membership: membership, Term: 1,
+			MemberId: parent.memberID, Membership: membership, Term: 1, Diverged: parent.isDiverged && fork.HasState,
 			Unproven: fork.Index <= parent.provenIndex, Stale: fork.Index <= min(parent.provenIndex, parent.staleIndex),
 		}
 		if fork.HasState {

@@ -78,11 +78,12 @@ type Group struct {
 	// admissionLocks holds a channel of capacity 1 for each Class. It is immutable.
 	admissionLocks [ClassUrgent + 1]chan struct{}
 
-	proposals proposalQueue
-	backlog   backlog.Share
-	barrier   readBarrier
-	placement placementTarget
-	transfers transferPacer
+	proposals  proposalQueue
+	backlog    backlog.Share
+	barrier    readBarrier
+	placement  placementTarget
+	transfers  transferPacer
+	divergence divergenceCheck
 	// proof is set while state.Unproven or state.ShutdownToken is.
 	proof *diskProof
 	// recoveryNumber identifies the last recovery that started a proof since the replica was opened.
@@ -106,6 +107,8 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 	if state.Unproven || state.ShutdownToken != nil {
 		g.proof = newDiskProof()
 	}
+	g.divergence.machine, _ = stateMachine.(DigestingStateMachine)
+	g.loadDigest(appliedIndex)()
 	var err error
 	g.node, err = raft.NewRawNode(&raft.Config{
 		ID: state.MemberId, Storage: &g.log, Applied: appliedIndex, Logger: raftLogger{g.logger},
@@ -189,6 +192,7 @@ func (g *Group) advanceTick() {
 	}
 	g.updateQuiescence()
 	g.queryPeers()
+	g.seekMajority()
 	if g.isAwaitingPeers() {
 		return
 	}

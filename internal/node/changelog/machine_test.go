@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,6 +22,9 @@ type testMachine struct {
 	path       string
 	// applyGate blocks Apply while a test holds it.
 	applyGate sync.Mutex
+	// digestOffset is added to the last value to form the digest.
+	digestOffset atomic.Uint64
+	isDiverged   atomic.Bool
 
 	mutex        sync.Mutex
 	appliedIndex uint64
@@ -92,10 +96,21 @@ func (m *testMachine) appendValues(entries []Entry) ([]any, error) {
 		} else if len(entry.Data) > 0 {
 			m.values = append(m.values, binary.LittleEndian.Uint64(entry.Data))
 		}
-		results[i] = len(m.values)
+		results[i], entries[i].Digest = len(m.values), m.computeDigest()
 	}
 	return results, nil
 }
+
+func (m *testMachine) computeDigest() uint64 {
+	if len(m.values) == 0 {
+		return 0
+	}
+	return m.values[len(m.values)-1] + m.digestOffset.Load()
+}
+
+func (m *testMachine) GetDigest() (uint64, bool) { return m.computeDigest(), false }
+
+func (m *testMachine) SetDiverged(isDiverged bool) { m.isDiverged.Store(isDiverged) }
 
 func (m *testMachine) Sync() error {
 	m.mutex.Lock()

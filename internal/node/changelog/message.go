@@ -13,6 +13,7 @@ type peerState struct {
 	fitness
 	appendFlow
 	contactTick int64
+	comparison  digestComparison
 	// healthySinceTick starts the period in which the peer has been responsive and caught up.
 	healthySinceTick int64
 	isCatchingUp     bool
@@ -56,6 +57,8 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return
 	case recipient == 0:
 		return // See commitThrough.
+	case g.divergence.isOutvoted:
+		return
 	case messageType == raftpb.MsgSnap:
 		g.startSnapshotTransfer(recipient)
 		return
@@ -84,6 +87,9 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	}
 	// A forwarded MsgReadIndex names its origin, not this member.
 	outgoing := &pb.RaftMessage{GroupId: uint32(g.id), FromMemberId: message.GetFrom(), ToMemberId: uint64(recipient), Body: &pb.RaftMessage_Protocol{Protocol: body}}
+	if memberID(message.GetFrom()) == g.memberID {
+		outgoing.Digest = g.describeDigest(recipient, false)
+	}
 	if messageType != raftpb.MsgApp {
 		g.host.messenger.queueMessage(recipient.getNodeID(), controlLane, outgoing)
 		return
@@ -104,6 +110,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 			if h.incarnations.isFenced(origin) {
 				return
 			}
+			group.receiveDigest(sender, message.Digest)
 			switch body := message.Body.(type) {
 			case *pb.RaftMessage_Protocol:
 				group.receiveProtocolMessage(sender, body.Protocol)
@@ -126,7 +133,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 
 // acceptsMessagesFrom reports whether Raft may see any message of sender.
 func (g *Group) acceptsMessagesFrom(sender memberID) bool {
-	return !g.isAwaitingPeers() && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
+	return !g.isAwaitingPeers() && !g.divergence.isOutvoted && !slices.Contains(g.state.Membership.GetExcluded(), uint64(sender))
 }
 
 func (g *Group) receiveProtocolMessage(sender memberID, body *pb.RaftProtocolMessage) {

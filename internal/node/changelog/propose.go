@@ -83,7 +83,7 @@ func (g *Group) admitProposal(ctx context.Context, class Class, appendEntry func
 			g.wakeAllReplicas()
 			if !g.isLeader() {
 				err = g.newNotLeaderError(g.leader)
-			} else if g.hasOwnRemovalInLog() {
+			} else if g.state.Diverged || g.hasOwnRemovalInLog() {
 				err = g.newNotLeaderError(0)
 			} else if err = g.checkDiskSpace(class); err != nil {
 				return

@@ -216,7 +216,7 @@ func (g *Group) followQuiescence(peer *peerState, body *pb.RaftProtocolMessage) 
 	case raftpb.MsgHeartbeat:
 		// A replica that the map no longer names must stay awake to learn of its removal.
 		g.isQuiescent = body.IsQuiescent && body.Term == g.state.Term && body.Commit == g.state.LastIndex &&
-			g.proof == nil && g.isInitialized() && g.placement.mayContainNode(g.host.config.NodeID)
+			g.proof == nil && !g.state.Diverged && g.isInitialized() && g.placement.mayContainNode(g.host.config.NodeID)
 	case raftpb.MsgHeartbeatResp:
 		peer.isQuiescent, peer.lastHeartbeat.isUnanswered = body.IsQuiescent, false
 	case raftpb.MsgApp:

@@ -22,6 +22,7 @@ func (g *Group) processReady() {
 		g.requestReadIndex()
 		if !g.node.HasReady() {
 			g.finishProof()
+			g.releaseRounds()
 			g.startApplying()
 			g.backlog.SetSizes(g.measureBacklog())
 			return
@@ -48,7 +49,7 @@ func (g *Group) processReady() {
 		// candidate to remember every term in which it may have voted.
 		g.deliverWhenDurable(voteRequests)
 		for _, readState := range ready.ReadStates {
-			g.barrier.confirmRound(readState, g.appliedIndex)
+			g.barrier.confirmRound(readState)
 		}
 	}
 }

@@ -21,7 +21,7 @@ func (h *Host) InspectReplicas() (reports []*pb.RaftReplicaReport) {
 			last := g.log.getLastID()
 			report := &pb.RaftReplicaReport{
 				GroupId: uint32(g.id), MemberId: uint64(g.memberID), Membership: h.attachIncarnations(g.findCommittedMembership()),
-				LastTerm: last.term, LastIndex: last.index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil,
+				LastTerm: last.term, LastIndex: last.index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil, IsDiverged: g.state.Diverged,
 				HasLeader: g.hasRecentLeader(), IsEstablishedLeader: g.isLeader() && g.log.getTerm(g.appliedIndex) == g.state.Term,
 			}
 			for _, proposed := range g.log.readMemberships(report.Membership.Index, last.index) {
@@ -70,7 +70,9 @@ func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
 			g.state.ShutdownToken = nil
 		}
 	}
-	g.adoptMembership(membership)
+	if g.adoptMembership(membership); isNew && membership.Recovery.GetNumber() == number {
+		g.forgetDivergence()
+	}
 }
 
 // precedesRecovery reports whether reply is from a voter that the recovery of this replica has not reached.

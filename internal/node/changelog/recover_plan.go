@@ -46,11 +46,12 @@ func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64
 	if !isIntact {
 		plan.Membership = survivors.forceMembership(membership, number, finishedNumber)
 	}
+	// Under a leader, unproven voters catch up by themselves, or wait for a lost one until it steps down. Diverged ones do neither.
+	isBlocked := !isIntact && (!hasLeader || slices.ContainsFunc(reports, (*pb.RaftReplicaReport).GetIsDiverged))
 	plan.Source = survivors.findGreatestLog(plan.Membership.Voters)
 	for _, report := range reports {
 		nodeID := memberID(report.MemberId).getNodeID()
-		// With a leader, unproven voters catch up by themselves unless they wait for a lost one, and then it steps down.
-		if !isIntact && !hasLeader || isIntact && report.Membership.Recovery.GetNumber() < membership.Recovery.GetNumber() {
+		if isBlocked || isIntact && report.Membership.Recovery.GetNumber() < membership.Recovery.GetNumber() {
 			plan.Recipients = append(plan.Recipients, nodeID)
 		}
 		if slices.Contains(plan.Membership.Voters, report.MemberId) {
@@ -67,7 +68,9 @@ type survivorSet map[uint64]*pb.RaftReplicaReport
 
 func (s survivorSet) hasMember(member uint64) bool { return s[member] != nil }
 
-func (s survivorSet) isProven(member uint64) bool { return s[member].GetIsProven() }
+func (s survivorSet) isProven(member uint64) bool {
+	return s[member].GetIsProven() && !s[member].IsDiverged
+}
 
 // findGreatestLog returns the first of members with the greatest log, or nil if all are missing or empty.
 func (s survivorSet) findGreatestLog(members []uint64) (greatest *pb.RaftReplicaReport) {

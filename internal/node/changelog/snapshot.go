@@ -110,6 +110,9 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 		return err
 	}
 	defer func() { err = errors.Join(err, snapshot.Close()) }()
+	if err := g.waitForConfirmedDigest(header.LastIndex, recipient); err != nil {
+		return err
+	}
 
 	ctx, cancel := context.WithCancel(g.context)
 	defer cancel()
@@ -240,9 +243,11 @@ func (g *Group) restoreSnapshot(snapshot *incomingSnapshot) error {
 		return err
 	}
 	g.logger.Info("restored snapshot", "index", index)
+	resetDigests := g.loadDigest(index)
 	g.update(func() {
 		g.incomingSnapshot = nil
-		g.setAppliedIndex(index)
+		g.appliedIndex = index
+		resetDigests()
 	})
 	return nil
 }

@@ -48,6 +48,8 @@ const (
 type Entry struct {
 	Index uint64
 	Data  []byte
+	// Digest is an output of a DigestingStateMachine's Apply. It is equal on all correct replicas.
+	Digest uint64
 }
 
 // Snapshot is a state machine's state at one applied index. It is written at most once.

@@ -31,7 +31,7 @@ type applyResult struct {
 func (r *replica) Apply(entries []changelog.Entry) ([]any, error) {
 	results := make([]any, len(entries))
 	for i, entry := range entries {
-		result, err := r.applyEntry(entry)
+		result, err := r.applyEntry(&entries[i])
 		if err != nil {
 			return nil, fmt.Errorf("apply entry %d of partition %d: %w", entry.Index, r.id, err)
 		}
@@ -40,7 +40,7 @@ func (r *replica) Apply(entries []changelog.Entry) ([]any, error) {
 	return results, nil
 }
 
-func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err error) {
+func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err error) {
 	record := &pb.Record{}
 	if err := record.UnmarshalVTUnsafe(entry.Data); err != nil {
 		return nil, errors.Join(store.ErrCorrupt, err)
@@ -57,7 +57,7 @@ func (r *replica) applyEntry(entry changelog.Entry) (result *applyResult, err er
 	r.stored.AppliedIndex, batch.Ancestors = entry.Index, r.stored.Ancestors
 	batch.RecordVersion, batch.FenceTimestamp = record.FormatVersion, record.FenceTimestamp
 	r.extendDigest(batch, xxh3.HashSeed(entry.Data, entry.Index))
-	defer func() { r.digests.addDigest(r.stored) }()
+	defer func() { entry.Digest = r.stored.Digest }()
 
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {

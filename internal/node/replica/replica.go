@@ -33,8 +33,6 @@ type replica struct {
 	drops sync.WaitGroup
 	splitState
 	feedState
-	digests digestLog
-	// isDiverged mirrors stored.IsDiverged.
 	isDiverged atomic.Bool
 }
 
@@ -88,7 +86,6 @@ func (r *replica) loadState() error {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
 	r.stored, r.reportedSplitCount = stored, 0
-	r.resetDigests()
 	r.startedSplitCount.Store(int64(len(stored.Splits)))
 	if configuration == nil {
 		return nil

@@ -58,7 +58,6 @@ type Config struct {
 // Service serves the requests for the replicas of one node. It is above the change log, and no state machine refers to it.
 type Service struct {
 	pb.UnimplementedDataServer
-	pb.UnimplementedDigestsServer
 	pb.UnimplementedPeerStoreServer
 	pb.UnimplementedSegmentsServer
 	registry

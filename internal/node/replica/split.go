@@ -106,7 +106,6 @@ func (r *replica) commitSplit(batch *store.Batch, previous *state, split *pb.Spl
 		return nil, err
 	}
 	child := &replica{registry: s, id: id, stored: stored}
-	child.resetDigests()
 	child.applyMutex.Lock()
 	s.addReplica(child)
 	return child, nil

@@ -1,0 +1,107 @@
+package changelog
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+// startWithLeaderA returns a cluster whose replicas are equal.
+func startWithLeaderA(t *testing.T, nodeCount int) *testCluster {
+	t.Parallel()
+	c := startCluster(t, 1, nodeCount, 3, 1, nil)
+	c.setPlacement(nodeA, nodeB, nodeC)
+	c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+	c.waitUntil("A leads", func() bool { return c.getStatus(nodeA, 1).IsLeader })
+	return c
+}
+
+// divergeReplica gives the entries that a node applies from now on other digests, and proposes until it has applied one.
+func (c *testCluster) divergeReplica(nodeIndex int) (*Group, *testMachine) {
+	group, machine := c.findReplica(nodeIndex, 1)
+	machine.digestOffset.Store(1 << 40)
+	valueCount := len(machine.getValues())
+	c.waitUntil("the replica has applied an entry", func() bool {
+		_, _, _ = c.proposeValue(c.waitForLeader(1), 1, 0) // A leader that notices the difference does not acknowledge.
+		return len(machine.getValues()) > valueCount || machine.isDiverged.Load()
+	})
+	return group, machine
+}
+
+func (c *testCluster) waitUntilOutvoted(group *Group) {
+	c.waitUntil("the replica is outvoted and does not lead", func() (isOutvoted bool) {
+		group.update(func() { isOutvoted = group.divergence.isOutvoted && !group.isLeader() })
+		return isOutvoted
+	})
+}
+
+func TestDivergedReplicaNeitherAnswersNorVotes(t *testing.T) {
+	for name, nodes := range map[string][2]int{"leader": {nodeA, nodeB}, "follower": {nodeB, nodeA}} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithLeaderA(t, 3)
+			diverged, intact := nodes[0], nodes[1]
+			group, _ := c.divergeReplica(diverged)
+			c.waitUntilOutvoted(group)
+			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), intact, nodeC)
+			c.stopNode(nodeC)
+			c.requireNoService(1, diverged, intact)
+
+			c.stopNode(diverged, intact)
+			c.startNode(diverged)
+			_, machine := c.findReplica(diverged, 1)
+			require.True(t, machine.isDiverged.Load(), "a restart must keep the flag")
+			c.startNode(intact, nodeC)
+			c.requireValues(1, acknowledged, intact, nodeC)
+		})
+	}
+}
+
+func TestLeaderAnswersNoReadBeforeSecondVoterHasItsDigest(t *testing.T) {
+	c := startWithLeaderA(t, 3)
+	leader, _ := c.findReplica(nodeA, 1)
+	leader.update(func() {
+		follower := newMemberID(c.nodes[nodeB].id, 0)
+		for _, peer := range leader.peers {
+			peer.comparison = digestComparison{}
+		}
+		leader.barrier.confirmed = []*readRound{{readIndex: leader.appliedIndex, done: make(chan struct{})}}
+		leader.releaseRounds()
+		assert.Len(t, leader.barrier.confirmed, 1, "no voter has confirmed the digest")
+		leader.receiveDigest(follower, leader.describeDigest(follower, false))
+		leader.releaseRounds()
+		assert.Empty(t, leader.barrier.confirmed)
+	})
+}
+
+func TestTiedReplicasSendNoSnapshotUntilThirdVoterDecides(t *testing.T) {
+	const addedNode = 3
+	c := startWithLeaderA(t, 4)
+	c.stopNode(nodeC)
+	group, diverged := c.divergeReplica(nodeA)
+	_, intact := c.findReplica(nodeB, 1)
+	c.waitUntil("both voters are diverged", func() bool { return intact.isDiverged.Load() && diverged.isDiverged.Load() })
+	c.setPlacement(nodeA, nodeB, nodeC, addedNode)
+	c.waitUntil("the learner is added", func() bool { return len(c.getStatus(nodeB, 1).Learners) > 0 })
+	c.requireNoService(1, nodeA, nodeB, addedNode)
+	require.Zero(t, c.getStatus(addedNode, 1).AppliedIndex)
+	c.startNode(nodeC)
+	c.requireValues(1, c.appendValues(1, 3, 0), nodeB, nodeC, addedNode)
+	c.waitUntilOutvoted(group)
+}
+
+// No clock chooses the indexes, so one that was ahead cannot stop the comparisons.
+func TestReplicaThatStaysFarBehindIsCompared(t *testing.T) {
+	var behind digestHistory
+	var comparison digestComparison
+	const lag, firstDifference = 10 * retainedDigestCount, 5000
+	for index := uint64(1); index < firstDifference+3*lag; index++ {
+		comparison.addPending(&pb.RaftDigest{AppliedIndex: index + lag, Digest: index + lag})
+		behind.addDigest(index, index+min(index/firstDifference, 1))
+		comparison.comparePending(&behind)
+		require.False(t, comparison.isDifferent && index < firstDifference)
+	}
+	require.True(t, comparison.isDifferent)
+}
