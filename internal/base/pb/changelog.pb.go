@@ -68,7 +68,7 @@ func (x RaftReplicaState_Lifecycle) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use RaftReplicaState_Lifecycle.Descriptor instead.
 func (RaftReplicaState_Lifecycle) EnumDescriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{23, 0}
+	return file_changelog_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type RaftEmpty struct {
@@ -1146,8 +1146,10 @@ type RaftStateReply struct {
 	// The voters of the uncommitted memberships in the sender's log.
 	ProposedVoters  []uint64 `protobuf:"fixed64,7,rep,packed,name=proposed_voters,json=proposedVoters,proto3" json:"proposed_voters,omitempty"`
 	IsTokenRedeemed bool     `protobuf:"varint,8,opt,name=is_token_redeemed,json=isTokenRedeemed,proto3" json:"is_token_redeemed,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's RaftReplicaState.marked_commit.
+	MarkedCommit  *RaftCommittedEntry `protobuf:"bytes,40,opt,name=marked_commit,json=markedCommit,proto3" json:"marked_commit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftStateReply) Reset() {
@@ -1236,6 +1238,74 @@ func (x *RaftStateReply) GetIsTokenRedeemed() bool {
 	return false
 }
 
+func (x *RaftStateReply) GetMarkedCommit() *RaftCommittedEntry {
+	if x != nil {
+		return x.MarkedCommit
+	}
+	return nil
+}
+
+type RaftCommittedEntry struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The group's last recovery at that time. A later one may have discarded the entry.
+	RecoveryNumber uint64 `protobuf:"varint,1,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
+	Term           uint64 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index          uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RaftCommittedEntry) Reset() {
+	*x = RaftCommittedEntry{}
+	mi := &file_changelog_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaftCommittedEntry) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaftCommittedEntry) ProtoMessage() {}
+
+func (x *RaftCommittedEntry) ProtoReflect() protoreflect.Message {
+	mi := &file_changelog_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaftCommittedEntry.ProtoReflect.Descriptor instead.
+func (*RaftCommittedEntry) Descriptor() ([]byte, []int) {
+	return file_changelog_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RaftCommittedEntry) GetRecoveryNumber() uint64 {
+	if x != nil {
+		return x.RecoveryNumber
+	}
+	return 0
+}
+
+func (x *RaftCommittedEntry) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RaftCommittedEntry) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 type RaftMembership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The log index at which this membership took effect.
@@ -1266,7 +1336,7 @@ type RaftMembership struct {
 
 func (x *RaftMembership) Reset() {
 	*x = RaftMembership{}
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1348,7 @@ func (x *RaftMembership) String() string {
 func (*RaftMembership) ProtoMessage() {}
 
 func (x *RaftMembership) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[15]
+	mi := &file_changelog_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1361,7 @@ func (x *RaftMembership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftMembership.ProtoReflect.Descriptor instead.
 func (*RaftMembership) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{15}
+	return file_changelog_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RaftMembership) GetIndex() uint64 {
@@ -1393,7 +1463,7 @@ type RaftRecovery struct {
 
 func (x *RaftRecovery) Reset() {
 	*x = RaftRecovery{}
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1405,7 +1475,7 @@ func (x *RaftRecovery) String() string {
 func (*RaftRecovery) ProtoMessage() {}
 
 func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[16]
+	mi := &file_changelog_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1418,7 +1488,7 @@ func (x *RaftRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftRecovery.ProtoReflect.Descriptor instead.
 func (*RaftRecovery) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{16}
+	return file_changelog_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RaftRecovery) GetNumber() uint64 {
@@ -1473,7 +1543,7 @@ type RaftReplicaReport struct {
 
 func (x *RaftReplicaReport) Reset() {
 	*x = RaftReplicaReport{}
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1485,7 +1555,7 @@ func (x *RaftReplicaReport) String() string {
 func (*RaftReplicaReport) ProtoMessage() {}
 
 func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[17]
+	mi := &file_changelog_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1498,7 +1568,7 @@ func (x *RaftReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaReport.ProtoReflect.Descriptor instead.
 func (*RaftReplicaReport) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{17}
+	return file_changelog_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RaftReplicaReport) GetGroupId() uint32 {
@@ -1593,7 +1663,7 @@ type RaftFork struct {
 
 func (x *RaftFork) Reset() {
 	*x = RaftFork{}
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1605,7 +1675,7 @@ func (x *RaftFork) String() string {
 func (*RaftFork) ProtoMessage() {}
 
 func (x *RaftFork) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[18]
+	mi := &file_changelog_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1618,7 +1688,7 @@ func (x *RaftFork) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftFork.ProtoReflect.Descriptor instead.
 func (*RaftFork) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{18}
+	return file_changelog_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaftFork) GetGroupId() uint32 {
@@ -1660,7 +1730,7 @@ type RaftSnapshotChunk struct {
 
 func (x *RaftSnapshotChunk) Reset() {
 	*x = RaftSnapshotChunk{}
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1742,7 @@ func (x *RaftSnapshotChunk) String() string {
 func (*RaftSnapshotChunk) ProtoMessage() {}
 
 func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[19]
+	mi := &file_changelog_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1755,7 @@ func (x *RaftSnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotChunk.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{19}
+	return file_changelog_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaftSnapshotChunk) GetHeader() *RaftSnapshotHeader {
@@ -1718,7 +1788,7 @@ type RaftSnapshotHeader struct {
 
 func (x *RaftSnapshotHeader) Reset() {
 	*x = RaftSnapshotHeader{}
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1800,7 @@ func (x *RaftSnapshotHeader) String() string {
 func (*RaftSnapshotHeader) ProtoMessage() {}
 
 func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[20]
+	mi := &file_changelog_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1813,7 @@ func (x *RaftSnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftSnapshotHeader.ProtoReflect.Descriptor instead.
 func (*RaftSnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{20}
+	return file_changelog_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RaftSnapshotHeader) GetEnvelope() *RaftEnvelope {
@@ -1813,7 +1883,7 @@ type RaftCreateReplicaRequest struct {
 
 func (x *RaftCreateReplicaRequest) Reset() {
 	*x = RaftCreateReplicaRequest{}
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1825,7 +1895,7 @@ func (x *RaftCreateReplicaRequest) String() string {
 func (*RaftCreateReplicaRequest) ProtoMessage() {}
 
 func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[21]
+	mi := &file_changelog_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1838,7 +1908,7 @@ func (x *RaftCreateReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{21}
+	return file_changelog_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RaftCreateReplicaRequest) GetEnvelope() *RaftEnvelope {
@@ -1871,7 +1941,7 @@ type RaftCreateReplicaResponse struct {
 
 func (x *RaftCreateReplicaResponse) Reset() {
 	*x = RaftCreateReplicaResponse{}
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1883,7 +1953,7 @@ func (x *RaftCreateReplicaResponse) String() string {
 func (*RaftCreateReplicaResponse) ProtoMessage() {}
 
 func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[22]
+	mi := &file_changelog_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1896,7 +1966,7 @@ func (x *RaftCreateReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftCreateReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RaftCreateReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{22}
+	return file_changelog_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RaftCreateReplicaResponse) GetMemberId() uint64 {
@@ -1937,14 +2007,16 @@ type RaftReplicaState struct {
 	// The holder's member, if every quorum included it or this member when the token was written, or else 0.
 	TokenHolderMemberId uint64 `protobuf:"fixed64,25,opt,name=token_holder_member_id,json=tokenHolderMemberId,proto3" json:"token_holder_member_id,omitempty"`
 	// The replica's digest has differed from a voter's, and no majority has equaled it since.
-	Diverged      bool `protobuf:"varint,40,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	Diverged bool `protobuf:"varint,40,opt,name=diverged,proto3" json:"diverged,omitempty"`
+	// Set with stale: the last entry that the lost state of this disk knew to be committed.
+	MarkedCommit  *RaftCommittedEntry `protobuf:"bytes,41,opt,name=marked_commit,json=markedCommit,proto3" json:"marked_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
 	*x = RaftReplicaState{}
-	mi := &file_changelog_proto_msgTypes[23]
+	mi := &file_changelog_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2028,7 @@ func (x *RaftReplicaState) String() string {
 func (*RaftReplicaState) ProtoMessage() {}
 
 func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_changelog_proto_msgTypes[23]
+	mi := &file_changelog_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2041,7 @@ func (x *RaftReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftReplicaState.ProtoReflect.Descriptor instead.
 func (*RaftReplicaState) Descriptor() ([]byte, []int) {
-	return file_changelog_proto_rawDescGZIP(), []int{23}
+	return file_changelog_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RaftReplicaState) GetLifecycle() RaftReplicaState_Lifecycle {
@@ -2098,6 +2170,13 @@ func (x *RaftReplicaState) GetDiverged() bool {
 	return false
 }
 
+func (x *RaftReplicaState) GetMarkedCommit() *RaftCommittedEntry {
+	if x != nil {
+		return x.MarkedCommit
+	}
+	return nil
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -2184,7 +2263,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x0eRaftStateQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
 	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\x123\n" +
-	"\x16token_holder_member_id\x18\x03 \x01(\x06R\x13tokenHolderMemberId\"\xa4\x02\n" +
+	"\x16token_holder_member_id\x18\x03 \x01(\x06R\x13tokenHolderMemberId\"\xeb\x02\n" +
 	"\x0eRaftStateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2196,7 +2275,12 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x12\x19\n" +
 	"\bis_stale\x18\x06 \x01(\bR\aisStale\x12'\n" +
 	"\x0fproposed_voters\x18\a \x03(\x06R\x0eproposedVoters\x12*\n" +
-	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\"\xd0\x03\n" +
+	"\x11is_token_redeemed\x18\b \x01(\bR\x0fisTokenRedeemed\x12E\n" +
+	"\rmarked_commit\x18( \x01(\v2 .genswitch.v1.RaftCommittedEntryR\fmarkedCommit\"g\n" +
+	"\x12RaftCommittedEntry\x12'\n" +
+	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xd0\x03\n" +
 	"\x0eRaftMembership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12+\n" +
 	"\x11placement_version\x18\x02 \x01(\x04R\x10placementVersion\x12\x16\n" +
@@ -2263,7 +2347,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xc1\x06\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\x88\a\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -2288,7 +2372,8 @@ const file_changelog_proto_rawDesc = "" +
 	"staleIndex\x12F\n" +
 	"\x0eshutdown_token\x18\x18 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\rshutdownToken\x123\n" +
 	"\x16token_holder_member_id\x18\x19 \x01(\x06R\x13tokenHolderMemberId\x12\x1a\n" +
-	"\bdiverged\x18( \x01(\bR\bdiverged\"Q\n" +
+	"\bdiverged\x18( \x01(\bR\bdiverged\x12E\n" +
+	"\rmarked_commit\x18) \x01(\v2 .genswitch.v1.RaftCommittedEntryR\fmarkedCommit\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +
@@ -2312,7 +2397,7 @@ func file_changelog_proto_rawDescGZIP() []byte {
 }
 
 var file_changelog_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_changelog_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_changelog_proto_goTypes = []any{
 	(RaftReplicaState_Lifecycle)(0),   // 0: genswitch.v1.RaftReplicaState.Lifecycle
 	(*RaftEmpty)(nil),                 // 1: genswitch.v1.RaftEmpty
@@ -2330,15 +2415,16 @@ var file_changelog_proto_goTypes = []any{
 	(*RaftEntry)(nil),                 // 13: genswitch.v1.RaftEntry
 	(*RaftStateQuery)(nil),            // 14: genswitch.v1.RaftStateQuery
 	(*RaftStateReply)(nil),            // 15: genswitch.v1.RaftStateReply
-	(*RaftMembership)(nil),            // 16: genswitch.v1.RaftMembership
-	(*RaftRecovery)(nil),              // 17: genswitch.v1.RaftRecovery
-	(*RaftReplicaReport)(nil),         // 18: genswitch.v1.RaftReplicaReport
-	(*RaftFork)(nil),                  // 19: genswitch.v1.RaftFork
-	(*RaftSnapshotChunk)(nil),         // 20: genswitch.v1.RaftSnapshotChunk
-	(*RaftSnapshotHeader)(nil),        // 21: genswitch.v1.RaftSnapshotHeader
-	(*RaftCreateReplicaRequest)(nil),  // 22: genswitch.v1.RaftCreateReplicaRequest
-	(*RaftCreateReplicaResponse)(nil), // 23: genswitch.v1.RaftCreateReplicaResponse
-	(*RaftReplicaState)(nil),          // 24: genswitch.v1.RaftReplicaState
+	(*RaftCommittedEntry)(nil),        // 16: genswitch.v1.RaftCommittedEntry
+	(*RaftMembership)(nil),            // 17: genswitch.v1.RaftMembership
+	(*RaftRecovery)(nil),              // 18: genswitch.v1.RaftRecovery
+	(*RaftReplicaReport)(nil),         // 19: genswitch.v1.RaftReplicaReport
+	(*RaftFork)(nil),                  // 20: genswitch.v1.RaftFork
+	(*RaftSnapshotChunk)(nil),         // 21: genswitch.v1.RaftSnapshotChunk
+	(*RaftSnapshotHeader)(nil),        // 22: genswitch.v1.RaftSnapshotHeader
+	(*RaftCreateReplicaRequest)(nil),  // 23: genswitch.v1.RaftCreateReplicaRequest
+	(*RaftCreateReplicaResponse)(nil), // 24: genswitch.v1.RaftCreateReplicaResponse
+	(*RaftReplicaState)(nil),          // 25: genswitch.v1.RaftReplicaState
 }
 var file_changelog_proto_depIdxs = []int32{
 	3,  // 0: genswitch.v1.RaftEnvelope.sender:type_name -> genswitch.v1.RaftIncarnation
@@ -2358,33 +2444,35 @@ var file_changelog_proto_depIdxs = []int32{
 	11, // 14: genswitch.v1.RaftMessage.digest:type_name -> genswitch.v1.RaftDigest
 	13, // 15: genswitch.v1.RaftProtocolMessage.entries:type_name -> genswitch.v1.RaftEntry
 	8,  // 16: genswitch.v1.RaftStateQuery.token:type_name -> genswitch.v1.RaftShutdownToken
-	16, // 17: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
-	3,  // 18: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
-	19, // 19: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
-	17, // 20: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
-	16, // 21: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
-	21, // 22: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
-	2,  // 23: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
-	16, // 24: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
-	2,  // 25: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
-	16, // 26: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
-	0,  // 27: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
-	16, // 28: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
-	16, // 29: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
-	8,  // 30: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
-	20, // 31: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
-	22, // 32: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
-	2,  // 33: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
-	9,  // 34: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
-	1,  // 35: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
-	23, // 36: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
-	5,  // 37: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
-	1,  // 38: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
-	35, // [35:39] is the sub-list for method output_type
-	31, // [31:35] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	17, // 17: genswitch.v1.RaftStateReply.membership:type_name -> genswitch.v1.RaftMembership
+	16, // 18: genswitch.v1.RaftStateReply.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	3,  // 19: genswitch.v1.RaftMembership.incarnations:type_name -> genswitch.v1.RaftIncarnation
+	20, // 20: genswitch.v1.RaftMembership.forks:type_name -> genswitch.v1.RaftFork
+	18, // 21: genswitch.v1.RaftMembership.recovery:type_name -> genswitch.v1.RaftRecovery
+	17, // 22: genswitch.v1.RaftReplicaReport.membership:type_name -> genswitch.v1.RaftMembership
+	22, // 23: genswitch.v1.RaftSnapshotChunk.header:type_name -> genswitch.v1.RaftSnapshotHeader
+	2,  // 24: genswitch.v1.RaftSnapshotHeader.envelope:type_name -> genswitch.v1.RaftEnvelope
+	17, // 25: genswitch.v1.RaftSnapshotHeader.membership:type_name -> genswitch.v1.RaftMembership
+	2,  // 26: genswitch.v1.RaftCreateReplicaRequest.envelope:type_name -> genswitch.v1.RaftEnvelope
+	17, // 27: genswitch.v1.RaftCreateReplicaRequest.membership:type_name -> genswitch.v1.RaftMembership
+	0,  // 28: genswitch.v1.RaftReplicaState.lifecycle:type_name -> genswitch.v1.RaftReplicaState.Lifecycle
+	17, // 29: genswitch.v1.RaftReplicaState.membership:type_name -> genswitch.v1.RaftMembership
+	17, // 30: genswitch.v1.RaftReplicaState.previous_membership:type_name -> genswitch.v1.RaftMembership
+	8,  // 31: genswitch.v1.RaftReplicaState.shutdown_token:type_name -> genswitch.v1.RaftShutdownToken
+	16, // 32: genswitch.v1.RaftReplicaState.marked_commit:type_name -> genswitch.v1.RaftCommittedEntry
+	21, // 33: genswitch.v1.Raft.InstallSnapshot:input_type -> genswitch.v1.RaftSnapshotChunk
+	23, // 34: genswitch.v1.Raft.CreateReplica:input_type -> genswitch.v1.RaftCreateReplicaRequest
+	2,  // 35: genswitch.v1.Raft.Probe:input_type -> genswitch.v1.RaftEnvelope
+	9,  // 36: genswitch.v1.Raft.DepositToken:input_type -> genswitch.v1.RaftDepositTokenRequest
+	1,  // 37: genswitch.v1.Raft.InstallSnapshot:output_type -> genswitch.v1.RaftEmpty
+	24, // 38: genswitch.v1.Raft.CreateReplica:output_type -> genswitch.v1.RaftCreateReplicaResponse
+	5,  // 39: genswitch.v1.Raft.Probe:output_type -> genswitch.v1.RaftProbeResponse
+	1,  // 40: genswitch.v1.Raft.DepositToken:output_type -> genswitch.v1.RaftEmpty
+	37, // [37:41] is the sub-list for method output_type
+	33, // [33:37] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_changelog_proto_init() }
@@ -2405,7 +2493,7 @@ func file_changelog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_changelog_proto_rawDesc), len(file_changelog_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -48,9 +48,6 @@ func (g *Group) sendAppend(recipient memberID, message *pb.RaftMessage) {
 		if !messenger.queueMessage(recipient.getNodeID(), appendLane, message) && len(body.Entries) > 0 {
 			flow.hasGap = true
 		}
-	case len(body.Entries) == 0 && body.Commit > flow.appendLaneIndex && g.id != ControlGroupID:
-		// Only a read barrier waits for the commit index of a small entry, and the barrier's response flushes it.
-		isReachable = messenger.queueUntilNextFrame(recipient.getNodeID(), message)
 	default:
 		isReachable = messenger.queueMessage(recipient.getNodeID(), controlLane, message)
 	}

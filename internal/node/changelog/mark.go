@@ -38,6 +38,7 @@ type highWaterMark struct {
 	lock io.Closer
 	// incarnation is 0, and the file is left as it is, until the log's incarnation is durable.
 	incarnation atomic.Uint64
+	slots       commitSlots
 }
 
 func getMarkPath(markDirectory string, nodeID NodeID) string {
@@ -149,6 +150,10 @@ func (m *highWaterMark) classifyDisk(nodeID NodeID, log *replayedLog, containsPo
 // 0.1.0 gets its first incarnation, and stays proven.
 func (h *Host) establishIncarnation(log *replayedLog) error {
 	age, latest := h.mark.classifyDisk(h.config.NodeID, log, h.wal.ContainsPosition)
+	commits, err := h.mark.readCommits()
+	if err != nil {
+		return fmt.Errorf("read the high-water mark: %w", err)
+	}
 	h.isDiskStale = age == diskStale
 	h.incarnations.wal, h.incarnations.own = h.wal, log.ownIncarnation
 	h.incarnations.known.Store(&log.knownIncarnations)
@@ -157,7 +162,7 @@ func (h *Host) establishIncarnation(log *replayedLog) error {
 		records := []wal.Record{encodeIncarnationRecord(h.incarnations.own)}
 		if age != diskCurrent && len(log.replicas) > 0 && !fault.IsPlanted(fault.VoteFromOldDisk) {
 			h.config.Logger.Warn("the disk may be old: replicas wait for their peers", "is_known_old", h.isDiskStale)
-			states, err := log.replicas.markUnproven(h.isDiskStale)
+			states, err := log.replicas.markUnproven(h.isDiskStale, commits)
 			if err != nil {
 				return err
 			}

@@ -64,28 +64,19 @@ type messenger struct {
 	mutex     sync.Mutex
 	links     map[linkKey]*outgoingLink
 	unflushed []*outgoingLink
-	deferred  map[*outgoingLink]struct{}
 	addresses map[NodeID]nodeAddress
 }
 
 func newMessenger(host *Host) *messenger {
 	return &messenger{
-		host: host, deferred: map[*outgoingLink]struct{}{},
+		host:  host,
 		links: map[linkKey]*outgoingLink{}, addresses: map[NodeID]nodeAddress{},
 	}
 }
 
 // queueMessage keeps message for the next flushMessages. It returns false if the link is down or full.
 func (m *messenger) queueMessage(nodeID NodeID, lane lane, message *pb.RaftMessage) bool {
-	return m.addMessage(linkKey{nodeID, lane}, message, true)
-}
-
-// queueUntilNextFrame keeps message until another one is flushed on controlLane, or until the next tick.
-func (m *messenger) queueUntilNextFrame(nodeID NodeID, message *pb.RaftMessage) bool {
-	return m.addMessage(linkKey{nodeID, controlLane}, message, false)
-}
-
-func (m *messenger) addMessage(key linkKey, message *pb.RaftMessage, needsFlush bool) bool {
+	key := linkKey{nodeID, lane}
 	// A membership can tell this copy both that it is fenced and of a new voter that does not know it yet.
 	if m.host.isFenced.Load() {
 		return false
@@ -99,33 +90,11 @@ func (m *messenger) addMessage(key linkKey, message *pb.RaftMessage, needsFlush 
 	if outgoing.link == nil || !outgoing.link.QueueMessage(message) {
 		return false
 	}
-	if needsFlush {
-		m.requestFlushLocked(outgoing)
-	} else {
-		if len(m.deferred) == 0 {
-			m.host.schedule.addWork(func() {})
-		}
-		m.deferred[outgoing] = struct{}{}
-	}
-	return true
-}
-
-func (m *messenger) requestFlushLocked(outgoing *outgoingLink) {
 	if !outgoing.isUnflushed {
 		outgoing.isUnflushed, m.unflushed = true, append(m.unflushed, outgoing)
 		m.hasUnflushed.Store(true)
 	}
-}
-
-// flushAllMessages is flushMessages, and includes those of queueUntilNextFrame.
-func (m *messenger) flushAllMessages() {
-	m.mutex.Lock()
-	for outgoing := range m.deferred {
-		m.requestFlushLocked(outgoing)
-	}
-	clear(m.deferred)
-	m.mutex.Unlock()
-	m.flushMessages()
+	return true
 }
 
 // flushMessages sends all queued messages without blocking, with one system call for each link. The

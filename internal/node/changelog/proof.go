@@ -49,7 +49,7 @@ func (p *diskProof) findGreatestLog(voters []uint64) (greatest entryID) {
 }
 
 // markUnproven returns the records of the changed states.
-func (replicas replayedReplicas) markUnproven(isStale bool) ([]wal.Record, error) {
+func (replicas replayedReplicas) markUnproven(isStale bool, markedCommits map[GroupID]*pb.RaftCommittedEntry) ([]wal.Record, error) {
 	var records []wal.Record
 	for groupID, replica := range replicas {
 		switch {
@@ -62,6 +62,9 @@ func (replicas replayedReplicas) markUnproven(isStale bool) ([]wal.Record, error
 			replica.state = newTombstone(replica.state, pb.RaftReplicaState_LIFECYCLE_REMOVED)
 		default:
 			replica.state.Unproven, replica.state.Stale = true, replica.state.Stale || isStale
+			if isStale {
+				replica.state.MarkedCommit = cmp.Or(markedCommits[groupID], replica.state.MarkedCommit)
+			}
 		}
 		records = append(records, encodeStateRecord(groupID, replica.state))
 	}
@@ -92,7 +95,7 @@ func (g *Group) listPossibleVoters() []uint64 {
 	return subtractMembers(voters, g.state.Membership.Excluded...)
 }
 
-// hasStaleMajority reports whether the voters that know that they have lost data are a majority. An
+// hasStaleMajority reports whether a majority of the voters is known to have lost data. An
 // acknowledged entry may then be on no disk, so only an operator can end the proof.
 func (g *Group) hasStaleMajority() bool {
 	if g.proof == nil || g.proof.acceptsLoss {
@@ -103,7 +106,7 @@ func (g *Group) hasStaleMajority() bool {
 		isForgotten := member != g.memberID && member.getNodeID() == g.host.config.NodeID
 		return member == g.memberID && g.state.Stale || isForgotten || g.proof.replies[member].GetIsStale()
 	}
-	return isMajority(listIncomingVoters(g.state.Membership), isStale) || isMajority(listOutgoingVoters(g.state.Membership), isStale)
+	return isMajority(listIncomingVoters(g.state.Membership), isStale) || isMajority(listOutgoingVoters(g.state.Membership), isStale) || g.hasLostCommit()
 }
 
 // findAwaitedVoters returns the voters whose reply the first phase still needs.
@@ -184,7 +187,7 @@ func (g *Group) buildStateReply() *pb.RaftStateReply {
 	membership := cmp.Or(g.findCommittedMembership(), g.state.PreviousMembership)
 	reply := &pb.RaftStateReply{
 		Term: g.state.Term, LastTerm: last.term, LastIndex: last.index, Membership: g.host.attachIncarnations(membership),
-		IsStale: g.state.Stale || !g.isInitialized(),
+		IsStale: g.state.Stale || !g.isInitialized(), MarkedCommit: g.state.MarkedCommit,
 	}
 	for _, proposed := range g.log.readMemberships(membership.GetIndex(), g.state.LastIndex) {
 		reply.ProposedVoters = append(reply.ProposedVoters, subtractMembers(proposed.Voters, membership.GetVoters()...)...)
@@ -251,7 +254,7 @@ func (g *Group) finishProof() {
 		if g.state.Stale && !g.proof.acceptsLoss {
 			g.state.StaleIndex = g.state.LastIndex
 		}
-		g.state.Stale = false
+		g.state.Stale, g.state.MarkedCommit = false, nil
 		g.proof, g.state.Unproven, g.state.ProvenIndex = nil, false, g.state.LastIndex
 		g.writeState(nil)
 	}

@@ -93,7 +93,7 @@ func (h *Host) runTicks() {
 				}
 			})
 		}
-		h.messenger.flushAllMessages()
+		h.messenger.flushMessages()
 		if len(suspectedNodes) > 0 {
 			h.wakeGroups(func(g *Group) bool {
 				return suspectedNodes[g.leader.getNodeID()] || g.isLeader() &&

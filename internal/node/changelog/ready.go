@@ -71,7 +71,7 @@ func (g *Group) setLeader(role raft.StateType, leader memberID) {
 // writeAppend handles a MsgStorageAppend. A change of the commit index alone costs no write.
 func (g *Group) writeAppend(message *raftpb.Message) {
 	entries, hasSnapshot := message.GetEntries(), !raft.IsEmptySnap(message.GetSnapshot())
-	mustWrite := len(entries) > 0 || hasSnapshot
+	mustWrite, previousCommitIndex := len(entries) > 0 || hasSnapshot, g.state.CommitIndex
 	if message.Term != nil {
 		mustWrite = mustWrite || message.GetTerm() != g.state.Term || message.GetVote() != g.state.Vote
 		g.state.Term, g.state.Vote, g.state.CommitIndex = message.GetTerm(), message.GetVote(), message.GetCommit()
@@ -83,6 +83,9 @@ func (g *Group) writeAppend(message *raftpb.Message) {
 	}
 	for _, entry := range entries {
 		g.log.putSlot(entry.GetIndex(), newLogSlot(entry))
+	}
+	if g.state.CommitIndex > previousCommitIndex {
+		g.markCommit()
 	}
 	if mustWrite {
 		g.wakeReplica()

@@ -1,0 +1,31 @@
+package changelog
+
+import "testing"
+
+func TestOldDiskWithMarkExposesOldDiskAfterReboot(t *testing.T) {
+	for name, isSecondDiskOld := range map[string]bool{"both disks are old": true, "the rebooted disk is current": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 3, 3, 1, nil)
+			earlier := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+			oldDiskA, oldDiskB := c.copyDisk(nodeA), c.copyDisk(nodeB)
+			c.stopNode(nodeC)
+			expected := c.requireValues(1, c.appendValues(1, 1, 0), nodeA)
+			c.stopNode(nodeA, nodeB)
+			if c.nodes[nodeA].disk = oldDiskA; isSecondDiskOld {
+				c.nodes[nodeB].disk, expected = oldDiskB, earlier
+			}
+			c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeB].id))
+			// The evidence survives the loss of the mark.
+			c.startNode(nodeA)
+			c.cutPower(nodeA)
+			c.startNode(nodeA, nodeB, nodeC)
+			if isSecondDiskOld {
+				c.requireNoService(1, nodeA, nodeB, nodeC)
+				c.waitUntil("the status names the cause", func() bool { return c.getStatus(nodeB, 1).HasStaleMajority })
+				c.recoverGroup(1, nodeA, nodeB, nodeC)
+			}
+			c.requireValues(1, expected, nodeA, nodeB, nodeC)
+		})
+	}
+}
