@@ -12,4 +12,4 @@ pass checkpoints. Phrase matching switches to the same bitmaps after 16,384 curs
 
 **Test.** `TestHighlightingARepetitivePhraseIsBoundedAndInterruptible`.
 
-**Cost.** None measured.
+**Cost.** Not measured by itself.

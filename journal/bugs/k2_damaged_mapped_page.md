@@ -10,4 +10,6 @@
 
 **Test.** `TestDamagedPageNeverChangesAnAnswer` and `TestDamageOfResidentPageIsDetected` write through a second mapping.
 
-**Cost.** Every search hashes the pages that it reads, which only paging nodes did before. Merges and copies hash their inputs once more. Not measured.
+**Cost.** Every search hashes the pages that it reads, which only paging nodes did before. Merges and copies hash their inputs once more.
+With `BenchmarkSearch` on mapped segments, queries per CPU-second fell by 8% to 21% by their kind (medians of three alternating runs on a busy machine).
+That includes the other fixes of the engine.
