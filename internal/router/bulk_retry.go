@@ -9,21 +9,17 @@ import (
 // markRepeatedItems is for a record of which the router may have written an earlier attempt. There, a line
 // preceded the later lines of its register, so losing to one of those says nothing about its version.
 func markRepeatedItems(items []*bulkItem, results []*pb.WriteResult) {
-	type registerID struct {
-		resetKind          pb.OperationKind
-		org, id, principal string
-	}
 	duplicateVersions := map[registerID]int64{}
 	for i, result := range slices.Backward(results) {
 		operation := items[i].operation
-		id, version, outcome := registerID{kindResetACL, operation.Org, operation.Id, operation.Principal}, operation.Acl.GetVersion(), result.Outcome
+		id, version, outcome := getRegisterID(operation), operation.Acl.GetVersion(), result.Outcome
 		switch {
 		case isReset(operation.Kind):
 			continue
 		case isMembership(operation.Kind):
-			id.resetKind, version = kindResetMember, operation.Version
+			version = operation.Version
 		case operation.Kind != kindSetACL:
-			outcome = result.AclOutcome
+			id.resetKind, outcome = kindResetACL, result.AclOutcome
 		}
 		items[i].hasLostToOwnRecord = outcome == pb.Outcome_OUTCOME_SUPERSEDED && version <= duplicateVersions[id]
 		if outcome == pb.Outcome_OUTCOME_DUPLICATE {

@@ -60,6 +60,7 @@ func groupItems(current *clustermap.Map, items []*bulkItem) map[keyspace.Partiti
 // writeItems sets the outcome of valid lines other than erasures. Lines that meet a split are grouped again. A
 // failure ends all later lines of its keys, so those keep their order.
 func (s *server) writeItems(ctx context.Context, current *clustermap.Map, pending []*bulkItem) {
+	defer completeResets(findResetValues(pending))
 	for {
 		var writers sync.WaitGroup
 		for partition, batch := range groupItems(current, pending) {

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"net/http"
 	"slices"
 
 	"github.com/genswitch/genswitch/api"
@@ -160,3 +161,43 @@ func isAdministrative(operation *pb.Operation) bool {
 
 // isResetItem marks the lines that no line of the same register may pass, and that may pass none.
 func isResetItem(item *bulkItem) bool { return isReset(item.operation.GetKind()) }
+
+// findResetValues maps each reset from a feed of release 0.1.0 to the next line of its register.
+func findResetValues(items []*bulkItem) map[*bulkItem]*bulkItem {
+	resets, values := map[registerID]*bulkItem{}, map[*bulkItem]*bulkItem{}
+	for _, item := range items {
+		operation, id := item.operation, getRegisterID(item.operation)
+		if isReset(operation.Kind) && operation.Repair == nil {
+			resets[id] = item
+		} else if reset := resets[id]; reset != nil && operation.FeedTimestamp > reset.operation.FeedTimestamp {
+			values[reset] = item
+			delete(resets, id)
+		}
+	}
+	return values
+}
+
+// completeResets withdraws the lost version of the pending resets that their values have applied.
+func completeResets(values map[*bulkItem]*bulkItem) {
+	for reset, value := range values {
+		if value.Status == http.StatusOK {
+			reset.LostVersion = 0
+		}
+	}
+}
+
+type registerID struct {
+	resetKind          pb.OperationKind
+	org, id, principal string
+}
+
+// getRegisterID returns the content's register for a put, which may write the ACL too.
+func getRegisterID(operation *pb.Operation) registerID {
+	id := registerID{kindResetContent, operation.Org, operation.Id, operation.Principal}
+	if isMembership(operation.Kind) {
+		id.resetKind = kindResetMember
+	} else if operation.Kind == kindSetACL || operation.Kind == kindResetACL {
+		id.resetKind = kindResetACL
+	}
+	return id
+}

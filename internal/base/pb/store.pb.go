@@ -304,8 +304,12 @@ type RegisterHistory struct {
 	DirectValue *RegisterValue `protobuf:"bytes,7,opt,name=direct_value,json=directValue,proto3" json:"direct_value,omitempty"`
 	// The timestamp of the position that brought the last repair from a feed, or 0.
 	RepairFeedTimestamp uint64 `protobuf:"fixed64,8,opt,name=repair_feed_timestamp,json=repairFeedTimestamp,proto3" json:"repair_feed_timestamp,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// A reset from a feed of release 0.1.0, with its position there, that the register's next change applies.
+	PendingReset *StoredReset `protobuf:"bytes,9,opt,name=pending_reset,json=pendingReset,proto3" json:"pending_reset,omitempty"`
+	// The highest version that a replayed repair has discarded here.
+	DiscardedVersion int64 `protobuf:"varint,10,opt,name=discarded_version,json=discardedVersion,proto3" json:"discarded_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RegisterHistory) Reset() {
@@ -390,6 +394,20 @@ func (x *RegisterHistory) GetDirectValue() *RegisterValue {
 func (x *RegisterHistory) GetRepairFeedTimestamp() uint64 {
 	if x != nil {
 		return x.RepairFeedTimestamp
+	}
+	return 0
+}
+
+func (x *RegisterHistory) GetPendingReset() *StoredReset {
+	if x != nil {
+		return x.PendingReset
+	}
+	return nil
+}
+
+func (x *RegisterHistory) GetDiscardedVersion() int64 {
+	if x != nil {
+		return x.DiscardedVersion
 	}
 	return 0
 }
@@ -787,7 +805,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xe4\x02\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xd1\x03\n" +
 	"\x0fRegisterHistory\x12\x1f\n" +
 	"\vpast_writes\x18\x01 \x01(\fR\n" +
 	"pastWrites\x12\x1f\n" +
@@ -798,7 +816,10 @@ const file_store_proto_rawDesc = "" +
 	"\x0fprecedes_repair\x18\x05 \x01(\bR\x0eprecedesRepair\x12\x16\n" +
 	"\x06writes\x18\x06 \x01(\fR\x06writes\x12>\n" +
 	"\fdirect_value\x18\a \x01(\v2\x1b.genswitch.v1.RegisterValueR\vdirectValue\x122\n" +
-	"\x15repair_feed_timestamp\x18\b \x01(\x06R\x13repairFeedTimestamp\"\xa6\x01\n" +
+	"\x15repair_feed_timestamp\x18\b \x01(\x06R\x13repairFeedTimestamp\x12>\n" +
+	"\rpending_reset\x18\t \x01(\v2\x19.genswitch.v1.StoredResetR\fpendingReset\x12+\n" +
+	"\x11discarded_version\x18\n" +
+	" \x01(\x03R\x10discardedVersion\"\xa6\x01\n" +
 	"\rRegisterValue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
 	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x12%\n" +
@@ -868,21 +889,22 @@ var file_store_proto_depIdxs = []int32{
 	3,  // 5: genswitch.v1.StoredMembership.history:type_name -> genswitch.v1.RegisterHistory
 	10, // 6: genswitch.v1.RegisterHistory.repair:type_name -> genswitch.v1.Repair
 	4,  // 7: genswitch.v1.RegisterHistory.direct_value:type_name -> genswitch.v1.RegisterValue
-	11, // 8: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
-	9,  // 9: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
-	12, // 10: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
-	13, // 11: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
-	12, // 12: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
-	13, // 13: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
-	14, // 14: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
-	6,  // 15: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
-	7,  // 16: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
-	15, // 17: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	5,  // 8: genswitch.v1.RegisterHistory.pending_reset:type_name -> genswitch.v1.StoredReset
+	11, // 9: genswitch.v1.RegisterValue.content:type_name -> genswitch.v1.Content
+	9,  // 10: genswitch.v1.RegisterValue.acl:type_name -> genswitch.v1.ACL
+	12, // 11: genswitch.v1.Erasure.range:type_name -> genswitch.v1.KeyRange
+	13, // 12: genswitch.v1.Erasure.writers:type_name -> genswitch.v1.Ancestor
+	12, // 13: genswitch.v1.StoredPartition.range:type_name -> genswitch.v1.KeyRange
+	13, // 14: genswitch.v1.StoredPartition.ancestors:type_name -> genswitch.v1.Ancestor
+	14, // 15: genswitch.v1.StoredPartition.splits:type_name -> genswitch.v1.Split
+	6,  // 16: genswitch.v1.StoredPartition.erasures:type_name -> genswitch.v1.Erasure
+	7,  // 17: genswitch.v1.SnapshotHeader.partition:type_name -> genswitch.v1.StoredPartition
+	15, // 18: genswitch.v1.SnapshotHeader.configuration:type_name -> genswitch.v1.Configuration
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_store_proto_init() }

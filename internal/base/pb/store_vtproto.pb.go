@@ -111,6 +111,8 @@ func (m *RegisterHistory) CloneVT() *RegisterHistory {
 	r.PrecedesRepair = m.PrecedesRepair
 	r.DirectValue = m.DirectValue.CloneVT()
 	r.RepairFeedTimestamp = m.RepairFeedTimestamp
+	r.PendingReset = m.PendingReset.CloneVT()
+	r.DiscardedVersion = m.DiscardedVersion
 	if rhs := m.PastWrites; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -390,6 +392,12 @@ func (this *RegisterHistory) EqualVT(that *RegisterHistory) bool {
 		return false
 	}
 	if this.RepairFeedTimestamp != that.RepairFeedTimestamp {
+		return false
+	}
+	if !this.PendingReset.EqualVT(that.PendingReset) {
+		return false
+	}
+	if this.DiscardedVersion != that.DiscardedVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -870,6 +878,21 @@ func (m *RegisterHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedVersion))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.PendingReset != nil {
+		size, err := m.PendingReset.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
 	}
 	if m.RepairFeedTimestamp != 0 {
 		i -= 8
@@ -1409,6 +1432,13 @@ func (m *RegisterHistory) SizeVT() (n int) {
 	}
 	if m.RepairFeedTimestamp != 0 {
 		n += 9
+	}
+	if m.PendingReset != nil {
+		l = m.PendingReset.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DiscardedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2392,6 +2422,61 @@ func (m *RegisterHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RepairFeedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingReset", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingReset == nil {
+				m.PendingReset = &StoredReset{}
+			}
+			if err := m.PendingReset.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedVersion", wireType)
+			}
+			m.DiscardedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4030,6 +4115,61 @@ func (m *RegisterHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RepairFeedTimestamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingReset", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.PendingReset == nil {
+				m.PendingReset = &StoredReset{}
+			}
+			if err := m.PendingReset.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedVersion", wireType)
+			}
+			m.DiscardedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -16,7 +17,8 @@ import (
 
 // A copy that the source system also writes imports two mistaken writes of each document, and then their repair.
 func TestImportedRepairRestoresOrReportsTheNewerWriteOfACopy(t *testing.T) {
-	const stuckVersion = 1767225600000
+	// A delete with an implausible version would keep the text.
+	const stuckVersion = 900_000_000
 	source := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
 	destination := startFixture(t, localcluster.Config{PartitionCount: 1})
 	org, copied := source.newOrganization("acme"), destination.newOrganization("acme")
@@ -51,7 +53,7 @@ func TestImportedRepairRestoresOrReportsTheNewerWriteOfACopy(t *testing.T) {
 		})
 		return err
 	}
-	require.ErrorContains(t, sendRepair(0, repairs[0]), "min_stuck_version 1767225599999")
+	require.ErrorContains(t, sendRepair(0, repairs[0]), "min_stuck_version 899999999")
 	for _, repair := range repairs {
 		require.NoError(t, sendRepair(stuckVersion-1, repair))
 	}
@@ -65,4 +67,31 @@ func TestImportedRepairRestoresOrReportsTheNewerWriteOfACopy(t *testing.T) {
 	copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm}, "overwritten")
 	copied.writeOperations(newer[1])
 	copied.requireMatchingIDs(destination.api, client.SearchRequest{Query: commonTerm}, "deleted", "overwritten")
+}
+
+// The lines are those of release 0.1.0, which have no repair field.
+func TestResetOfAMemberIsReportedUnlessItsValueFollows(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	var lines []client.Operation
+	for index, version := range []int64{100, 1, 8} {
+		lines = append(lines, client.Operation{
+			Op: client.OpAddMember, Org: "acme", Group: "suspended", Principal: "user:ann", Version: version, Position: fmt.Sprintf("%016x%08x", index+1, 1),
+		})
+	}
+	lines[1].Op = client.OpResetMember
+	writeLines := func(lineCount int) []client.BulkItem {
+		response, err := callUntilAnswered(f.ctx, func() (*client.BulkResponse, error) {
+			response, err := f.api.WriteBulk(f.ctx, lines[:lineCount])
+			for index := 0; err == nil && index < lineCount; index++ {
+				err = response.Items[index].GetError()
+			}
+			return response, err
+		})
+		require.NoError(t, err)
+		return response.Items
+	}
+	require.EqualValues(t, 1, writeLines(2)[1].LostVersion)
+	require.Equal(t, client.ResultDuplicate, writeLines(1)[0].Result)
+	items := writeLines(3)
+	require.Equal(t, []int64{0, 0, 8}, []int64{items[1].LostVersion, items[2].LostVersion, items[2].Version})
 }

@@ -143,9 +143,9 @@ func (r *repairWriter) repairRegister(ctx context.Context, key registerKey, writ
 		}
 	}
 	var minStuckVersion int64
-	if key.resetOp == client.OpResetACL && !expected.isStuck() {
+	if key.resetOp == client.OpResetACL {
 		// A replayed put may have carried the stuck ACL, below which nothing is then known.
-		minStuckVersion = write.Version
+		minStuckVersion = previous.current.Version
 	}
 	return r.updateRegister(ctx, key, expected, "the repair "+formatLine(write), func(ctx context.Context, router *client.Client) error {
 		_, err := router.RepairVersions(ctx, minStuckVersion, previous.current.Version, write)

@@ -28,9 +28,9 @@ func isRefusal(outcome pb.Outcome) bool {
 	return outcome != pb.Outcome_OUTCOME_APPLIED && outcome != pb.Outcome_OUTCOME_DUPLICATE && outcome != pb.Outcome_OUTCOME_SUPERSEDED
 }
 
-// needsWrite reports whether an operation with result can have changed a register or its history.
-func needsWrite(operation *pb.Operation, result *pb.WriteResult) bool {
-	return result.Outcome == pb.Outcome_OUTCOME_APPLIED || !isRefusal(result.Outcome) && !isReset(operation)
+// needsWrite reports whether an operation with result can have changed the register or its history.
+func (r *registerState) needsWrite(result *pb.WriteResult) bool {
+	return !isRefusal(result.Outcome) && len(r.writes)+len(r.updates)+len(r.repairs) > 0
 }
 
 func (b *Batch) updateRegisters(operation *pb.Operation, timestamp keyspace.Timestamp) (result *pb.WriteResult, err error) {
@@ -55,8 +55,9 @@ func (b *Batch) updateRegisters(operation *pb.Operation, timestamp keyspace.Time
 // decideChange is registerState.decideChange. A change with one of the register's own positions tells of no unknown writes.
 func (b *Batch) decideChange(state *registerState, operation *pb.Operation, change registerChange, positions [3]uint64) *pb.WriteResult {
 	if change.feedTimestamp != 0 && slices.Contains(positions[:], change.feedTimestamp) {
-		change.minVersion = change.version
+		change.hasUnknownHistory = false
 	}
+	state.detectOwnRepair(operation, positions)
 	return state.decideChange(operation, change, b.FenceTimestamp)
 }
 
@@ -84,10 +85,10 @@ func (b *Batch) updateContent(operation *pb.Operation, timestamp keyspace.Timest
 		}
 		result.AclOutcome, result.LostVersion = aclResult.Outcome, max(result.LostVersion, aclResult.LostVersion)
 	}
-	if needsWrite(operation, result) {
+	if content.needsWrite(result) {
 		err = b.storeDocument(document, content, acl, change.isUpdate, timestamp)
 	}
-	if change.isUpdate {
+	if change.isUpdate || result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED {
 		result.Version = cmp.Or(result.Version, document.GetVisibleVersion())
 		result.Timestamp = max(document.ContentTimestamp, document.AttributeUpdate.GetTimestamp())
 	} else {
@@ -105,7 +106,7 @@ func (b *Batch) updateACL(operation *pb.Operation, timestamp keyspace.Timestamp)
 	if err != nil {
 		return nil, err
 	}
-	if needsWrite(operation, result) {
+	if acl.needsWrite(result) {
 		err = b.storeDocument(document, nil, acl, false, timestamp)
 	}
 	result.Version, result.Timestamp = cmp.Or(result.Version, document.Acl.GetVersion()), document.AclTimestamp
@@ -132,7 +133,7 @@ func (b *Batch) updateMembership(operation *pb.Operation, timestamp keyspace.Tim
 	}
 	summary := write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER}
 	result := b.decideChange(state, operation, newChange(operation, summary, operation.Repair, nil), [3]uint64{membership.Timestamp})
-	if needsWrite(operation, result) {
+	if state.needsWrite(result) {
 		previous, current := membership.History, state.writes.getHighest()
 		// A legacy record may have stored a placeholder for the highest write.
 		if membership.History = state.buildHistory(); state.hasNewValue || current.version != membership.Version {

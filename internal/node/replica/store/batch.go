@@ -61,7 +61,7 @@ func (b *Batch) CountPositions(operation *pb.Operation) keyspace.Timestamp {
 	switch {
 	case b.RecordVersion <= maxLegacyRecordVersion:
 		return countLegacyPositions(operation)
-	case operation.StuckVersion != 0 || operation.Repair != nil || operation.AclRepair != nil || isReset(operation):
+	case operation.StuckVersion != 0 || operation.Repair != nil || operation.AclRepair != nil || operation.FeedTimestamp != 0 || isReset(operation):
 		return repairPositionCount
 	default:
 		return 1

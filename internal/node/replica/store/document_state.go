@@ -116,7 +116,7 @@ func (d Document) setAttributeUpdate(content *registerState, timestamp keyspace.
 	d.AttributeUpdate = &pb.AttributeUpdate{Version: content.updates.getHighest().version}
 	content.updates = content.updates.compactWrites()
 	d.AttributeUpdate.History = &pb.RegisterHistory{Writes: content.updates.encodeWrites()}
-	if direct.value != visible && d.IsLive() && direct.version > content.writes.getHighestDirect().version {
+	if direct.value != visible && (d.IsLive() || d.ContentHistory.DirectValue != nil) && direct.version > content.writes.getHighestDirect().version {
 		d.AttributeUpdate.History.DirectValue = direct.value
 	}
 	if visible != nil {

@@ -19,6 +19,8 @@ type registerState struct {
 	// These are the fields of pb.RegisterHistory.
 	minFeedTimestamp, repairFeedTimestamp uint64
 	precedesRepair                        bool
+	pendingReset                          *pb.StoredReset
+	discardedVersion                      int64
 
 	// These tell what needs a new position: the value, the attribute update, and the reset.
 	hasNewValue, hasNewUpdate, hasNewRepairs bool
@@ -33,10 +35,9 @@ type registerChange struct {
 
 func newChange(operation *pb.Operation, summary write, repair *pb.Repair, value *pb.RegisterValue) registerChange {
 	change := registerChange{knownWrite: knownWrite{write: summary, minVersion: summary.version, feedTimestamp: operation.FeedTimestamp}, repair: repair}
-	if change.isReplayed = repair != nil || operation.FeedTimestamp != 0; change.isReplayed {
-		// The feed omits the writes that this one superseded.
-		change.minVersion = 1
-	}
+	change.isReplayed = repair != nil || operation.FeedTimestamp != 0
+	// The feed omits the writes that this one superseded.
+	change.hasUnknownHistory = change.isReplayed
 	if !summary.isRemoval {
 		change.value = value
 	}
@@ -47,6 +48,7 @@ func (r Reader) loadRegister(id registerID, stored register, value *pb.RegisterV
 	state := &registerState{
 		id: id, repairs: decodeRepairs(stored.history.GetRepair()), repairFeedTimestamp: stored.history.GetRepairFeedTimestamp(),
 		minFeedTimestamp: stored.history.GetMinFeedTimestamp(), precedesRepair: stored.history.GetPrecedesRepair(),
+		pendingReset: stored.history.GetPendingReset(), discardedVersion: stored.history.GetDiscardedVersion(),
 	}
 	var err error
 	if state.writes, err = loadWrites(stored, value); err == nil && len(state.repairs) > 0 {
@@ -72,13 +74,16 @@ func loadWrites(stored register, value *pb.RegisterValue) (writes writeList, err
 	return writes, err
 }
 
-// buildHistory keeps the payload of a direct write that a replayed one supersedes, but not the text of a deleted document.
+// buildHistory keeps the payload of a direct write that a replayed one supersedes. A delete releases the text, unless
+// its version is implausible.
 func (r *registerState) buildHistory() *pb.RegisterHistory {
 	history := &pb.RegisterHistory{
 		Repair: r.repairs.encodeRepairs(), RepairFeedTimestamp: r.repairFeedTimestamp, MinFeedTimestamp: r.minFeedTimestamp, PrecedesRepair: r.precedesRepair,
+		PendingReset: r.pendingReset, DiscardedVersion: r.discardedVersion,
 	}
-	if r.writes.getHighest().isReplayed && (r.id.resetKind != resetContent || !r.getVisibleWrite().isRemoval) {
-		history.DirectValue = r.writes.getHighestDirect().value
+	if current, direct := r.writes.getHighest(), r.writes.getHighestDirect(); current.isReplayed &&
+		(r.id.resetKind != resetContent || !r.getVisibleWrite().isRemoval || isImplausibleVersion(current.version, direct.version)) {
+		history.DirectValue = direct.value
 	}
 	r.writes = r.writes.compactWrites()
 	history.Writes = r.writes.encodeWrites()
@@ -122,11 +127,24 @@ func (r *registerState) decideChange(operation *pb.Operation, change registerCha
 		return r.repairRegister(operation, change, fenceTimestamp)
 	case change.isReplayed:
 		return r.replayChange(change)
+	case !change.isRemoval && r.isRelayedMistake(change.version):
+		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_SUPERSEDED, LostVersion: change.version}
 	case r.isFenced(change.version, fenceTimestamp):
 		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_FENCED}
 	default:
 		return &pb.WriteResult{Outcome: r.mergeChange(change, pb.Outcome_OUTCOME_VERSION_CONFLICT)}
 	}
+}
+
+// isRelayedMistake reports whether a direct write repeats a mistake that the register knows only from a feed, as a
+// line of that feed does without its position.
+func (r *registerState) isRelayedMistake(version int64) bool {
+	return version == r.discardedVersion && isImplausibleVersion(version, r.getHighestVersion())
+}
+
+// isSafeRemoval reports whether a write can only hide a document. The removal of a member can lift a denial.
+func (r *registerState) isSafeRemoval(known knownWrite) bool {
+	return known.isRemoval && r.id.resetKind != resetMember
 }
 
 // isFenced reports whether a request may have been sent before a repair that discarded version.

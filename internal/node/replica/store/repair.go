@@ -50,20 +50,26 @@ type repairPlan struct {
 func (r *registerState) planRepair(value knownWrite, minStuckVersion int64) repairPlan {
 	stuckVersion := r.getHighestVersion()
 	plan, minVersion := repairPlan{minDiscardedVersion: stuckVersion}, cmp.Or(minStuckVersion, stuckVersion)
-	// The removal of a member can lift a denial, so only the other removals are safe to apply in place of value.
-	isSafeRemoval := func(known knownWrite) bool { return known.isRemoval && r.id.resetKind != resetMember }
+	// By naming a version as a refusal does, the operator declares that no unknown write above value is correct.
+	acceptsUnknownHistory := minStuckVersion == value.version ||
+		slices.ContainsFunc(slices.Concat(r.writes, r.updates), func(known knownWrite) bool { return known.minVersion == minStuckVersion })
 	var hasStuckRemoval, hasOtherStuckWrite bool
 	listRemaining := func(writes writeList) (remaining writeList) {
 		for _, known := range writes {
 			if known.version == stuckVersion {
 				hasStuckRemoval, hasOtherStuckWrite = hasStuckRemoval || known.isRemoval, hasOtherStuckWrite || !known.isRemoval
-			} else if known.version < minVersion || isSafeRemoval(known) {
+			} else if known.version < minVersion || r.isSafeRemoval(known) {
 				remaining = remaining.addWrite(known)
 				continue
 			}
 			plan.minDiscardedVersion = min(plan.minDiscardedVersion, max(known.minVersion, minVersion))
+			if known.hasUnknownHistory {
+				// Older backups may have the unknown writes.
+				plan.isRefused, plan.minDiscardedVersion = plan.isRefused || !acceptsUnknownHistory, value.version
+				remaining = remaining.addWrite(knownWrite{write: value.write, minVersion: value.version, hasUnknownHistory: true})
+			}
 			if known.minVersion < minVersion {
-				// Unknown writes remain below the interval.
+				// Merged writes remain below the interval.
 				plan.isRefused = plan.isRefused || minVersion > value.version
 				remaining = remaining.addWrite(knownWrite{write: value.write, minVersion: known.minVersion})
 			}
@@ -73,7 +79,7 @@ func (r *registerState) planRepair(value knownWrite, minStuckVersion int64) repa
 	plan.writes, plan.updates = listRemaining(r.writes), listRemaining(r.updates)
 	highest := plan.writes.getHighest()
 	plan.isRefused = plan.isRefused || minStuckVersion == 0 && hasStuckRemoval && hasOtherStuckWrite ||
-		compareWrites(highest, value) > 0 && !isSafeRemoval(highest) || plan.updates.getHighest().version > max(highest.version, value.version)
+		compareWrites(highest, value) > 0 && !r.isSafeRemoval(highest) || plan.updates.getHighest().version > max(highest.version, value.version)
 	return plan
 }
 

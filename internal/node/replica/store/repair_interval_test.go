@@ -180,3 +180,25 @@ func TestRecordSentBeforeARepairIsFencedAtADiscardedVersion(t *testing.T) {
 		require.Equal(t, []pb.Outcome{outcomeFenced}, target.applyRecord(previousClock, target.newIntervalRepair(8, 8, stuckVersion)))
 	})
 }
+
+func TestSuggestedIntervalOfARestoredRegisterKeepsALaterWrite(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		source, restored := newCopy(), newCopy()
+		olderBackup := source.writeVersions(hugeVersion - 5).exportLines()
+		restored.applyOperations(source.writeVersions(hugeVersion).exportLines()...)
+		minStuckVersion := restored.sendRepair(8, 0, hugeVersion).MinStuckVersion
+		require.Equal(t, outcomeOutdated, restored.writeVersions(9).sendRepair(8, minStuckVersion, hugeVersion).Outcome)
+		require.Equal(t, outcomeApplied, restored.sendRepair(9, minStuckVersion, hugeVersion).Outcome)
+		restored.applyOperations(olderBackup...)
+		restored.requireValue(9)
+	})
+}
+
+func TestSupersededWriteReportsTheAttributeUpdate(t *testing.T) {
+	target := newCopyFactory(t, contentKind)().writeVersions(5)
+	update := target.applyOperations(newAttributeUpdate("", "d", 9))
+	for _, signedVersion := range []int64{4, -3} {
+		result := target.applyOperations(target.newSignedWrite(signedVersion))
+		require.Equal(t, []any{outcomeSuperseded, update.Version, update.Timestamp}, []any{result.Outcome, result.Version, result.Timestamp})
+	}
+}

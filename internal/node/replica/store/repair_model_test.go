@@ -36,6 +36,10 @@ func (r testRegister) newValue(version int64, payload string) *pb.Operation {
 	}
 }
 
+func (r testRegister) isReset(line *pb.Operation) bool {
+	return line.Kind == pb.OperationKind_OPERATION_KIND_RESET_CONTENT+pb.OperationKind(r.kind)
+}
+
 func getVersion(operation *pb.Operation) int64 {
 	return cmp.Or(operation.GetVersion(), operation.GetAcl().GetVersion())
 }
@@ -58,11 +62,13 @@ type registerCopy struct {
 	t              *testing.T
 	writer         *storetest.Writer
 	firstTimestamp uint64
+	// hasUnmarkedFeed omits the repairs from the feed while the record version is 0, as release 0.1.0 did.
+	hasUnmarkedFeed bool
 }
 
 func newRegisterCopy(t *testing.T, writer *storetest.Writer, kind int) registerCopy {
 	writer.State.Clock++
-	return registerCopy{testRegister{kind, fmt.Sprint("org", writer.State.Clock), "d"}, t, writer, writer.State.Clock}
+	return registerCopy{testRegister{kind, fmt.Sprint("org", writer.State.Clock), "d"}, t, writer, writer.State.Clock, false}
 }
 
 // applyOperations returns the result of the last operation.
@@ -70,6 +76,8 @@ func (c registerCopy) applyOperations(operations ...*pb.Operation) (result *pb.W
 	for _, operation := range operations {
 		operation = operation.CloneVT()
 		operation.Org = c.org
+		// The positions of two records are not adjacent.
+		c.writer.State.Clock++
 		result, _ = c.writer.ApplyOperation(operation)
 	}
 	return result
@@ -80,7 +88,9 @@ func (c registerCopy) exportLines() (lines []*pb.Operation) {
 	page, err := snapshot.ReadChanges(&pb.ReadChangesRequest{Org: c.org, Limit: 10, MaxBytes: 1 << 20, FirstTimestamp: c.firstTimestamp, LastTimestamp: math.MaxUint64})
 	require.NoError(c.t, cmp.Or(err, snapshot.Close()))
 	for _, change := range page.Changes {
-		change.Operation.FeedTimestamp = change.Timestamp
+		if change.Operation.FeedTimestamp = change.Timestamp; c.writer.RecordVersion == 0 && c.hasUnmarkedFeed {
+			change.Operation.Repair = nil
+		}
 		lines = append(lines, change.Operation)
 	}
 	return lines
@@ -89,7 +99,7 @@ func (c registerCopy) exportLines() (lines []*pb.Operation) {
 // readValues returns the register's write and then its attribute update, as far as they exist.
 func (c registerCopy) readValues() (values []*pb.Operation) {
 	for _, line := range c.exportLines() {
-		if line.Kind != pb.OperationKind_OPERATION_KIND_RESET_CONTENT+pb.OperationKind(c.kind) {
+		if !c.isReset(line) {
 			values = append(values, line)
 		}
 	}
@@ -160,7 +170,7 @@ func (h *repairHistory) sendWrite(offset int64) {
 	h.sourceVersion += drawElement[int64](h.random, 1, 1, 2, 9)
 	version, register := h.sourceVersion+offset, h.clusters[0].testRegister
 	write := register.newValue(version, drawElement(h.random, "", "text", fmt.Sprint("text", version)))
-	if register.kind == contentKind && h.random.IntN(4) == 0 {
+	if register.kind == contentKind && h.clusters[0].writer.RecordVersion > 0 && h.random.IntN(4) == 0 {
 		write = newAttributeUpdate(register.org, register.id, version)
 	}
 	for _, cluster := range slices.Compact([]*modelCluster{h.drawWriter(), h.drawWriter()}) {
@@ -178,7 +188,7 @@ func (h *repairHistory) sendRepair() {
 	}
 	repair.MinStuckVersion = drawElement(h.random, 0, repair.Version, repair.Version+1, min(h.sourceVersion+3, repair.StuckVersion))
 	result := h.applyStep(cluster.registerCopy, repair)
-	if result.Outcome == pb.Outcome_OUTCOME_REPAIR_OUTDATED && h.random.IntN(2) == 0 {
+	if result.Outcome == pb.Outcome_OUTCOME_REPAIR_OUTDATED && result.MinStuckVersion != 0 && h.random.IntN(2) == 0 {
 		repair = repair.CloneVT()
 		repair.MinStuckVersion = result.MinStuckVersion
 		result = h.applyStep(cluster.registerCopy, repair)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
 
@@ -217,5 +218,21 @@ func TestRetriedRepairThatAppliedARemovalIsSuperseded(t *testing.T) {
 		if retry, _ := writer.ApplyOperation(target.newRepair(8, firstMistakenVersion)); retry.Outcome != first.Outcome || retry.Version != 9 {
 			t.Errorf("register kind %d: the retry gives %v, expected %v", kind, retry, first)
 		}
+	}
+}
+
+// Records of format version 1 applied a member's later removal, and current ones refuse the repair.
+func TestRetriedRepairBelowTheRemovalOfAMemberKeepsItsOutcome(t *testing.T) {
+	for recordVersion, expected := range map[uint32]pb.Outcome{1: outcomeSuperseded, store.RecordFormatVersion: outcomeOutdated} {
+		target := newCopyFactory(t, memberKind)()
+		target.writer.RecordVersion = recordVersion
+		first := target.writeVersions(hugeVersion, -9).sendRepair(8, 0, hugeVersion)
+		previous := fmt.Sprint(target.exportLines())
+		target.writer.RecordVersion = store.RecordFormatVersion
+		retry := target.sendRepair(8, 0, hugeVersion)
+		require.Equal(t, []any{expected, expected, first.Version, previous}, []any{first.Outcome, retry.Outcome, retry.Version, fmt.Sprint(target.exportLines())})
+		target.sendRepair(-9, 0, hugeVersion)
+		require.Equal(t, outcomeSuperseded, target.sendRepair(8, 0, hugeVersion).Outcome)
+		target.requireValue(-9)
 	}
 }

@@ -13,13 +13,13 @@ import (
 // discards no direct write: its author has never seen those.
 
 func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
-	repairs := decodeRepairs(change.repair)
-	if change.repair == nil && r.minFeedTimestamp != 0 && change.feedTimestamp >= r.minFeedTimestamp {
-		// The changes of release 0.1.0 carry no repairs, so only their positions tell whether they follow a reset.
-		repairs = slices.DeleteFunc(slices.Clone(r.repairs), func(repair repairInterval) bool { return !repair.isReset() })
+	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_SUPERSEDED, LostVersion: r.applyPendingReset(change.knownWrite)}
+	lowestVersion := r.writes.getLowestVersion()
+	repairs, doubtfulVersion := decodeRepairs(change.repair), int64(0)
+	if change.repair == nil {
+		repairs, doubtfulVersion = r.inferRepairs(change)
 	}
 	added, lacked := repairs.subtractRepairs(r.repairs), r.repairs.subtractRepairs(repairs)
-	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_SUPERSEDED}
 	if len(added) > 0 {
 		for _, current := range [...]knownWrite{r.writes.getHighest(), r.updates.getHighest()} {
 			isDirect := !current.isReplayed && !current.hasUnknownOrigin
@@ -27,7 +27,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 				return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_REPAIR_REQUIRED, Version: current.version}
 			}
 		}
-		result.LostVersion = r.addRepairs(repairs, change.knownWrite, math.MaxUint64)
+		result.LostVersion = max(result.LostVersion, r.addRepairs(repairs, change.knownWrite, math.MaxUint64))
 	}
 	// A repair may use a version again, so between different payloads of one version the later repair wins.
 	switch {
@@ -48,6 +48,10 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	if result.LostVersion <= r.getHighestVersion() {
 		result.LostVersion = 0
 	}
+	if r.mayBeMissingContent(lowestVersion) {
+		doubtfulVersion = max(doubtfulVersion, lowestVersion)
+	}
+	result.LostVersion = max(result.LostVersion, doubtfulVersion)
 	if result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED && r.mayBeStuck(repairs, change.version) {
 		result.LostVersion = max(result.LostVersion, change.version)
 	}
@@ -59,9 +63,9 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 }
 
 // mayBeCorrect reports whether a write that repairs have voided may belong to another history instead of the
-// mistake: it was made after repairTimestamp, and no repair has its very version.
+// mistake: it may be direct or was made after repairTimestamp, and no repair has its very version.
 func mayBeCorrect(voided knownWrite, repairs repairSet, repairTimestamp uint64) bool {
-	return voided.feedTimestamp > repairTimestamp && !repairs.hasStuckVersion(voided.version)
+	return (voided.hasUnknownOrigin || voided.feedTimestamp > repairTimestamp) && !repairs.hasStuckVersion(voided.version)
 }
 
 // mayBeStuck reports whether a direct write above version may be the mistake of repairs, which have spared it. A removal is taken
@@ -99,26 +103,20 @@ func (r *registerState) replayReset(operation *pb.Operation) *pb.WriteResult {
 	result := &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: max(count, operation.Version)}
 	switch {
 	case hasValue || isDirect && operation.Version <= count || len(repairs.subtractRepairs(r.repairs)) == 0:
+		if operation.Repair == nil && !isDirect {
+			r.learnResetPosition(operation)
+		}
 		if result.Outcome = pb.Outcome_OUTCOME_DUPLICATE; operation.Version < count {
 			result.Outcome = pb.Outcome_OUTCOME_SUPERSEDED
 		}
 		return result
 	case operation.Repair == nil && !isDirect:
-		// A reset of release 0.1.0.
-		r.addRepairs(repairs, reset, operation.FeedTimestamp)
-		r.minFeedTimestamp = operation.FeedTimestamp
+		result.LostVersion = r.replayUnmarkedReset(operation)
 	default:
 		result.LostVersion = r.addRepairs(repairs, reset, math.MaxUint64)
 	}
 	result.LostVersion = max(result.LostVersion, r.getLostWrite().version)
 	return result
-}
-
-// isReplayedMistake decides whether a write of unknown origin in the intervals of repairs counts as replayed. version is
-// that of the change that carries them: once correct versions have entered an interval, it tells nothing.
-func isReplayedMistake(known knownWrite, repairs repairSet, version int64) bool {
-	return known.hasUnknownOrigin && (repairs.hasStuckVersion(known.version) ||
-		!known.isRemoval && (!repairs.containsVersion(version) || slices.ContainsFunc(repairs, repairInterval.isReset)))
 }
 
 // addRepairs adds the repairs that change carries. In the intervals of the new ones, it discards the writes that were
@@ -134,11 +132,17 @@ func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeed
 		if feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {
 			lostVersion = max(lostVersion, known.version)
 		}
+		if feedTimestamp != 0 {
+			r.discardedVersion = max(r.discardedVersion, known.version)
+		}
 		return true
 	}
 	r.writes, r.updates = slices.DeleteFunc(r.writes, isVoid), slices.DeleteFunc(r.updates, isVoid)
 	if r.repairs = r.repairs.mergeRepairs(repairs...); slices.ContainsFunc(added, repairInterval.isReset) {
 		r.minFeedTimestamp = 0
+	}
+	if pending := (repairSet{newReset(r.pendingReset.GetCount())}); len(pending.subtractRepairs(r.repairs)) == 0 {
+		r.pendingReset = nil
 	}
 	r.repairFeedTimestamp = feedTimestamp
 	// What remains moves behind the reset in the feed.

@@ -51,7 +51,9 @@ func TestRepairReachesAMistakeThatWasImportedBeforeTheUpgrade(t *testing.T) {
 			standby.applyOperations(stuck...)
 			newer.writeVersions(-9)
 			source.writer.RecordVersion = store.RecordFormatVersion
-			require.Zero(t, standby.writeVersions(7).applyOperations(repaired...).LostVersion)
+			// A legacy repair does not name its stuck version.
+			require.Equal(t, recordVersion < store.RecordFormatVersion, standby.writeVersions(7).applyOperations(repaired...).LostVersion != 0)
+			require.Zero(t, standby.applyOperations(repaired...).LostVersion)
 			standby.requireValue(8)
 			newer.applyOperations(repaired...)
 			newer.requireValue(-9)
@@ -137,9 +139,21 @@ func TestSupersededDirectTextLeavesTheStore(t *testing.T) {
 	}
 }
 
-func TestReplayedRepairReportsALostValue(t *testing.T) {
+func TestReplayedRepairRestoresTheTextBehindAnImplausibleDelete(t *testing.T) {
 	newCopy := newCopyFactory(t, contentKind)
 	stuck, repaired := newCopy().exportAroundRepair(-hugeVersion)
+	target := newCopy()
+	direct := []*pb.Operation{target.newSignedWrite(9), newAttributeUpdate("", "d", 10)}
+	target.applyOperations(slices.Concat(direct, stuck)...)
+	target.requireValue(-hugeVersion)
+	require.NoError(t, target.writer.SweepTexts(time.Now().Add(time.Hour)))
+	require.Zero(t, target.applyOperations(repaired...).LostVersion)
+	require.Equal(t, formatValues(direct...), formatValues(target.readValues()...))
+}
+
+func TestReplayedRepairReportsALostValue(t *testing.T) {
+	newCopy := newCopyFactory(t, contentKind)
+	stuck, repaired := newCopy().exportAroundRepair(-100)
 	target := newCopy().writeVersions(9)
 	for range 2 {
 		require.EqualValues(t, 9, target.applyOperations(slices.Concat(stuck, repaired)...).LostVersion)

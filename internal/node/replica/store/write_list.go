@@ -10,17 +10,20 @@ import (
 )
 
 const (
-	maxPastWrites     = 3
-	removalFlag       = 1
-	replayedFlag      = 2
-	unknownOriginFlag = 4
+	maxPastWrites      = 3
+	removalFlag        = 1
+	replayedFlag       = 2
+	unknownOriginFlag  = 4
+	unknownHistoryFlag = 8
 )
 
 // knownWrite is an acknowledged write that a register remembers.
 type knownWrite struct {
 	write
-	// The register may have had other writes, of which nothing is known, from minVersion to version.
+	// compactWrites has merged other writes, from minVersion upward, into this one.
 	minVersion int64
+	// hasUnknownHistory means that a feed or a legacy record may have omitted writes of any lower version.
+	hasUnknownHistory bool
 	// feedTimestamp is that of the latest position with which the write was replayed.
 	feedTimestamp uint64
 	// hasUnknownOrigin is set for a direct write of a legacy record. Release 0.1.0 did not mark replayed writes.
@@ -55,6 +58,14 @@ func (l writeList) getHighest() knownWrite {
 	return l[len(l)-1]
 }
 
+// getLowestVersion returns 0 for an unwritten register.
+func (l writeList) getLowestVersion() int64 {
+	if len(l) == 0 {
+		return 0
+	}
+	return slices.MinFunc(l, func(a, b knownWrite) int { return cmp.Compare(a.minVersion, b.minVersion) }).minVersion
+}
+
 // getHighestDirect returns the zero value if all writes are replayed.
 func (l writeList) getHighestDirect() knownWrite {
 	for _, known := range slices.Backward(l) {
@@ -73,6 +84,7 @@ func (l writeList) addWrite(added knownWrite) writeList {
 	}
 	known := &l[index]
 	known.hasUnknownOrigin = known.hasUnknownOrigin && added.isReplayed
+	known.hasUnknownHistory = known.hasUnknownHistory || added.hasUnknownHistory
 	known.isReplayed, known.value = known.isReplayed && added.isReplayed, cmp.Or(known.value, added.value)
 	known.minVersion, known.feedTimestamp = min(known.minVersion, added.minVersion), max(known.feedTimestamp, added.feedTimestamp)
 	return l
@@ -106,8 +118,9 @@ func (l writeList) compactWrites() writeList {
 		if upper == 0 {
 			break
 		}
-		l[upper].minVersion = min(l[upper].minVersion, l[lower].minVersion)
+		l[upper].minVersion, l[upper].feedTimestamp = min(l[upper].minVersion, l[lower].minVersion), max(l[upper].feedTimestamp, l[lower].feedTimestamp)
 		l[upper].hasUnknownOrigin = l[upper].hasUnknownOrigin && l[lower].hasUnknownOrigin
+		l[upper].hasUnknownHistory = l[upper].hasUnknownHistory || l[lower].hasUnknownHistory
 		l = slices.Delete(l, lower, lower+1)
 	}
 	return l
@@ -119,6 +132,9 @@ func (l writeList) encodeWrites() []byte {
 		flags := uint64(known.encodeFlags())
 		if known.hasUnknownOrigin {
 			flags |= unknownOriginFlag
+		}
+		if known.hasUnknownHistory {
+			flags |= unknownHistoryFlag
 		}
 		for _, field := range [...]uint64{uint64(known.version), uint64(known.version - known.minVersion), flags, known.feedTimestamp} {
 			encoded = binary.AppendUvarint(encoded, field)
@@ -140,7 +156,7 @@ func decodeWrites(encoded []byte) (writeList, error) {
 		}
 		writes = append(writes, knownWrite{
 			write: write{int64(version), flags&removalFlag != 0, flags&replayedFlag != 0}, minVersion: int64(version - width), feedTimestamp: feedTimestamp,
-			hasUnknownOrigin: flags&unknownOriginFlag != 0,
+			hasUnknownOrigin: flags&unknownOriginFlag != 0, hasUnknownHistory: flags&unknownHistoryFlag != 0,
 		})
 	}
 	return writes, nil
@@ -149,10 +165,14 @@ func decodeWrites(encoded []byte) (writeList, error) {
 // convertLegacyWrites is for a register that only legacy records have written. Those forgot writes, of any version.
 func convertLegacyWrites(stored register) (writes writeList) {
 	for _, past := range decodePastWrites(nil, stored.history.GetPastWrites()) {
-		writes = append(writes, knownWrite{write: past, minVersion: 1, hasUnknownOrigin: !past.isReplayed})
+		writes = append(writes, newLegacyWrite(past))
 	}
 	if isPlaceholder := stored.version < writes.getHighest().version; stored.version == 0 || isPlaceholder {
 		return writes
 	}
-	return writes.setHighest(knownWrite{write: stored.write, minVersion: 1, hasUnknownOrigin: !stored.isReplayed})
+	return writes.setHighest(newLegacyWrite(stored.write))
+}
+
+func newLegacyWrite(summary write) knownWrite {
+	return knownWrite{write: summary, minVersion: summary.version, hasUnknownHistory: true, hasUnknownOrigin: !summary.isReplayed}
 }
