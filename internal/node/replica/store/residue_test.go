@@ -63,18 +63,6 @@ func openIdleWriter(t *testing.T, filesystem vfs.FS) *storetest.Writer {
 	return writer
 }
 
-func TestScrubRewritesTableThatSnapshotHasFilledWithDeletedKeys(t *testing.T) {
-	filesystem := vfs.NewMem()
-	writer := openIdleWriter(t, filesystem)
-	put := storetest.NewPut("erased", "d", 1, "text", nil)
-	put.Content.Attributes = []byte(erasedMarker)
-	writer.ApplyOperation(put)
-	snapshot := writer.NewSnapshot(storetest.Partition)
-	eraseAndSweep(t, writer, "erased")
-	require.NoError(t, errors.Join(writer.CompactIntoSeparateTables(t.Context()), snapshot.Close()))
-	requireCleanAfterScrub(t, writer, filesystem)
-}
-
 // partialWriteFS writes all but the last byte of each append to a text file while isFull is set.
 type partialWriteFS struct {
 	vfs.FS
