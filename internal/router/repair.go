@@ -162,14 +162,14 @@ func isAdministrative(operation *pb.Operation) bool {
 // isResetItem marks the lines that no line of the same register may pass, and that may pass none.
 func isResetItem(item *bulkItem) bool { return isReset(item.operation.GetKind()) }
 
-// findResetValues maps each reset from a feed of release 0.1.0 to the next line of its register.
+// findResetValues maps each reset from a feed of release 0.1.0 to the next value of its register.
 func findResetValues(items []*bulkItem) map[*bulkItem]*bulkItem {
 	resets, values := map[registerID]*bulkItem{}, map[*bulkItem]*bulkItem{}
 	for _, item := range items {
 		operation, id := item.operation, getRegisterID(item.operation)
 		if isReset(operation.Kind) && operation.Repair == nil {
 			resets[id] = item
-		} else if reset := resets[id]; reset != nil && operation.FeedTimestamp > reset.operation.FeedTimestamp {
+		} else if reset := resets[id]; reset != nil && operation.Kind != kindSetAttributes && operation.FeedTimestamp > reset.operation.FeedTimestamp {
 			values[reset] = item
 			delete(resets, id)
 		}
@@ -180,7 +180,7 @@ func findResetValues(items []*bulkItem) map[*bulkItem]*bulkItem {
 // completeResets withdraws the lost version of the pending resets that their values have applied.
 func completeResets(values map[*bulkItem]*bulkItem) {
 	for reset, value := range values {
-		if value.Status == http.StatusOK {
+		if isPending := reset.LostVersion == reset.Version; isPending && value.Status == http.StatusOK {
 			reset.LostVersion = 0
 		}
 	}

@@ -30,8 +30,10 @@ func (h *upgradeHistory) importLines(target registerCopy, lines []*pb.Operation)
 			line.Repair.HasValue = false
 		}
 		result := h.applyStep(target, line)
-		// The router withdraws the lost version of a reset whose value follows.
-		hasValue := target.isReset(line) && index+1 < len(lines) && !target.isReset(lines[index+1]) && lines[index+1].FeedTimestamp > line.FeedTimestamp
+		// The router withdraws the lost version of a pending reset whose value follows.
+		next := lines[min(index+1, len(lines)-1)]
+		hasValue := target.isReset(line) && !target.isReset(next) && next.Kind != pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES &&
+			next.FeedTimestamp > line.FeedTimestamp && result.LostVersion == result.Version
 		isReported = isReported || result.LostVersion != 0 && !hasValue || result.Outcome > outcomeSuperseded
 	}
 	return isReported
