@@ -16,7 +16,7 @@ type Progress struct {
 	DocumentsTotal uint64 `json:"documents_total"`
 	BytesDone      uint64 `json:"bytes_done"`
 	BytesTotal     uint64 `json:"bytes_total"`
-	// ETASeconds is 0 while there is no rate to estimate from.
+	// ETASeconds is 0, and null in a response, while there is no rate to estimate from.
 	ETASeconds float64 `json:"eta_seconds"`
 }
 
@@ -66,7 +66,7 @@ type Verification struct {
 // Route names the generation that answers queries.
 type Route struct {
 	Active string `json:"active"`
-	// Previous is the generation that the last full cutover or rollback left, or empty.
+	// Previous is the generation that the last full cutover or rollback left, or empty, which is null in a response.
 	Previous string `json:"previous"`
 	Epoch    uint64 `json:"epoch"`
 	// PendingPartitions have not committed the route yet. A cutover or a rollback is complete only
