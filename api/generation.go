@@ -10,6 +10,14 @@ const (
 	StateActive     = "active"
 )
 
+// The headers that make a change of a generation, the route or a drain safe against repeated and late attempts.
+const (
+	// RequestIDHeader is any unique text that all attempts of one request share.
+	RequestIDHeader = "Genswitch-Request-Id"
+	// SequenceHeader is returned by GET /v1/route. A request that repeats it cannot undo a change made since.
+	SequenceHeader = "Genswitch-Sequence"
+)
+
 // Progress describes the build of a generation.
 type Progress struct {
 	DocumentsDone  uint64 `json:"documents_done"`
@@ -76,6 +84,8 @@ type Route struct {
 	RollbackTarget string `json:"rollback_target,omitempty"`
 	// RolledBack means that the last switch was a rollback from Previous.
 	RolledBack bool `json:"rolled_back,omitzero"`
+	// RollbackTargetRejected means that RollbackTarget was itself left by a rollback.
+	RollbackTargetRejected bool `json:"rollback_target_rejected,omitzero"`
 	// Rollout is nil if Active answers all organizations.
 	Rollout *Rollout `json:"rollout,omitempty"`
 }
@@ -91,6 +101,8 @@ type Rollout struct {
 type CutoverRequest struct {
 	// IfEpoch, if set, must equal the route's epoch.
 	IfEpoch *uint64 `json:"if_epoch,omitempty"`
+	// IfID, unless it is 0, must equal the generation's ID.
+	IfID uint64 `json:"if_id,omitzero"`
 	// Percent and Orgs add organizations to a rollout. If both are nil, the cutover moves all.
 	Percent *float64 `json:"percent,omitzero"`
 	Orgs    []string `json:"orgs,omitzero"`

@@ -27,7 +27,7 @@ const (
 	defaultMaxAttempts = 8
 	initialBackoff     = 20 * time.Millisecond
 	maxBackoff         = 2 * time.Second
-	// defaultAttemptTimeout exceeds the 30 s within which a router answers a cutover or a rollback.
+	// defaultAttemptTimeout exceeds the 30 s within which a router answers a rollback.
 	defaultAttemptTimeout = 60 * time.Second
 )
 
@@ -37,7 +37,7 @@ type Client struct {
 	authorization  string
 	httpClient     *http.Client
 	maxAttempts    int
-	attemptTimeout time.Duration
+	attemptTimeout time.Duration // 0 selects the default.
 	requestCount   atomic.Uint64
 }
 
@@ -55,8 +55,8 @@ func WithMaxAttempts(count int) Option { return func(c *Client) { c.maxAttempts 
 // WithoutRetries makes every call exactly one HTTP request.
 func WithoutRetries() Option { return WithMaxAttempts(1) }
 
-// WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s. The context of
-// a call limits all its attempts together.
+// WithAttemptTimeout limits the duration of one HTTP request. The default is 60 s, except that CutOver, VerifyGeneration
+// and SplitOrg wait for up to 2 h while their router is ready. The context of a call limits all its attempts together.
 func WithAttemptTimeout(timeout time.Duration) Option {
 	return func(c *Client) { c.attemptTimeout = timeout }
 }
@@ -64,7 +64,7 @@ func WithAttemptTimeout(timeout time.Duration) Option {
 // New returns a client of the routers at urls, such as "http://127.0.0.1:7700". It opens no
 // connection.
 func New(urls []string, token string, options ...Option) *Client {
-	c := &Client{authorization: "Bearer " + token, maxAttempts: defaultMaxAttempts, attemptTimeout: defaultAttemptTimeout}
+	c := &Client{authorization: "Bearer " + token, maxAttempts: defaultMaxAttempts}
 	for _, routerURL := range urls {
 		c.routers = append(c.routers, &router{url: strings.TrimRight(routerURL, "/"), probeSemaphore: make(chan struct{}, 1)})
 	}
@@ -78,8 +78,8 @@ func New(urls []string, token string, options ...Option) *Client {
 			MaxIdleConnsPerHost:   1024,
 			IdleConnTimeout:       time.Minute,
 			TLSHandshakeTimeout:   10 * time.Second,
-			DisableCompression:    true,
 			ExpectContinueTimeout: 10 * time.Second,
+			DisableCompression:    true,
 		}}
 	}
 	c.httpClient = restrictRedirects(c.httpClient)
@@ -95,6 +95,11 @@ type request struct {
 	path        string
 	contentType string
 	body        []byte
+	command     command
+	// awaitsGate marks a request whose duration grows with the data.
+	awaitsGate bool
+	// readHeader, if set, receives the header of a successful response.
+	readHeader func(http.Header)
 }
 
 // isReadOnly reports whether the request changes nothing, so that the outcome of an earlier attempt is irrelevant.
@@ -103,17 +108,15 @@ func (r request) isReadOnly() bool {
 		r.method == http.MethodPost && slices.Contains([]string{"search", "explain", "analyze", "compare", "verify", "user-tokens"}, path.Base(r.path))
 }
 
-// changesGenerations reports whether a late copy of the request could undo a later one. Writes have versions, which prevent that.
-func (r request) changesGenerations() bool {
-	return r.method == http.MethodPost && (r.path == "/v1/rollback" || strings.HasPrefix(r.path, "/v1/generations"))
-}
-
 // rawBody is an output that receives the response without decoding.
 type rawBody []byte
 
 // callJSON sends input, unless it is nil, as JSON and decodes the response into a new Output.
 func callJSON[Output any](ctx context.Context, c *Client, method, path string, input any) (*Output, error) {
-	outgoing := request{method: method, path: path}
+	return sendJSON[Output](ctx, c, request{method: method, path: path}, input)
+}
+
+func sendJSON[Output any](ctx context.Context, c *Client, outgoing request, input any) (*Output, error) {
 	if input != nil {
 		body, err := encodeLine(input)
 		if err != nil {
@@ -169,7 +172,7 @@ func waitBeforeRetry(ctx context.Context, attempt int, retryAfter time.Duration)
 }
 
 func (c *Client) sendRequest(ctx context.Context, target *router, outgoing request, output any) error {
-	ctx, cancel := context.WithTimeout(ctx, c.attemptTimeout)
+	ctx, cancel := c.limitAttempt(ctx, target, outgoing)
 	defer cancel()
 	httpRequest, err := http.NewRequestWithContext(ctx, outgoing.method, target.url+outgoing.path, bytes.NewReader(outgoing.body))
 	if err != nil {
@@ -179,8 +182,9 @@ func (c *Client) sendRequest(ctx context.Context, target *router, outgoing reque
 	if outgoing.contentType != "" {
 		httpRequest.Header.Set("Content-Type", outgoing.contentType)
 	}
-	if outgoing.changesGenerations() && len(outgoing.body) > 0 {
-		// The body stays here until the router reads it. A paused router therefore cannot apply an abandoned attempt when it resumes.
+	outgoing.command.setHeaders(httpRequest.Header)
+	if outgoing.command.requestID != "" && len(outgoing.body) > 0 {
+		// The body stays here until the router reads it, so a paused router cannot apply a call that was given up.
 		httpRequest.Header.Set("Expect", "100-continue")
 	}
 	response, err := c.httpClient.Do(httpRequest)
@@ -195,6 +199,9 @@ func (c *Client) sendRequest(ctx context.Context, target *router, outgoing reque
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		return decodeError(response, body.Bytes())
+	}
+	if outgoing.readHeader != nil {
+		outgoing.readHeader(response.Header)
 	}
 	if output == nil {
 		return nil

@@ -14,7 +14,7 @@ func (c *Client) GetCluster(ctx context.Context) (*Cluster, error) {
 
 // SplitOrg splits partitions online until org spans at least partitionCount.
 func (c *Client) SplitOrg(ctx context.Context, org string, partitionCount int) (*OrgPartitions, error) {
-	return callJSON[OrgPartitions](ctx, c, http.MethodPost, formatOrgPath(org)+"/split", api.SplitRequest{Partitions: partitionCount})
+	return sendJSON[OrgPartitions](ctx, c, request{method: http.MethodPost, path: formatOrgPath(org) + "/split", awaitsGate: true}, api.SplitRequest{Partitions: partitionCount})
 }
 
 // CheckReady returns nil if a router can serve requests.

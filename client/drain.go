@@ -2,33 +2,49 @@ package client
 
 import (
 	"context"
+	"errors"
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/genswitch/genswitch/api"
 )
 
 const drainPollInterval = 250 * time.Millisecond
+
+// ErrDrainCanceled means that the drain which DrainNode waited for was canceled.
+var ErrDrainCanceled = errors.New("the drain was canceled by another request")
 
 func formatDrainPath(node string) string { return "/v1/nodes/" + url.PathEscape(node) + "/drain" }
 
 // StartDrain starts to move all replicas off the node with an address or ID, which is then retired.
 // Repeating the call reports the progress.
 func (c *Client) StartDrain(ctx context.Context, node string) (*Drain, error) {
-	return callJSON[Drain](ctx, c, http.MethodPost, formatDrainPath(node), nil)
+	return sendCommand[Drain](ctx, c, request{method: http.MethodPost, path: formatDrainPath(node)}, nil, nil)
 }
 
 // CancelDrain makes a draining node take replicas again.
 func (c *Client) CancelDrain(ctx context.Context, node string) (*Drain, error) {
-	return callJSON[Drain](ctx, c, http.MethodDelete, formatDrainPath(node), nil)
+	return sendCommand[Drain](ctx, c, request{method: http.MethodDelete, path: formatDrainPath(node)}, nil, nil)
 }
 
-// DrainNode repeats StartDrain until the node is retired, so a concurrent CancelDrain does not last.
+// DrainNode starts a drain and waits until the node is retired. It returns ErrDrainCanceled after a concurrent CancelDrain.
 // onProgress, if not nil, receives each earlier state. The drain continues if ctx ends first.
 func (c *Client) DrainNode(ctx context.Context, node string, onProgress func(Drain)) (*Drain, error) {
+	// All polls are attempts of one command, so none starts the drain again.
+	start, err := c.newCommand(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	// The cluster can forget the command during a long drain, and then refuses its first sequence.
+	advanceSequence := func(header http.Header) { start.sequence = header.Get(api.SequenceHeader) }
 	for {
-		drain, err := c.StartDrain(ctx, node)
+		drain, err := sendJSON[Drain](ctx, c, request{method: http.MethodPost, path: formatDrainPath(node), command: start, readHeader: advanceSequence}, nil)
 		if err != nil || drain.State == NodeRetired {
 			return drain, err
+		}
+		if drain.State == NodeActive {
+			return nil, ErrDrainCanceled
 		}
 		// Another node can take over the address.
 		node = drain.ID

@@ -43,14 +43,12 @@ func TestRefusedRetryOfAReadIsARefusal(t *testing.T) {
 	require.True(t, HasCode(err, CodeUnauthenticated), err)
 }
 
-func TestRollbackKeepsAnUnknownOutcomeAcrossEpochs(t *testing.T) {
-	const routeReply = `200 {"epoch":1}`
-	for lastReply, isUnknown := range map[string]bool{routeReply: false, unauthenticatedReply: true} {
-		c := newScriptedClient(t, routeReply, unavailableReply, `409 {"code":"epoch_conflict"}`, routeReply, lastReply)
-		_, err := c.RollBack(t.Context(), RollbackRequest{From: "g2"})
-		require.Equal(t, isUnknown, err != nil, err)
-		require.Equal(t, isUnknown, IsOutcomeUnknown(err), err)
-	}
+func TestRollbackReadsANewEpochOnlyIfItWasNotApplied(t *testing.T) {
+	const routeReply, epochReply = `200 {"epoch":1}`, `409 {"code":"epoch_conflict"}`
+	_, err := newScriptedClient(t, routeReply, epochReply, routeReply, routeReply).RollBack(t.Context(), RollbackRequest{From: "g2"})
+	require.NoError(t, err)
+	_, err = newScriptedClient(t, routeReply, unavailableReply, epochReply).RollBack(t.Context(), RollbackRequest{From: "g2"})
+	require.True(t, IsOutcomeUnknown(err), err)
 }
 
 func TestBulkItemsAfterARetry(t *testing.T) {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,10 @@ const (
 	// probeInterval is the wait for a response before its router is probed, and the lifetime of a probe's result.
 	probeInterval = time.Second
 	probeTimeout  = 2 * time.Second
+	// gateProbeInterval separates the probes that extend the timeout of a request that awaits a gate.
+	gateProbeInterval = 10 * time.Second
+	// maxGateDuration ends a request whose response is lost although its router stays ready.
+	maxGateDuration = 2 * time.Hour
 )
 
 // router is one URL of a Client.
@@ -62,6 +67,31 @@ func (c *Client) checkReadiness(target *router) bool {
 	defer func() { <-target.probeSemaphore }()
 	c.probeIfDue(target)
 	return !target.isUnready.Load()
+}
+
+// limitAttempt returns the context of one HTTP request. Abandoning a request cancels its gate, so the default
+// timeout of such a request restarts whenever target passes a probe.
+func (c *Client) limitAttempt(ctx context.Context, target *router, outgoing request) (context.Context, context.CancelFunc) {
+	if !outgoing.awaitsGate || c.attemptTimeout != 0 {
+		return context.WithTimeout(ctx, cmp.Or(c.attemptTimeout, defaultAttemptTimeout))
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(defaultAttemptTimeout, func() { cancel(context.DeadlineExceeded) })
+	go func() {
+		defer timer.Stop()
+		defer cancel(context.DeadlineExceeded)
+		for range maxGateDuration / gateProbeInterval {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(gateProbeInterval):
+				if c.checkReadiness(target) {
+					timer.Reset(defaultAttemptTimeout)
+				}
+			}
+		}
+	}()
+	return ctx, func() { cancel(nil) }
 }
 
 // findReadyRouter probes all routers concurrently, and returns the index of the first that passes.

@@ -39,6 +39,8 @@ func waitUntilReady(ctx context.Context, call clientCall, generation *client.Gen
 		// A build takes hours, and the wait outlasts an unavailable cluster.
 		latest, err := call.client.GetGeneration(ctx, generation.Name)
 		switch {
+		case err == nil && latest.ID != generation.ID:
+			return nil, &exitError{exitRefused, fmt.Errorf("generation %s with the ID %d was dropped, and its name now belongs to the ID %d", generation.Name, generation.ID, latest.ID)}
 		case err == nil:
 			generation = latest
 		case !client.IsOutcomeUnknown(err):

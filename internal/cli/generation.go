@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -144,25 +143,13 @@ func newGenerationUpdateCommand(name, summary string, update func(*client.Client
 	})
 }
 
-// dropGeneration names the ID, so that an attempt that a paused router applies later cannot drop a successor with that name.
-func dropGeneration(ctx context.Context, api *client.Client, name string, force bool) error {
-	generation, err := api.GetGeneration(ctx, name)
-	if client.HasCode(err, client.CodeNotFound) {
-		// No generation has this ID. The call still waits for an earlier drop that is incomplete.
-		generation = &client.Generation{ID: math.MaxUint64}
-	} else if err != nil {
-		return err
-	}
-	return api.DropGenerationIfID(ctx, name, generation.ID, force)
-}
-
 func newGenerationDropCommand() *cobra.Command {
 	var force bool
 	command := &cobra.Command{Use: "drop NAME", Short: "Cancel a build or retire a generation, and free its disk", Args: cobra.ExactArgs(1)}
 	command.Flags().BoolVar(&force, "force", false, "drop it even if it is the rollback target")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) error {
 		name := call.arguments[0]
-		if err := dropGeneration(ctx, call.client, name, force); err != nil {
+		if err := call.client.DropGeneration(ctx, name, force); err != nil {
 			return err
 		}
 		return call.printResult(map[string]string{"dropped": name}, table{{"Dropped " + name + "."}})

@@ -60,6 +60,11 @@ has this scheme, so the command is safe to repeat.`,
 		if err != nil {
 			return err
 		}
+		// The epoch is read before the build, so that the cutover cannot undo a switch made meanwhile.
+		initialRoute, err := call.client.GetRoute(ctx)
+		if err != nil {
+			return err
+		}
 		var result rebuildResult
 		if result.Generation, err = attachGeneration(ctx, call, name, scheme); err != nil {
 			return err
@@ -67,21 +72,19 @@ has this scheme, so the command is safe to repeat.`,
 		if result.Generation, err = waitUntilReady(ctx, call, result.Generation); err != nil {
 			return err
 		}
-		// The epoch is read before the gate, so that the cutover cannot undo a rollback made meanwhile.
 		if result.Route, err = call.client.GetRoute(ctx); err != nil {
 			return err
 		}
-		if result.Gate, err = runGate(ctx, call, result.Generation.Name, gateTimeout); err != nil {
-			return err
-		}
-		if cutsOver && result.Gate.Passed {
-			cutover.IfEpoch = &result.Route.Epoch
-			if result.Route, err = call.client.CutOver(ctx, result.Generation.Name, cutover); err != nil {
+		var request *client.CutoverRequest
+		if cutsOver {
+			request, cutover.IfEpoch, cutover.IfID = &cutover, &initialRoute.Epoch, result.Generation.ID
+			// A rollback from this generation cancels the cutover even between two gates, and even if it keeps the epoch.
+			if ctx, err = call.client.PinSequence(ctx); err != nil {
 				return err
 			}
-			if latest, err := call.client.GetGeneration(ctx, result.Generation.Name); err == nil {
-				result.Generation = latest
-			}
+		}
+		if err := runGate(ctx, call, &result, request, gateTimeout); err != nil {
+			return err
 		}
 		return reportRebuild(call, result)
 	})
@@ -120,21 +123,42 @@ func isSameScheme(encoded json.RawMessage, scheme *analysis.Scheme) bool {
 
 // runGate repeats the gate until timeout while built or lag fails, which time can cure: a generation
 // is ready before its slowest replica is. A mismatch of documents or permissions is reported at once.
-func runGate(ctx context.Context, call clientCall, name string, timeout time.Duration) (*client.Verification, error) {
+func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutover *client.CutoverRequest, timeout time.Duration) (err error) {
 	for deadline := time.Now().Add(timeout); ; {
-		verification, err := call.client.VerifyGeneration(ctx, name)
-		if err != nil {
-			return nil, err
+		if result.Gate, err = call.client.VerifyGeneration(ctx, result.Generation.Name); err != nil {
+			return err
 		}
-		index := slices.IndexFunc(verification.Checks, client.Check.IsBehind)
+		if cutover != nil && result.Gate.Passed {
+			if err := attemptCutover(ctx, call, result, *cutover); err != nil {
+				return err
+			}
+		}
+		checks := result.Gate.Checks
+		index := slices.IndexFunc(checks, client.Check.IsBehind)
 		if index < 0 || time.Now().After(deadline) {
-			return verification, nil
+			return nil
 		}
-		call.command.PrintErrf("Waiting for the check %s: %s\n", verification.Checks[index].Name, verification.Checks[index].Detail)
+		call.command.PrintErrf("Waiting for the check %s: %s\n", checks[index].Name, checks[index].Detail)
 		if err := ctxtime.Sleep(ctx, gateRetryInterval); err != nil {
-			return nil, err
+			return err
 		}
 	}
+}
+
+// attemptCutover stores in result either the new route, or the checks of the cutover's own gate if that fails.
+func attemptCutover(ctx context.Context, call clientCall, result *rebuildResult, cutover client.CutoverRequest) error {
+	route, err := call.client.CutOver(ctx, result.Generation.Name, cutover)
+	if refusal, isResponse := errors.AsType[*client.Error](err); isResponse && len(refusal.Checks) > 0 {
+		result.Gate = &client.Verification{Checks: refusal.Checks}
+		return nil
+	} else if err != nil {
+		return err
+	}
+	result.Route = route
+	if latest, err := call.client.GetGeneration(ctx, result.Generation.Name); err == nil {
+		result.Generation = latest
+	}
+	return nil
 }
 
 func reportRebuild(call clientCall, result rebuildResult) error {

@@ -11,10 +11,12 @@ import (
 
 // handleDrain starts a drain or, with DELETE, cancels one. It returns 202 while the node is draining.
 func (s *server) handleDrain(ctx context.Context, x *exchange) (response, error) {
-	reply, err := callControl(ctx, s, pb.ControlClient.DrainNode, &pb.DrainNodeRequest{Node: x.name, Cancel: x.request.Method == http.MethodDelete})
+	request := &pb.DrainNodeRequest{Node: x.name, Cancel: x.request.Method == http.MethodDelete}
+	reply, err := callCommand(ctx, s, x, pb.ControlClient.DrainNode, request, &request.Identity)
 	if err != nil {
 		return response{}, err
 	}
+	x.setSequence(reply.Sequence)
 	body := &api.Drain{ID: clustermap.NodeID(reply.Node.GetId()).String(), Address: reply.Node.GetAddress(), State: "active", ReplicaCount: int(reply.ReplicaCount)}
 	if reply.IsRetired {
 		body.State = "retired"

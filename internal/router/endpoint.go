@@ -45,6 +45,7 @@ const (
 	documentPattern   = "/v1/orgs/{org}/documents/{id}"
 	memberPattern     = "/v1/orgs/{org}/groups/{group}/members/{principal}"
 	generationPattern = "/v1/generations/{name}"
+	drainPattern      = "/v1/nodes/{name}/drain"
 )
 
 var endpoints = compileEndpoints([]*endpoint{
@@ -77,8 +78,8 @@ var endpoints = compileEndpoints([]*endpoint{
 	{method: "POST", pattern: documentPattern + "/explain", access: accessOrgAdmin, class: classExport, handle: (*server).handleExplain, maxBodyBytes: maxSearchBodyBytes},
 	{method: "GET", pattern: "/v1/route", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetRoute},
 	{method: "GET", pattern: "/v1/cluster", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetCluster},
-	{method: "POST", pattern: "/v1/nodes/{name}/drain", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
-	{method: "DELETE", pattern: "/v1/nodes/{name}/drain", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
+	{method: "POST", pattern: drainPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
+	{method: "DELETE", pattern: drainPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDrain},
 	{method: "POST", pattern: "/v1/orgs/{org}/split", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleSplit, maxBodyBytes: maxSmallBodyBytes, isLongRunning: true},
 	{method: "DELETE", pattern: "/v1/orgs/{org}", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleEraseOrg},
 	{method: "POST", pattern: "/v1/orgs/{org}/repair", access: accessOrgAdmin, class: classAdmin, handle: (*server).handleRepair, maxBodyBytes: maxTextBodyBytes},

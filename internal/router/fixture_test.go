@@ -188,3 +188,7 @@ func acknowledgeWrite(request *pb.WriteRequest) *pb.WriteResponse {
 	}
 	return reply
 }
+
+func (*fakeNode) GetSequence(context.Context, *pb.GetSequenceRequest) (*pb.GetSequenceResponse, error) {
+	return &pb.GetSequenceResponse{}, nil
+}

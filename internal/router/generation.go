@@ -87,7 +87,8 @@ func (s *server) handleCreateGeneration(ctx context.Context, x *exchange) (respo
 		return response{}, err
 	}
 	x.auditFields = []any{"generation", body.Name}
-	reply, err := callControl(ctx, s, pb.ControlClient.CreateGeneration, &pb.CreateGenerationRequest{Name: body.Name, Scheme: scheme.EncodeJSON(), Paused: body.Paused})
+	request := &pb.CreateGenerationRequest{Name: body.Name, Scheme: scheme.EncodeJSON(), Paused: body.Paused}
+	reply, err := callCommand(ctx, s, x, pb.ControlClient.CreateGeneration, request, &request.Identity)
 	result := response{body: formatGeneration(reply.GetGeneration())}
 	if reply.GetCreated() {
 		result.status = http.StatusCreated
@@ -110,15 +111,16 @@ func (s *server) handleGetGeneration(ctx context.Context, x *exchange) (response
 }
 
 func (s *server) handlePauseGeneration(ctx context.Context, x *exchange) (response, error) {
-	return s.setGenerationPaused(ctx, x.name, true)
+	return s.setGenerationPaused(ctx, x, true)
 }
 
 func (s *server) handleResumeGeneration(ctx context.Context, x *exchange) (response, error) {
-	return s.setGenerationPaused(ctx, x.name, false)
+	return s.setGenerationPaused(ctx, x, false)
 }
 
-func (s *server) setGenerationPaused(ctx context.Context, name string, paused bool) (response, error) {
-	info, err := callControl(ctx, s, pb.ControlClient.SetGenerationPaused, &pb.SetGenerationPausedRequest{Name: name, Paused: paused})
+func (s *server) setGenerationPaused(ctx context.Context, x *exchange, paused bool) (response, error) {
+	request := &pb.SetGenerationPausedRequest{Name: x.name, Paused: paused}
+	info, err := callCommand(ctx, s, x, pb.ControlClient.SetGenerationPaused, request, &request.Identity)
 	return response{body: formatGeneration(info)}, err
 }
 
@@ -133,7 +135,7 @@ func (s *server) handleDropGeneration(ctx context.Context, x *exchange) (respons
 			return response{}, newInvalidError("if_id is %.40q, expected a positive integer", x.query.Get("if_id"))
 		}
 	}
-	_, err = callControl(ctx, s, pb.ControlClient.DropGeneration, request)
+	_, err = callCommand(ctx, s, x, pb.ControlClient.DropGeneration, request, &request.Identity)
 	return response{status: http.StatusNoContent}, err
 }
 

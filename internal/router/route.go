@@ -33,6 +33,7 @@ func formatRoute(route *pb.RouteInfo) *routeJSON {
 	formatted := &routeJSON{Route: api.Route{Active: route.GetActive(), Epoch: route.GetEpoch(), PendingPartitions: route.GetPendingPartitions()}}
 	if route.GetPrevious() != "" {
 		formatted.Previous, formatted.RollbackTarget, formatted.RolledBack = &route.Previous, route.RollbackTarget, route.IsRolledBack
+		formatted.RollbackTargetRejected = route.IsTargetRejected
 	}
 	if current := route.GetRollout(); current != nil {
 		formatted.Rollout = &api.Rollout{Generation: current.GenerationName, Percent: current.Percent, Orgs: current.Orgs}
@@ -92,7 +93,8 @@ func (s *server) handleCutover(ctx context.Context, x *exchange) (response, erro
 	if stage != nil {
 		x.auditFields = []any{"percent", stage.Percent, "org_count", len(stage.Orgs)}
 	}
-	reply, err := callControl(ctx, s, pb.ControlClient.Cutover, &pb.CutoverRequest{Name: x.name, IfEpoch: body.IfEpoch, Stage: stage})
+	request := &pb.CutoverRequest{Name: x.name, IfEpoch: body.IfEpoch, IfId: body.IfID, Stage: stage}
+	reply, err := callCommand(ctx, s, x, pb.ControlClient.Cutover, request, &request.Identity)
 	if reply.GetFailedGate() == nil {
 		return formatSwitch(reply.GetRoute()), err
 	}
@@ -116,11 +118,15 @@ func (s *server) handleRollback(ctx context.Context, x *exchange) (response, err
 		return response{}, err
 	}
 	x.auditFields = []any{"from", body.From}
-	route, err := callControl(ctx, s, pb.ControlClient.Rollback, &pb.RollbackRequest{From: body.From, IfEpoch: body.IfEpoch})
+	request := &pb.RollbackRequest{From: body.From, IfEpoch: body.IfEpoch}
+	route, err := callCommand(ctx, s, x, pb.ControlClient.Rollback, request, &request.Identity)
 	return formatSwitch(route), err
 }
 
-func (s *server) handleGetRoute(ctx context.Context, _ *exchange) (response, error) {
-	route, err := callControl(ctx, s, pb.ControlClient.GetRoute, &pb.GetRouteRequest{})
+func (s *server) handleGetRoute(ctx context.Context, x *exchange) (response, error) {
+	route, err := callControl(ctx, s, pb.ControlClient.GetRoute, &pb.GetRouteRequest{IncludesSequence: true})
+	if err == nil {
+		x.setSequence(route.Sequence)
+	}
 	return response{body: formatRoute(route)}, err
 }

@@ -82,6 +82,7 @@ func Run(ctx context.Context, config Config) error {
 	handler.background.Go(func() { scaleProcessors(ctx, handler.largeRequests) })
 	httpServer := &http.Server{
 		Handler:                      console.Mount(handler),
+		ConnContext:                  attachSocket,
 		ReadHeaderTimeout:            headerTimeout,
 		IdleTimeout:                  idleTimeout,
 		MaxHeaderBytes:               maxHeaderBytes,

@@ -49,6 +49,9 @@ const (
 	HedgeExpired Code = "hedge_expired"
 )
 
+// CommandExpired means that this attempt of a control command changed nothing, but that an earlier one may have.
+const CommandExpired Code = "command_expired"
+
 // Error is a failure with a stable code. A gRPC handler can return it directly.
 type Error struct {
 	Code   Code

@@ -2637,7 +2637,6 @@ type CutoverResponse struct {
 	Route *RouteInfo             `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
 	// The result of a gate that refused: gate_failed.
 	FailedGate    *GateResult `protobuf:"bytes,2,opt,name=failed_gate,json=failedGate,proto3" json:"failed_gate,omitempty"`
-	FailureDetail string      `protobuf:"bytes,3,opt,name=failure_detail,json=failureDetail,proto3" json:"failure_detail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2684,13 +2683,6 @@ func (x *CutoverResponse) GetFailedGate() *GateResult {
 		return x.FailedGate
 	}
 	return nil
-}
-
-func (x *CutoverResponse) GetFailureDetail() string {
-	if x != nil {
-		return x.FailureDetail
-	}
-	return ""
 }
 
 type RollbackRequest struct {
@@ -3849,12 +3841,11 @@ const file_control_proto_rawDesc = "" +
 	"\t_if_epoch\"5\n" +
 	"\x05Stage\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x02 \x03(\tR\x04orgs\"\xa2\x01\n" +
+	"\x04orgs\x18\x02 \x03(\tR\x04orgs\"{\n" +
 	"\x0fCutoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.genswitch.v1.RouteInfoR\x05route\x129\n" +
 	"\vfailed_gate\x18\x02 \x01(\v2\x18.genswitch.v1.GateResultR\n" +
-	"failedGate\x12%\n" +
-	"\x0efailure_detail\x18\x03 \x01(\tR\rfailureDetail\"\x8d\x01\n" +
+	"failedGate\"\x8d\x01\n" +
 	"\x0fRollbackRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x129\n" +

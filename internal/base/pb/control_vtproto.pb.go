@@ -958,7 +958,6 @@ func (m *CutoverResponse) CloneVT() *CutoverResponse {
 	r := new(CutoverResponse)
 	r.Route = m.Route.CloneVT()
 	r.FailedGate = m.FailedGate.CloneVT()
-	r.FailureDetail = m.FailureDetail
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2675,9 +2674,6 @@ func (this *CutoverResponse) EqualVT(that *CutoverResponse) bool {
 		return false
 	}
 	if !this.FailedGate.EqualVT(that.FailedGate) {
-		return false
-	}
-	if this.FailureDetail != that.FailureDetail {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5750,13 +5746,6 @@ func (m *CutoverResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.FailureDetail) > 0 {
-		i -= len(m.FailureDetail)
-		copy(dAtA[i:], m.FailureDetail)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FailureDetail)))
-		i--
-		dAtA[i] = 0x1a
-	}
 	if m.FailedGate != nil {
 		size, err := m.FailedGate.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -7657,10 +7646,6 @@ func (m *CutoverResponse) SizeVT() (n int) {
 	}
 	if m.FailedGate != nil {
 		l = m.FailedGate.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	l = len(m.FailureDetail)
-	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -14272,38 +14257,6 @@ func (m *CutoverResponse) UnmarshalVT(dAtA []byte) error {
 			if err := m.FailedGate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
-			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FailureDetail", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.FailureDetail = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -56,7 +56,7 @@ func (s batchServer) VerifyBatch(ctx context.Context, request *pb.VerifyBatchReq
 	results := make([]*pb.VerifyResult, len(request.Requests))
 	runInParallel(request.Requests, func(i int, verification *pb.VerifyRequest) {
 		if response, err := s.data.Verify(ctx, verification); err != nil {
-			results[i] = &pb.VerifyResult{Error: err.Error()}
+			results[i] = &pb.VerifyResult{Error: err.Error(), IsAuditError: apierror.HasCode(err, apierror.Unavailable) && ctx.Err() == nil}
 		} else {
 			results[i] = &pb.VerifyResult{Response: response}
 		}

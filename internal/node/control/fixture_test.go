@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -65,6 +66,8 @@ type fakeWorld struct {
 	unbuiltNodes   map[uint64]bool
 	lagSeconds     float64
 	diskBuildBytes uint64
+	// verifyErrors holds the error of Verify by node ID.
+	verifyErrors map[uint64]error
 	// onVerify runs without the fixture's mutex, and may modify the passing response.
 	onVerify func(ctx context.Context, nodeID uint64, request *pb.VerifyRequest, response *pb.VerifyResponse)
 }
@@ -134,13 +137,14 @@ func (n *fakeNode) GetStatus(ctx context.Context, _ *pb.GetStatusRequest) (*pb.G
 func (n *fakeNode) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.VerifyResponse, error) {
 	response := &pb.VerifyResponse{}
 	var onVerify func(context.Context, uint64, *pb.VerifyRequest, *pb.VerifyResponse)
+	var verifyErr error
 	err := n.accessWorld(ctx, func(world *fakeWorld) {
-		response.Range, onVerify = world.partitions[request.PartitionId].keys, world.onVerify
+		response.Range, onVerify, verifyErr = world.partitions[request.PartitionId].keys, world.onVerify, world.verifyErrors[n.id]
 	})
 	if onVerify != nil {
 		onVerify(ctx, n.id, request, response)
 	}
-	return response, err
+	return response, cmp.Or(err, verifyErr)
 }
 
 // fixture is a real Service over three fake nodes, 1 to 3, that hold two partitions.

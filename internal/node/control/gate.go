@@ -45,10 +45,7 @@ const (
 
 var allChecks = []checkName{checkBuilt, checkLag, checkDocuments, checkPermissions}
 
-var (
-	errGateInvalidated = errors.New("the route, the generation or the partitions changed while the gate ran")
-	errGateFailed      = errors.New("the gate failed")
-)
+var errGateInvalidated = errors.New("the route, the generation or the partitions changed while the gate ran")
 
 // gate is one verification of a candidate against the active generation. It belongs to one term.
 type gate struct {
@@ -253,6 +250,9 @@ func (g *gate) judgePartition(partition *clustermap.Partition, verificationID ui
 	for _, node := range partition.GetServingNodes() {
 		result := results[replicaKey{node.ID, uint32(partition.ID)}]
 		address, response := node.Address, result.Response
+		if result.IsAuditError {
+			g.recordFailure(fmt.Sprintf("partition %d on %s: the audit failed: %s", partition.ID, address, result.Error), checkDocuments, checkPermissions)
+		}
 		if response == nil {
 			silent = append(silent, address+": "+result.Error)
 			continue

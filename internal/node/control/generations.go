@@ -2,6 +2,7 @@ package control
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math"
 	"slices"
@@ -83,10 +84,11 @@ func (c *controller) describeGeneration(m *pb.ClusterMap, generation *pb.Generat
 	return info
 }
 
-func (c *controller) describeNamedGeneration(m *pb.ClusterMap, name string, s *survey) (*pb.GenerationInfo, error) {
-	generation, err := findGeneration(m.Configuration, name)
-	if err != nil {
-		return nil, err
+// describeTarget describes the generation of a successful command, and never a successor with its name.
+func (c *controller) describeTarget(m *pb.ClusterMap, record *pb.CommandRecord, s *survey) (*pb.GenerationInfo, error) {
+	generation := findGenerationByID(m.Configuration, record.GenerationId)
+	if generation == nil {
+		return nil, apierror.New(apierror.CommandExpired, "an earlier attempt of the request succeeded, and generation %q has since been dropped", record.GenerationName)
 	}
 	return c.describeGeneration(m, generation, s), nil
 }
@@ -113,7 +115,11 @@ func (s *Service) GetGeneration(ctx context.Context, request *pb.GetGenerationRe
 		if err != nil {
 			return nil, err
 		}
-		return c.describeNamedGeneration(current, request.Name, c.surveyNodes(ctx))
+		generation, err := findGeneration(current.Configuration, request.Name)
+		if err != nil {
+			return nil, err
+		}
+		return c.describeGeneration(current, generation, c.surveyNodes(ctx)), nil
 	})
 }
 
@@ -127,30 +133,31 @@ func (s *Service) CreateGeneration(ctx context.Context, request *pb.CreateGenera
 		return nil, apierror.New(apierror.InvalidRequest, "%v", err)
 	}
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.CreateGenerationResponse, error) {
-		response, statuses := &pb.CreateGenerationResponse{}, c.surveyNodes(ctx)
-		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
-			generation := &pb.Generation{Name: request.Name, Scheme: scheme.EncodeJSON(), Paused: request.Paused}
-			response.Created, err = addGeneration(next.Configuration, generation, statuses)
+		statuses := c.surveyNodes(ctx)
+		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) (err error) {
+			record.GenerationName = request.Name
+			record.GenerationId, err = addGeneration(next.Configuration, &pb.Generation{Name: request.Name, Scheme: scheme.EncodeJSON(), Paused: request.Paused}, statuses)
 			return err
-		})
+		}
+		updated, record, err := c.commitCommand(ctx, command{request.Identity, apply, hasSameTarget})
 		if err != nil {
 			return nil, err
 		}
 		// A partition that lacks the generation refuses queries just as one that is building it
 		// does, so a timeout is no failure.
 		_, _ = c.waitForDelivery(ctx, updated.Configuration.Revision, changeDeliveryTimeout)
-		response.Generation, err = c.describeNamedGeneration(updated, request.Name, statuses)
-		return response, err
+		info, err := c.describeTarget(updated, record, statuses)
+		return &pb.CreateGenerationResponse{Generation: info, Created: record.HasChangedMap}, err
 	})
 }
 
-// addGeneration assigns the ID and the snapshot timestamp, and reports whether generation is new.
-func addGeneration(configuration *pb.Configuration, generation *pb.Generation, statuses *survey) (bool, error) {
+// addGeneration assigns the ID and the snapshot timestamp, unless the generation exists. It returns the ID.
+func addGeneration(configuration *pb.Configuration, generation *pb.Generation, statuses *survey) (uint64, error) {
 	if existing, err := findGeneration(configuration, generation.Name); err == nil {
 		if !bytes.Equal(existing.Scheme, generation.Scheme) {
-			return false, apierror.New(apierror.GenerationExists, "generation %q exists with another scheme", generation.Name)
+			return 0, apierror.New(apierror.GenerationExists, "generation %q exists with another scheme", generation.Name)
 		}
-		return false, nil
+		return existing.Id, nil
 	}
 	// Any timestamp is correct, since every partition closes it. One past all clocks also assigns
 	// every acknowledged write to the scan, which is faster than replay.
@@ -162,14 +169,14 @@ func addGeneration(configuration *pb.Configuration, generation *pb.Generation, s
 			generation.SnapshotTimestamp = max(generation.SnapshotTimestamp, replica.Clock)
 		}
 		if requiredBytes := uint64(float64(textBytes) * indexBytesPerTextByte); requiredBytes > node.DiskBuildBytes {
-			return false, apierror.New(apierror.InsufficientDisk, "node %s needs about %d bytes for the generation, but has %d available for builds",
+			return 0, apierror.New(apierror.InsufficientDisk, "node %s needs about %d bytes for the generation, but has %d available for builds",
 				statuses.clusterMap.GetNodeName(id), requiredBytes, node.DiskBuildBytes)
 		}
 	}
 	configuration.LastGenerationId++
 	generation.Id = configuration.LastGenerationId
 	configuration.Generations = append(configuration.Generations, generation)
-	return true, nil
+	return generation.Id, nil
 }
 
 // checkUnused refuses the generations that answer organizations, and the rollback target unless force is set.
@@ -186,20 +193,33 @@ func checkUnused(route *pb.Route, generation *pb.Generation, force bool) error {
 	return nil
 }
 
+// checkID enforces if_id, unless it is 0.
+func checkID(generation *pb.Generation, ifID uint64) error {
+	if ifID != 0 && ifID != generation.Id {
+		return apierror.New(apierror.GenerationGone, "if_id is %d, but generation %q now has the ID %d", ifID, generation.Name, generation.Id)
+	}
+	return nil
+}
+
 // SetGenerationPaused stops or restarts indexing. A resumed generation must catch up to be ready again.
 func (s *Service) SetGenerationPaused(ctx context.Context, request *pb.SetGenerationPausedRequest) (*pb.GenerationInfo, error) {
+	attempt := command{identity: request.Identity, conflicts: hasSameTarget}
+	if request.Paused {
+		attempt.conflicts = conflictsWithRemoval
+	}
+	attempt.apply = func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+		generation, err := findTarget(next.Configuration, request.Name, record)
+		if err != nil {
+			return err
+		}
+		if generation.Paused = request.Paused; !request.Paused {
+			return nil
+		}
+		generation.Ready = false
+		return checkUnused(next.Configuration.Route, generation, false)
+	}
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.GenerationInfo, error) {
-		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
-			generation, err := findGeneration(next.Configuration, request.Name)
-			if err != nil {
-				return err
-			}
-			if generation.Paused = request.Paused; !request.Paused {
-				return nil
-			}
-			generation.Ready = false
-			return checkUnused(next.Configuration.Route, generation, false)
-		})
+		updated, record, err := c.commitCommand(ctx, attempt)
 		if err != nil {
 			return nil, err
 		}
@@ -207,37 +227,41 @@ func (s *Service) SetGenerationPaused(ctx context.Context, request *pb.SetGenera
 		if err != nil {
 			return nil, err
 		}
-		return c.describeNamedGeneration(delivered, request.Name, c.surveyNodes(ctx))
+		if findGenerationByID(delivered.Configuration, record.GenerationId) == nil {
+			delivered = updated // A concurrent drop does not turn the success into a refusal.
+		}
+		return c.describeTarget(delivered, record, c.surveyNodes(ctx))
 	})
 }
 
 // DropGeneration cancels a build or retires a generation.
 func (s *Service) DropGeneration(ctx context.Context, request *pb.DropGenerationRequest) (*pb.DropGenerationResponse, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.DropGenerationResponse, error) {
-		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
-			configuration := next.Configuration
-			generation, err := findGeneration(configuration, request.Name)
-			if err != nil {
-				// A retry waits for an earlier drop that some partition still lacks.
-				_, err = findGeneration(next.DeliveredConfiguration, request.Name)
-				return err
-			}
-			if request.IfId != 0 && request.IfId != generation.Id {
-				return apierror.New(apierror.GenerationGone, "if_id is %d, but generation %q now has the ID %d", request.IfId, request.Name, generation.Id)
-			}
-			if err := checkUnused(configuration.Route, generation, request.Force); err != nil {
-				return err
-			}
-			if configuration.Route.PreviousGenerationId == generation.Id {
-				configuration.Route.PreviousGenerationId = 0
-			}
-			configuration.Generations = slices.DeleteFunc(configuration.Generations, func(other *pb.Generation) bool { return other == generation })
-			return nil
-		})
+		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error { return applyDrop(next, record, request) }
+		updated, _, err := c.commitCommand(ctx, command{request.Identity, apply, conflictsWithRemoval})
 		if err != nil {
 			return nil, err
 		}
 		_, err = c.waitForDelivery(ctx, updated.Configuration.Revision, changeDeliveryTimeout)
 		return &pb.DropGenerationResponse{}, err
 	})
+}
+
+func applyDrop(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.DropGenerationRequest) error {
+	record.IsWithdrawal = true
+	configuration := next.Configuration
+	generation, err := findTarget(configuration, request.Name, record)
+	if err != nil {
+		// The request waits for an earlier drop that some partition still lacks.
+		_, err = findTarget(next.DeliveredConfiguration, request.Name, record)
+		return err
+	}
+	if err := cmp.Or(checkID(generation, request.IfId), checkUnused(configuration.Route, generation, request.Force)); err != nil {
+		return err
+	}
+	if configuration.Route.PreviousGenerationId == generation.Id {
+		configuration.Route.PreviousGenerationId = 0
+	}
+	configuration.Generations = slices.DeleteFunc(configuration.Generations, func(other *pb.Generation) bool { return other == generation })
+	return nil
 }

@@ -76,13 +76,33 @@ func (c *controller) logEvents(m *clustermap.Map, events []placementEvent) {
 
 // DrainNode returns at once. Repeating it reports the progress, also after the node is retired.
 func (s *Service) DrainNode(ctx context.Context, request *pb.DrainNodeRequest) (*pb.DrainStatus, error) {
-	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (status *pb.DrainStatus, err error) {
-		_, err = c.updateMap(ctx, func(next *pb.ClusterMap) (err error) {
-			status, err = applyDrain(next, request)
-			return err
-		})
-		return status, err
+	apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+		status, err := applyDrain(next, request)
+		record.NodeId = status.GetNode().GetId()
+		return err
+	}
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.DrainStatus, error) {
+		updated, record, err := c.commitCommand(ctx, command{request.Identity, apply, hasSameTarget})
+		if err != nil {
+			return nil, err
+		}
+		return describeDrain(updated, record.NodeId), nil
 	})
+}
+
+func describeDrain(m *pb.ClusterMap, nodeID uint64) *pb.DrainStatus {
+	status := &pb.DrainStatus{Node: &pb.NodeInfo{Id: nodeID}, IsRetired: slices.Contains(m.RetiredNodeIds, nodeID), Sequence: m.Commands.GetSequence()}
+	for _, node := range slices.Concat(m.Nodes, m.ReplacedNodes, m.DrainedNodes) {
+		if node.Id == nodeID {
+			status.Node = node
+		}
+	}
+	for _, placement := range getPlacements(m) {
+		if slices.Contains(clustermap.ListPlacedNodes(placement), nodeID) {
+			status.ReplicaCount++
+		}
+	}
+	return status
 }
 
 func applyDrain(next *pb.ClusterMap, request *pb.DrainNodeRequest) (*pb.DrainStatus, error) {
@@ -99,24 +119,19 @@ func applyDrain(next *pb.ClusterMap, request *pb.DrainNodeRequest) (*pb.DrainSta
 	if index < 0 {
 		for _, node := range slices.Backward(next.DrainedNodes) {
 			if isNamed(node) && !request.Cancel {
-				return &pb.DrainStatus{Node: node, IsRetired: true}, nil
+				return describeDrain(next, node.Id), nil
 			}
 		}
 		return nil, apierror.New(apierror.NotFound, "no member of the cluster has the address or ID %.256q", request.Node)
 	}
-	status := &pb.DrainStatus{Node: named[index]}
-	isStarted := !request.Cancel && !status.Node.IsDraining
-	status.Node.IsDraining = !request.Cancel
+	node := named[index]
+	isStarted := !request.Cancel && !node.IsDraining
+	node.IsDraining = !request.Cancel
 	if remainingCount := countStayingNodes(next); isStarted && remainingCount < int(next.ReplicaCount) {
 		return nil, apierror.New(apierror.InvalidRequest, "draining node %s would leave %d nodes for %d replicas of each partition: add a node first",
-			status.Node.Address, remainingCount, next.ReplicaCount)
+			node.Address, remainingCount, next.ReplicaCount)
 	}
-	for _, placement := range getPlacements(next) {
-		if slices.Contains(clustermap.ListPlacedNodes(placement), status.Node.Id) {
-			status.ReplicaCount++
-		}
-	}
-	return status, nil
+	return describeDrain(next, node.Id), nil
 }
 
 func countStayingNodes(m *pb.ClusterMap) (count int) {

@@ -67,7 +67,8 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 // the same values to two recoveries from the same disks.
 func skipLostCounters(next *pb.ClusterMap, recoveryNumber uint64) {
 	configuration := next.Configuration
-	for _, counter := range []*uint64{&next.Version, &configuration.Revision, &configuration.LastGenerationId, &configuration.Route.Epoch} {
+	next.Commands = &pb.CommandHistory{Sequence: next.Commands.GetSequence()}
+	for _, counter := range []*uint64{&next.Version, &next.Commands.Sequence, &configuration.Revision, &configuration.LastGenerationId, &configuration.Route.Epoch} {
 		*counter = max(*counter+RecoveryGap, recoveryNumber)
 	}
 	configuration.RecoveryNumber = max(configuration.RecoveryNumber, recoveryNumber)

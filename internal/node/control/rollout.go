@@ -2,6 +2,7 @@ package control
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -12,7 +13,7 @@ import (
 // the cutover's effect. A nil stage moves all organizations.
 func planCutover(route *pb.Route, candidate *pb.Generation, stage *pb.Stage) (*pb.Route, error) {
 	switch current := route.Rollout; {
-	case candidate.Id == route.ActiveGenerationId:
+	case candidate.Id == route.ActiveGenerationId && isAnsweredByActive(route, stage):
 		return nil, nil
 	case current != nil && current.GenerationId != candidate.Id:
 		return nil, apierror.New(apierror.GenerationInUse, "generation %q is being rolled out: complete that rollout or roll it back first", current.GenerationName)
@@ -29,6 +30,12 @@ func planCutover(route *pb.Route, candidate *pb.Generation, stage *pb.Stage) (*p
 	}
 	next.WithdrawnGenerationId = 0
 	return next, nil
+}
+
+// isAnsweredByActive reports whether the active generation certainly answers all organizations of stage.
+func isAnsweredByActive(route *pb.Route, stage *pb.Stage) bool {
+	isMoved := func(org string) bool { return rollout.GetGenerationID(route, org) != route.ActiveGenerationId }
+	return route.Rollout == nil || stage != nil && stage.Percent == 0 && !slices.ContainsFunc(stage.Orgs, isMoved)
 }
 
 // getLastLeftID returns the generation that the last full cutover or rollback moved organizations away from.

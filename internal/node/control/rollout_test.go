@@ -37,7 +37,7 @@ func TestStagesAccumulateAndOneRollbackUndoesThem(t *testing.T) {
 		f.expectCode(apierror.EpochConflict)(f.addStage("g2", new(uint64(1)), 20))
 		f.expectRollout("g1", "g2", 3, 10, "a", "b")(f.addStage("g2", nil, 0, "b", "a"))
 		f.expectRollout("g1", "g2", 3, 10, "a", "b")(f.addStage("g2", nil, 5, "a"))
-		f.expectRollout("g1", "g2", 3, 10, "a", "b")(f.cutOver("g1", nil))
+		f.expectCode(apierror.GenerationInUse)(f.cutOver("g1", nil))
 		f.expectCode(apierror.GenerationInUse)(f.setPaused("g2", true))
 		f.expectCode(apierror.GenerationInUse)(f.dropGeneration("g2", true))
 		for range 2 {
@@ -98,7 +98,7 @@ func TestUndoneRolloutKeepsRollbackTarget(t *testing.T) {
 		f.expectCode(apierror.GenerationInUse)(f.setPaused("g1", true))
 		f.expectCode(apierror.GenerationInUse)(f.dropGeneration("g1", false))
 		f.expectCode("")(f.dropGeneration("g3", false))
-		f.expectRollback("g2", "g1", 4)(f.GetRoute(t.Context(), nil))
+		f.expectRoute("g2", "g1", 4)(f.GetRoute(t.Context(), nil))
 		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g1", nil))
 		f.expectRollback("g1", "g2", 5)(f.rollBack("g2", nil))
 	})

@@ -3,7 +3,6 @@ package control
 import (
 	"cmp"
 	"context"
-	"errors"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -16,13 +15,17 @@ import (
 const routeDeliveryTimeout = 8 * time.Second
 
 // GetRoute returns the committed route.
-func (s *Service) GetRoute(ctx context.Context, _ *pb.GetRouteRequest) (*pb.RouteInfo, error) {
+func (s *Service) GetRoute(ctx context.Context, request *pb.GetRouteRequest) (*pb.RouteInfo, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.RouteInfo, error) {
 		current, err := c.readMap(ctx)
 		if err != nil {
 			return nil, err
 		}
-		return c.describeRoute(current), nil
+		info := c.describeRoute(current)
+		if request.GetIncludesSequence() {
+			info.Sequence = current.Commands.GetSequence()
+		}
+		return info, nil
 	})
 }
 
@@ -30,15 +33,23 @@ func (c *controller) describeRoute(m *pb.ClusterMap) *pb.RouteInfo {
 	route := m.Configuration.Route
 	rollbackTarget := findGenerationByID(m.Configuration, route.PreviousGenerationId).GetName()
 	// A withdrawn generation keeps its ID in the route after it has been dropped.
+	lastLeft := findGenerationByID(m.Configuration, getLastLeftID(route)).GetName()
 	return &pb.RouteInfo{
 		Active:            findGenerationByID(m.Configuration, route.ActiveGenerationId).GetName(),
-		Previous:          cmp.Or(findGenerationByID(m.Configuration, getLastLeftID(route)).GetName(), rollbackTarget),
+		Previous:          cmp.Or(lastLeft, rollbackTarget),
 		Epoch:             route.Epoch,
 		Rollout:           route.Rollout,
 		RollbackTarget:    rollbackTarget,
-		IsRolledBack:      m.RouteChange.IsRollback,
+		IsRolledBack:      m.RouteChange.IsRollback && lastLeft != "",
+		IsTargetRejected:  isTargetRejected(m),
 		PendingPartitions: c.getPendingPartitions(m, m.RouteChange.Revision),
 	}
+}
+
+// isTargetRejected reports whether the rollback target was left by a rollback, and not by a cutover.
+func isTargetRejected(m *pb.ClusterMap) bool {
+	route := m.Configuration.Route
+	return route.PreviousGenerationId != 0 && (m.RouteChange.KeepsRejectedTarget || m.RouteChange.IsRollback && getLastLeftID(route) == route.PreviousGenerationId)
 }
 
 // waitForRoute describes the route of m once all partitions have it, or after routeDeliveryTimeout.
@@ -59,6 +70,7 @@ func (c *controller) waitForRoute(ctx context.Context, m *pb.ClusterMap) (*pb.Ro
 // switchRoute gives route the next epoch and installs it.
 func switchRoute(next *pb.ClusterMap, route *pb.Route, change *pb.RouteChange) {
 	route.Epoch = next.Configuration.Route.Epoch + 1
+	change.KeepsRejectedTarget = isTargetRejected(next) && route.PreviousGenerationId == next.Configuration.Route.PreviousGenerationId
 	next.Configuration.Route, next.RouteChange = route, change
 	change.Revision = next.Configuration.Revision + 1
 }
@@ -74,14 +86,17 @@ func checkEpoch(m *pb.ClusterMap, ifEpoch *uint64, isRepeated bool) error {
 	return apierror.New(apierror.EpochConflict, "if_epoch is %d, but the route is at epoch %d", *ifEpoch, epoch)
 }
 
-// Rollback needs no gate, since its target cannot have been paused. It does not wait for a running
-// gate, which the new epoch cancels.
+// Rollback needs no gate, since its target cannot have been paused. It does not wait for the cutovers
+// that it conflicts with, which its record cancels.
 func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*pb.RouteInfo, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.RouteInfo, error) {
 		if fault.IsPlanted(fault.DelayRollback) {
 			ctxtime.TrySleep(ctx, 31*time.Second)
 		}
-		updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error { return applyRollback(next, request) })
+		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+			return applyRollback(next, record, request, s.isCuttingOver(request.From))
+		}
+		updated, _, err := c.commitCommand(ctx, command{request.Identity, apply, conflictsWithRollback})
 		if err != nil {
 			return nil, err
 		}
@@ -90,15 +105,20 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 	})
 }
 
-func applyRollback(next *pb.ClusterMap, request *pb.RollbackRequest) error {
-	from, err := findGeneration(next.Configuration, request.From)
+// applyRollback succeeds without a change if it is repeated, or if it only cancels a cutover that has not switched yet.
+func applyRollback(next *pb.ClusterMap, record *pb.CommandRecord, request *pb.RollbackRequest, isCuttingOver bool) error {
+	from, err := findTarget(next.Configuration, request.From, record)
 	if err != nil {
 		return err
 	}
+	record.IsWithdrawal = true
 	route := next.Configuration.Route
 	isRepeated := next.RouteChange.IsRollback && from.Id == getLastLeftID(route)
 	if err := checkEpoch(next, request.IfEpoch, isRepeated); err != nil || isRepeated {
 		return err
+	}
+	if isCuttingOver && from.Id != route.ActiveGenerationId && from.Id != route.Rollout.GetGenerationId() {
+		return nil
 	}
 	planned, err := planRollback(route, from)
 	if err != nil {
@@ -106,67 +126,4 @@ func applyRollback(next *pb.ClusterMap, request *pb.RollbackRequest) error {
 	}
 	switchRoute(next, planned, &pb.RouteChange{IsRollback: true, IfEpoch: request.IfEpoch})
 	return nil
-}
-
-// Cutover runs the gate and then switches the route.
-func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.CutoverResponse, error) {
-	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.CutoverResponse, error) {
-		var updated *pb.ClusterMap
-		var failedGate *pb.GateResult
-		err := c.runInGateSlot(ctx, request.Name, func(g *gate) (err error) {
-			updated, failedGate, err = c.attemptCutover(ctx, g, request)
-			return err
-		})
-		if err != nil || failedGate != nil {
-			return &pb.CutoverResponse{FailedGate: failedGate}, err
-		}
-		route, err := c.waitForRoute(ctx, updated)
-		return &pb.CutoverResponse{Route: route}, err
-	})
-}
-
-// attemptCutover returns either a map in which the cutover has taken effect, or the gate that refused.
-func (c *controller) attemptCutover(ctx context.Context, g *gate, request *pb.CutoverRequest) (*pb.ClusterMap, *pb.GateResult, error) {
-	planned, planErr := planCutover(g.route, g.candidate, request.Stage)
-	isRepeated := planned == nil && planErr == nil && !g.startMap.RouteChange.IsRollback
-	if err := cmp.Or(checkEpoch(g.startMap, request.IfEpoch, isRepeated), planErr); err != nil || planned == nil {
-		return g.startMap, nil, err
-	}
-	isSkipped := fault.IsPlanted(fault.SkipGate)
-	var gateErr error
-	if !isSkipped {
-		gateErr = g.runChecks(ctx)
-	}
-	updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
-		// Running the gate again could undo the rollback that interrupted it.
-		if epoch := next.Configuration.Route.Epoch; epoch != g.route.Epoch {
-			return apierror.New(apierror.EpochConflict, "the route moved from epoch %d to %d while the gate ran", g.route.Epoch, epoch)
-		}
-		if gateErr != nil {
-			return gateErr
-		}
-		if g.isVoid(next) {
-			return errGateInvalidated
-		}
-		if !isSkipped && !g.buildResult().Passed {
-			return errGateFailed
-		}
-		candidate := findGenerationByID(next.Configuration, g.candidate.Id)
-		candidate.Ready = true
-		candidate.RequiredTimestamp = max(candidate.RequiredTimestamp, g.passedTimestamp)
-		// The plan is made again because a drop clears the rollback target without a new epoch.
-		planned, err := planCutover(next.Configuration.Route, candidate, request.Stage)
-		if err != nil {
-			return err
-		}
-		switchRoute(next, planned, &pb.RouteChange{IfEpoch: request.IfEpoch})
-		return nil
-	})
-	if errors.Is(err, errGateFailed) {
-		return nil, g.buildResult(), nil
-	}
-	if err == nil {
-		c.Logger.Info("cut over", "generation", g.candidate.Name, "is_staged", request.Stage != nil, "epoch", updated.Configuration.Route.Epoch)
-	}
-	return updated, nil, err
 }

@@ -181,10 +181,10 @@ func TestChangeDuringGateInvalidatesIt(t *testing.T) {
 func (f *fixture) expectRollback(active, previous string, epoch uint64, pending ...uint32) func(*pb.RouteInfo, error) {
 	return func(actual *pb.RouteInfo, err error) {
 		f.t.Helper()
-		if !actual.GetIsRolledBack() {
-			f.t.Fatalf("route is %v (error %v), expected is_rolled_back", actual, err)
+		if !actual.GetIsRolledBack() || !actual.IsTargetRejected {
+			f.t.Fatalf("route is %v (error %v), expected is_rolled_back and is_target_rejected", actual, err)
 		}
-		actual.IsRolledBack = false
+		actual.IsRolledBack, actual.IsTargetRejected = false, false
 		f.expectRoute(active, previous, epoch, pending...)(actual, err)
 	}
 }

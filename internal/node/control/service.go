@@ -47,6 +47,8 @@ type Service struct {
 	config Config
 	// current is the controller of the term that this node leads, or nil.
 	current atomic.Pointer[controller]
+	// cutovers maps each *cutover that has not committed to the name of its generation.
+	cutovers sync.Map
 }
 
 // NewService returns a Service that serves while Run does.

@@ -1,0 +1,56 @@
+package cli
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// startRebuildRouter creates g2 with the ID 2, which advances the epoch from 4 to 5, and then reports readyID for it.
+// The first cutover fails its gate. The result receives the body of each cutover.
+func startRebuildRouter(t *testing.T, readyID int) <-chan string {
+	var createCount atomic.Int64
+	cutovers := make(chan string, 2)
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		response := `{"passed": true}`
+		switch request.Method + " " + request.URL.Path {
+		case "GET /v1/route":
+			response = fmt.Sprintf(`{"epoch": %d}`, 4+createCount.Load())
+		case "POST /v1/generations":
+			createCount.Add(1)
+			response = `{"id": 2, "name": "g2", "state": "building"}`
+		case "GET /v1/generations/g2":
+			response = fmt.Sprintf(`{"id": %d, "name": "g2", "state": "ready"}`, readyID)
+		case "POST /v1/generations/g2/cutover":
+			if cutovers <- strings.TrimSpace(string(body)); len(cutovers) == 1 {
+				writer.WriteHeader(http.StatusConflict)
+				response = `{"code": "gate_failed", "checks": [{"name": "lag"}]}`
+			}
+		}
+		_, _ = io.WriteString(writer, response)
+	})
+	return cutovers
+}
+
+func TestRebuildRepeatsItsCutoverWithTheInitialPreconditions(t *testing.T) {
+	cutovers := startRebuildRouter(t, 2)
+	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover", "")
+	require.Equal(t, exitSuccess, code, errorOutput)
+	require.Len(t, cutovers, 2)
+	for range 2 {
+		require.JSONEq(t, `{"if_epoch": 4, "if_id": 2}`, <-cutovers)
+	}
+}
+
+func TestRebuildRefusesASuccessorWithItsName(t *testing.T) {
+	cutovers := startRebuildRouter(t, 3)
+	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover", "")
+	require.Equal(t, exitRefused, code, errorOutput)
+	require.Empty(t, cutovers)
+}

@@ -1,0 +1,157 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"sync"
+	"sync/atomic"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+var errCutoverRecorded = errors.New("another attempt of the cutover has ended")
+
+// cutover is one attempt of a cutover request.
+type cutover struct {
+	*controller
+	request *pb.CutoverRequest
+	// identity has the last sequence up to which no command conflicts. A gate can outlast maxCommandCount commands.
+	identity atomic.Pointer[pb.CommandIdentity]
+	// failedGate is set if this attempt's gate refused.
+	failedGate *pb.GateResult
+}
+
+// Cutover runs the gate and then switches the route.
+func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.CutoverResponse, error) {
+	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.CutoverResponse, error) {
+		attempt := &cutover{controller: c, request: request}
+		s.cutovers.Store(attempt, request.Name)
+		updated, err := attempt.runToCommit(ctx)
+		s.cutovers.Delete(attempt)
+		if attempt.failedGate != nil && apierror.HasCode(err, apierror.GateFailed) {
+			return &pb.CutoverResponse{FailedGate: attempt.failedGate}, nil
+		} else if err != nil {
+			return nil, err
+		}
+		route, err := c.waitForRoute(ctx, updated)
+		return &pb.CutoverResponse{Route: route}, err
+	})
+}
+
+// isCuttingOver reports whether a cutover to the named generation is in its gate or waits for it.
+func (s *Service) isCuttingOver(name string) bool {
+	for _, candidateName := range s.cutovers.Range {
+		if candidateName == name {
+			return true
+		}
+	}
+	return false
+}
+
+// runToCommit returns a map in which the cutover has taken effect.
+func (c *cutover) runToCommit(ctx context.Context) (updated *pb.ClusterMap, err error) {
+	current, err := c.readMap(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.identity.Store(cmp.Or(c.request.Identity, &pb.CommandIdentity{RequestId: []byte(rand.Text()), Sequence: current.Commands.GetSequence()}))
+	gateContext, cancel := context.WithCancelCause(ctx)
+	var watcher sync.WaitGroup
+	defer watcher.Wait()
+	defer cancel(nil)
+	watcher.Go(func() { cancel(c.waitUntilObsolete(gateContext, current)) })
+
+	hasReachedCommit := false
+	err = c.runInGateSlot(gateContext, c.request.Name, func(g *gate) (err error) {
+		planned, gateErr := c.planRoute(g.startMap, g.candidate)
+		if planned != nil && !fault.IsPlanted(fault.SkipGate) {
+			gateErr = g.runChecks(gateContext)
+		}
+		updated, err = c.commitSwitch(ctx, func(next *pb.ClusterMap) error {
+			if gateErr != nil {
+				return gateErr
+			}
+			return c.applyGate(next, g)
+		})
+		hasReachedCommit = !errors.Is(err, errGateInvalidated)
+		return err
+	})
+	if hasReachedCommit {
+		return updated, err
+	}
+	return c.commitSwitch(ctx, func(*pb.ClusterMap) error { return cmp.Or(context.Cause(gateContext), err) })
+}
+
+// waitUntilObsolete follows the maps from current on, and returns the reason why the gate need not continue.
+func (c *cutover) waitUntilObsolete(ctx context.Context, current *pb.ClusterMap) error {
+	for {
+		identity := c.identity.Load()
+		if findCommand(current, identity) != nil {
+			return errCutoverRecorded
+		}
+		later, err := listLaterCommands(current, identity)
+		if err := cmp.Or(err, checkConflicts(&pb.CommandRecord{GenerationName: c.request.Name}, later, conflictsWithCutover)); err != nil {
+			return err
+		}
+		c.identity.Store(&pb.CommandIdentity{RequestId: identity.RequestId, Sequence: current.Commands.GetSequence()})
+		newer, err := c.Watcher.WaitForMap(ctx, current.Version)
+		if err != nil {
+			return err
+		}
+		current = newer.Encoded
+	}
+}
+
+// planRoute checks the request's preconditions, and returns the result of planCutover.
+func (c *cutover) planRoute(m *pb.ClusterMap, candidate *pb.Generation) (*pb.Route, error) {
+	route := m.Configuration.Route
+	planned, planErr := planCutover(route, candidate, c.request.Stage)
+	isRepeated := planned == nil && planErr == nil && !m.RouteChange.IsRollback && candidate.Id == cmp.Or(route.Rollout.GetGenerationId(), route.ActiveGenerationId)
+	if err := cmp.Or(checkID(candidate, c.request.IfId), checkEpoch(m, c.request.IfEpoch, isRepeated), planErr); err != nil {
+		return nil, err
+	}
+	return planned, nil
+}
+
+// commitSwitch commits the cutover or its refusal. It calls applyGate only if the route needs a change.
+func (c *cutover) commitSwitch(ctx context.Context, applyGate func(next *pb.ClusterMap) error) (*pb.ClusterMap, error) {
+	apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+		candidate, err := findTarget(next.Configuration, c.request.Name, record)
+		if err != nil {
+			return err
+		}
+		// The plan is made again because a drop clears the rollback target without a new epoch.
+		planned, err := c.planRoute(next, candidate)
+		if planned == nil {
+			return err
+		}
+		if err := applyGate(next); err != nil {
+			return err
+		}
+		switchRoute(next, planned, &pb.RouteChange{IfEpoch: c.request.IfEpoch})
+		return nil
+	}
+	updated, record, err := c.commitCommand(ctx, command{c.identity.Load(), apply, conflictsWithCutover})
+	if err == nil && record.HasChangedEpoch {
+		c.Logger.Info("cut over", "generation", c.request.Name, "is_staged", c.request.Stage != nil, "epoch", updated.Configuration.Route.Epoch)
+	}
+	return updated, err
+}
+
+// applyGate records the position of g in next, or returns why g does not permit a switch.
+func (c *cutover) applyGate(next *pb.ClusterMap, g *gate) error {
+	if g.isVoid(next) {
+		return errGateInvalidated
+	}
+	if result := g.buildResult(); !result.Passed && !fault.IsPlanted(fault.SkipGate) {
+		c.failedGate = result
+		return apierror.New(apierror.GateFailed, "generation %q did not pass the gate", g.candidate.Name)
+	}
+	candidate := findGenerationByID(next.Configuration, g.candidate.Id)
+	candidate.Ready, candidate.RequiredTimestamp = true, max(candidate.RequiredTimestamp, g.passedTimestamp)
+	return nil
+}
