@@ -68,7 +68,7 @@ func (f *operatorFixture) checkRevokedToken() {
 	f.signIn(token.Token)
 	_, err = f.api.RevokeToken(f.t.Context(), token.ID)
 	require.NoError(f.t, err)
-	f.waitForText("#sign-in-error", "is revoked. Sign in")
+	f.waitForText("#sign-in-error", "is revoked, or belongs to another cluster. Sign in")
 	f.signIn(f.cluster.Token)
 }
 

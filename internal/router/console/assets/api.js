@@ -3,7 +3,7 @@
 /**
  * @typedef {{generation: string, percent: number, orgs: string[]}} Rollout
  * @typedef {{active: string, previous: ?string, epoch: number, pending_partitions: number[], rollout?: Rollout,
- *   rollback_target?: string, rolled_back?: boolean}} Route
+ *   rollback_target?: string, rolled_back?: boolean, rollback_target_rejected?: boolean}} Route
  * @typedef {{name: string, passed: boolean, detail: string, measured: ?number, threshold: number, unit: string}} Check
  * @typedef {{documents_done: number, documents_total: number, bytes_done: number, bytes_total: number, eta_seconds: ?number}} Progress
  * @typedef {{analyzer: {tokenizer: string, filters: string[]}, chunker: {type: string, size?: number}, scorer: {type: string}}} Scheme
@@ -18,7 +18,7 @@ const PROBE_TIMEOUT_MILLISECONDS = 5000;
 
 /** @type {Record<string, string>} The cause and the next step, for codes whose detail names parameters that the operator never typed. */
 const MESSAGE_BY_CODE = {
-  epoch_conflict: "Someone else has changed the route since this dialog opened, so nothing was switched. Close it and review the route.",
+  epoch_conflict: "Someone else has changed the route or this generation in the meantime, so nothing was changed. Review them first.",
   generation_gone: "That generation has been dropped, and its name now belongs to a newer one, which was kept. Close this dialog and review it.",
 };
 
@@ -30,6 +30,14 @@ export class ApiError extends Error {
     this.status = problem.status;
     this.checks = problem.checks ?? [];
   }
+}
+
+/**
+ * @param {string} text
+ * @returns {any} A number that a double would round, as in a filter, keeps its digits for JSON.stringify.
+ */
+export function parseJson(text) {
+  return JSON.parse(text, (_, value, context) => typeof value === "number" && Math.abs(value) > Number.MAX_SAFE_INTEGER ? JSON.rawJSON(context.source) : value);
 }
 
 /** @returns {?string} */
@@ -60,10 +68,10 @@ async function abortIfUnresponsive(request) {
  * @param {string} method
  * @param {string[]} segments The path after /v1, without percent-encoding.
  * @param {object} [body]
- * @param {{parameters?: Record<string, string>, signal?: AbortSignal}} [options]
+ * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onStatus?: (status: number) => void}} [options]
  * @returns {Promise<any>} The JSON of the response, or null if it has none.
  */
-export async function callApi(method, segments, body, {parameters, signal} = {}) {
+export async function callApi(method, segments, body, {parameters, signal, onStatus} = {}) {
   // A browser resolves these segments, even percent-encoded, so the request would reach another resource.
   if (segments.some((segment) => segment === "." || segment === "..")) {
     throw new Error('A browser cannot address the identifiers "." and "..". Use the command line.');
@@ -80,11 +88,14 @@ export async function callApi(method, segments, body, {parameters, signal} = {})
       body: JSON.stringify(body),
       signal: AbortSignal.any(signals),
     });
-    if (response.ok) return response.status === 204 ? null : await response.json();
+    onStatus?.(response.status);
+    if (response.ok) return response.status === 204 ? null : parseJson(await response.text());
     // A proxy's error is not JSON.
     problem = await response.json().catch(() => ({status: response.status, detail: `HTTP status ${response.status}`}));
   } catch {
-    problem = {status: 0, detail: `The router at ${location.host} has not answered. Check it, or use the console of another router.`};
+    const detail = signal?.aborted ? "You stopped waiting for the response."
+      : `The router at ${location.host} has not answered. Check it, or use the console of another router.`;
+    problem = {status: 0, detail};
   } finally {
     request.abort();
   }

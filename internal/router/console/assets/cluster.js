@@ -9,7 +9,7 @@ import {createBadge, createElement, createTable, findElement} from "./dom.js";
  */
 
 const MAX_LISTED_PARTITIONS = 200;
-const VOTING_STATES = ["leader", "follower", "reconfiguring", "indexing"];
+const VOTING_STATES = ["leader", "follower", "leaderless", "reconfiguring", "indexing"];
 
 /**
  * @template {{healthy: boolean}} Item
@@ -33,10 +33,10 @@ function buildGroupRow(label, {leader, replicas}) {
 
 /**
  * @param {GroupStatus} group
- * @returns {boolean} Whether it has a leader, and a majority that can confirm the leader.
+ * @returns {boolean} Whether it has a majority that can confirm or elect a leader.
  */
-function isAvailable({leader, replicas}) {
-  return leader !== "" && 2 * replicas.filter(({state}) => VOTING_STATES.includes(state)).length > replicas.length;
+function hasMajority({replicas}) {
+  return 2 * replicas.filter(({state}) => VOTING_STATES.includes(state)).length > replicas.length;
 }
 
 /**
@@ -44,9 +44,12 @@ function isAvailable({leader, replicas}) {
  * @returns {HTMLElement}
  */
 function describeHealth({healthy, control, partitions}) {
-  const unavailableCount = partitions.filter((partition) => !isAvailable(partition)).length;
-  const controlNote = isAvailable(control) ? "" : "; no switch is possible";
+  const unavailableCount = partitions.filter((partition) => !hasMajority(partition)).length;
+  const controlNote = hasMajority(control) ? "" : "; no switch is possible";
   if (unavailableCount > 0) return createBadge(`outage: ${unavailableCount} of ${partitions.length} partitions serve no searches${controlNote}`, "bad");
+  // An idle partition replaces a silent leader only at its next request.
+  const leaderlessCount = partitions.filter(({leader}) => leader === "").length;
+  if (leaderlessCount > 0) return createBadge(`degraded: ${leaderlessCount} of ${partitions.length} partitions have yet to elect a leader${controlNote}`, "warning");
   return healthy ? createBadge("cluster healthy", "good") : createBadge(`degraded, but all searches are served${controlNote}`, "warning");
 }
 
@@ -59,7 +62,7 @@ export function renderCluster(cluster) {
     node.healthy ? createBadge(node.draining ? "draining" : "healthy", node.draining ? "warning" : "good") : createBadge("unreachable", "bad"),
     node.zone ?? "–", node.replica_count, node.leader_count,
   ])));
-  findElement("#partition-summary").textContent = `${partitions.filter(isAvailable).length} of ${partitions.length} serving, ` +
+  findElement("#partition-summary").textContent = `${partitions.filter(hasMajority).length} of ${partitions.length} with a majority, ` +
     `${partitions.filter((partition) => partition.healthy).length} with all replicas healthy` +
     (partitions.length > MAX_LISTED_PARTITIONS ? `; ${MAX_LISTED_PARTITIONS} are listed, unhealthy ones first` : "");
   findElement("#partitions").replaceChildren(createTable(["Partition", "Leader", "Replicas"], [

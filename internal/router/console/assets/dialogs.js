@@ -2,12 +2,30 @@
 // so that it is refused if someone else has changed the route since.
 
 import {ApiError, callApi} from "./api.js";
-import {createBadge, createElement, createNote, findElement, runAction} from "./dom.js";
+import {createBadge, createElement, createNote, findElement, formatDuration, runAction} from "./dom.js";
 
 /** @typedef {import("./api.js").Route} Route */
 
+const INTERRUPTED_CHANGE_KEY = "genswitch-interrupted-change";
+
+let presetError = "";
 /** @type {{name: string, summary: string, scheme: object}[]} */
-const presets = await (await fetch("presets.json")).json();
+const presets = await fetch("presets.json")
+  .then((response) => response.ok ? response.json() : Promise.reject(new Error(`HTTP status ${response.status}`)))
+  .catch((error) => {
+    presetError = `presets.json could not be loaded (${error.message}). Enter a scheme, or reload the page.`;
+    return [];
+  });
+
+/** Shows the dialog's request that was running when this page was last unloaded. */
+export function reportInterruptedChange() {
+  const title = sessionStorage.getItem(INTERRUPTED_CHANGE_KEY);
+  sessionStorage.removeItem(INTERRUPTED_CHANGE_KEY);
+  Object.assign(findElement("#interruption"), {
+    hidden: title === null,
+    textContent: title && `"${title}" was interrupted by leaving the page, which cancels a running gate. Check below whether it was applied.`,
+  });
+}
 
 /** @type {typeof callApi} callApi for a request that changes the cluster. */
 async function sendChange(method, segments, body, options) {
@@ -63,16 +81,20 @@ function openDialog(title, tone, confirmText, body, action) {
   findElement("#dialog-title").textContent = title;
   findElement("#dialog-body").replaceChildren(...body);
   findElement("#dialog-error").replaceChildren();
-  let request = new AbortController();
-  // The dialog stays open during a request, to show that its outcome is unknown.
-  cancel.onclick = () => confirm.disabled ? request.abort() : dialog.close();
-  dialog.oncancel = () => !confirm.disabled;
+  findElement("#interruption").hidden = true;
+  /** @type {AbortController | undefined} Set while action runs. */
+  let request;
+  // The dialog stays open during a request, to show its outcome. A browser closes it on a repeated Escape regardless of oncancel.
+  cancel.onclick = () => request ? request.abort() : dialog.close();
+  dialog.oncancel = () => !request;
+  dialog.onclose = () => request && dialog.showModal();
+  window.onbeforeunload = () => { if (request) sessionStorage.setItem(INTERRUPTED_CHANGE_KEY, title); };
   findElement("form", dialog).onsubmit = async (/** @type {Event} */ event) => {
     event.preventDefault();
-    request = new AbortController();
+    const {signal} = request = new AbortController();
     cancel.textContent = "Stop waiting";
     await runAction(confirm, findElement("#dialog-error"), async () => {
-      await action(request.signal);
+      await action(signal).finally(() => { request = undefined; });
       dialog.close();
       return [];
     });
@@ -90,20 +112,25 @@ export function openCreateDialog(existingNames) {
   const preset = createElement("select", {id: "preset"}, ...presets.map((item) => new Option(`${item.name}: ${item.summary}`, item.name)));
   preset.onchange = () => { scheme.value = JSON.stringify(presets[preset.selectedIndex].scheme, null, 2); };
   preset.value = "technical";
-  preset.onchange();
+  if (!presetError) preset.onchange();
   openDialog("New generation", "primary", "Start the build", [
     createElement("label", {}, "Name", name),
-    createElement("label", {}, "Preset", preset),
+    presetError ? createElement("p", {className: "error"}, presetError) : createElement("label", {}, "Preset", preset),
     createElement("label", {}, "Scheme (JSON)", scheme),
     createNote("The build runs beside live traffic, and changes no answer until a cutover."),
-  ], (signal) => sendChange("POST", ["generations"], {name: name.value.trim(), scheme: JSON.parse(scheme.value)}, {signal}));
+  ], async (signal) => {
+    const body = {name: name.value.trim(), scheme: JSON.parse(scheme.value)};
+    let isCreated = false;
+    await sendChange("POST", ["generations"], body, {signal, onStatus: (status) => { isCreated = status === 201; }});
+    if (!isCreated) throw new Error(`${body.name} already exists with this scheme, so no build was started. Choose another name.`);
+  });
 }
 
 /**
- * @param {string} name
+ * @param {import("./api.js").Generation} generation
  * @param {Route} route
  */
-export function openCutoverDialog(name, route) {
+export function openCutoverDialog({id, name}, route) {
   const movedPercent = route.rollout?.percent ?? 0;
   const percent = createElement("input", {
     id: "percent", type: "number", min: Math.max(movedPercent, 0.01), max: 100, step: 0.01, required: true,
@@ -137,7 +164,7 @@ export function openCutoverDialog(name, route) {
     createNote(`Nothing changes unless the gate passes. Organizations already moved stay on ${name}. One rollback returns them all to ${route.active}.`),
   ], async (signal) => {
     const names = listOrgs();
-    const body = {if_epoch: route.epoch, percent: percent.disabled ? undefined : percent.valueAsNumber, orgs: orgs.disabled ? undefined : names};
+    const body = {if_epoch: route.epoch, if_id: id, percent: percent.disabled ? undefined : percent.valueAsNumber, orgs: orgs.disabled ? undefined : names};
     const unknownOrgs = allowsUnknown.checked ? [] : await findUnknownOrgs(names, signal);
     if (unknownOrgs.length > 0) {
       renderOrgs(unknownOrgs);
@@ -147,11 +174,16 @@ export function openCutoverDialog(name, route) {
   });
 }
 
-/** @param {Route} route */
-export function openRollbackDialog(route) {
+/**
+ * @param {Route} route
+ * @param {import("./api.js").Generation[]} generations
+ */
+export function openRollbackDialog(route, generations) {
   const [from, target] = route.rollout ? [route.rollout.generation, route.active] : [route.active, route.rollback_target];
+  const lag = generations.find(({name}) => name === target)?.lag_seconds;
+  const lagNote = lag === undefined ? "whose lag is unknown" : `whose last reported lag is ${formatDuration(lag)}`;
   openDialog(`Roll back from ${from}`, "danger", `Switch to ${target}`, [
-    createElement("p", {}, `Every organization that ${from} answers switches to ${target}, which has kept up with all writes. ${from} is kept.`),
+    createElement("p", {}, `Every organization that ${from} answers switches to ${target}, ${lagNote}. ${from} is kept.`),
     createElement("p", {className: "error"}, route.rolled_back ? `${route.previous} has already been rolled back. This is a further switch.` : ""),
   ], (signal) => switchRoute(["rollback"], {from, if_epoch: route.epoch}, signal));
 }
@@ -166,7 +198,7 @@ export function openDropDialog({id, name}, route) {
   typedName.oninput = () => typedName.setCustomValidity(typedName.value === name ? "" : `Type ${name}.`);
   openDialog(`Drop ${name}`, "danger", `Drop ${name}`, [
     createElement("p", {}, `This deletes the index of ${name}. Documents are kept, but only a rebuild brings the index back.`),
-    createElement("p", {className: "error"}, isRollbackTarget ? `${name} is the rollback target: no rollback will be possible.` : ""),
+    createElement("p", {className: "error"}, isRollbackTarget && !route.rollback_target_rejected ? `${name} is the rollback target: no rollback from ${route.active} will be possible.` : ""),
     createElement("label", {}, `Type ${name} to confirm`, typedName),
   ], (signal) => sendChange("DELETE", ["generations", name], undefined, {parameters: {force: `${isRollbackTarget}`, if_id: `${id}`}, signal}));
 }

@@ -4,6 +4,9 @@ import {ApiError} from "./api.js";
 
 /** @typedef {Node | string} Content */
 
+/** @type {WeakMap<HTMLElement, Promise<Content[]>>} The result that each output element is to show. */
+const latestResults = new WeakMap();
+
 /**
  * @param {string} selector
  * @param {ParentNode} [parent]
@@ -81,7 +84,7 @@ export function createErrorReport(error) {
 }
 
 /**
- * Disables button while action runs, and shows its result or its error in output.
+ * Disables button while action runs, and shows its result or its error in output, unless a later action or clearOutput has taken output over.
  * @param {HTMLButtonElement} button
  * @param {HTMLElement} output
  * @param {() => Promise<Content[]>} action
@@ -90,8 +93,17 @@ export function createErrorReport(error) {
 export async function runAction(button, output, action) {
   button.disabled = true;
   output.replaceChildren(createNote("Working…"));
-  output.replaceChildren(...await action().catch((error) => [createErrorReport(error)]));
+  const result = action().catch((error) => [createErrorReport(error)]);
+  latestResults.set(output, result);
+  const content = await result;
+  if (latestResults.get(output) === result) output.replaceChildren(...content);
   button.disabled = false;
+}
+
+/** @param {HTMLElement} output The result of its running action is discarded too. */
+export function clearOutput(output) {
+  latestResults.delete(output);
+  output.replaceChildren();
 }
 
 /**

@@ -23,7 +23,7 @@ const cards = new Map();
 export function renderRoute(route) {
   const {active, rollback_target: rollbackTarget, rollout, pending_partitions: pendingPartitions} = route;
   // After a rollback, the target is the generation that was rejected. Only a cutover returns to it.
-  const hasRollbackTarget = rollbackTarget && !(route.rolled_back && route.previous === rollbackTarget);
+  const hasRollbackTarget = rollbackTarget && !route.rollback_target_rejected;
   const percent = rollout?.percent ?? 0;
   const shares = [percent > 0 && `${percent}%`, rollout?.orgs.length && `${rollout.orgs.length} named`].filter(Boolean).join(" and ");
   const [activeBar, rolloutBar] = [findElement("#route-active"), findElement("#route-rollout")];
@@ -41,7 +41,8 @@ export function renderRoute(route) {
   ].filter(Boolean).join(" · ");
   Object.assign(findElement("#roll-back"), {
     hidden: !rollout && !hasRollbackTarget,
-    textContent: `Roll back from ${rollout?.generation ?? active}…`, onclick: () => openRollbackDialog(route),
+    textContent: `Roll back from ${rollout?.generation ?? active}…`,
+    onclick: () => openRollbackDialog(route, [...cards.values()].map(({generation}) => generation)),
   });
   for (const {element, generation} of cards.values()) updateActions(element, generation, route);
 }
@@ -128,8 +129,12 @@ function updateActions(element, generation, route) {
   findElement(".actions", element).hidden = false;
   const [output, verify, pause] = [".gate", ".verify", ".pause"].map((selector) => findElement(selector, element));
   findElement(".role", element).textContent = isRolledOut ? "being rolled out"
-    : route.rolled_back && route.previous === name ? "rolled back" : isRollbackTarget ? "rollback target" : "";
-  Object.assign(findElement(".cut-over", element), {hidden: isActive, disabled: state !== "ready", onclick: () => openCutoverDialog(name, route)});
+    : route.rolled_back && route.previous === name || isRollbackTarget && route.rollback_target_rejected ? "rolled back"
+    : isRollbackTarget ? "rollback target" : "";
+  const refusal = route.rollout && !isRolledOut ? `Complete the rollout of ${route.rollout.generation}, or roll it back, first.` : "";
+  Object.assign(findElement(".cut-over", element), {
+    hidden: isActive, disabled: state !== "ready" || refusal !== "", title: refusal, onclick: () => openCutoverDialog(generation, route),
+  });
   Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(generation, route)});
   Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget, textContent: paused ? "Resume" : "Pause"});
   pause.onclick = () => runAction(pause, output, async () => {

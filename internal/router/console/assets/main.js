@@ -2,6 +2,7 @@
 
 import {ApiError, callApi, getToken, setToken} from "./api.js";
 import {renderCluster} from "./cluster.js";
+import {reportInterruptedChange} from "./dialogs.js";
 import {createBadge, findElement, formatTime} from "./dom.js";
 import {renderGenerations, renderRoute} from "./generations.js";
 import {registerSearchHandlers, updateGenerationChoices} from "./search.js";
@@ -59,7 +60,7 @@ function renderStaleness(startTime) {
   const stalePolls = polls.filter(({error, successTime = startTime, intervalMilliseconds}) =>
     error || Date.now() - successTime > intervalMilliseconds + STALE_AFTER_MILLISECONDS);
   const staleNames = stalePolls.map(({name}) => name);
-  for (const {name} of polls) findElement(`[data-poll="${name}"]`).classList.toggle("stale", staleNames.includes(name));
+  for (const panel of document.querySelectorAll("[data-poll]")) panel.classList.toggle("stale", staleNames.includes(panel.getAttribute("data-poll") ?? ""));
   if (staleNames.includes("cluster")) findElement("#health").replaceChildren(createBadge("health unknown", ""));
   const ages = stalePolls.map(({name, successTime}) => `${name} ${successTime ? `as of ${formatTime(successTime)}` : "unknown"}`);
   const cause = stalePolls.find(({error}) => error)?.error ?? `Waiting for the router at ${location.host}.`;
@@ -93,6 +94,7 @@ function startConsole() {
   findElement("main").hidden = false;
   Object.assign(findElement("#sign-out"), {hidden: false, onclick: () => signOut("")});
   registerSearchHandlers();
+  reportInterruptedChange();
   document.addEventListener("route-change", (/** @type {any} */ event) => adoptRoute(event.detail));
   document.addEventListener("token-refusal", (/** @type {any} */ event) =>
     signOut(`The last request was refused: ${event.detail}. Sign in with a valid admin token.`), {once: true});

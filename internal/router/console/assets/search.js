@@ -1,16 +1,25 @@
 // One query, or the router's recent queries, on two generations.
 
-import {callApi} from "./api.js";
-import {createBadge, createElement, createErrorReport, createNote, createTable, findElement, formatShare, runAction} from "./dom.js";
+import {callApi, parseJson} from "./api.js";
+import {clearOutput, createBadge, createElement, createErrorReport, createNote, createTable, findElement, formatShare, runAction} from "./dom.js";
 
 /**
  * @typedef {{org: string, user: string, query: string, operator?: string, filter?: object}} Query
- * @typedef {{id: string, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
+ * @typedef {{id: string, version: unknown, score: number, title: string, snippet: string, highlights: [number, number][]}} Hit
  * @typedef {{generation: string, stale: boolean, total: number, hits: Hit[]}} Answer
  * @typedef {{term: string, tf: number, df: number, idf: number, score: number}} TermScore
  */
 
 const QUERY_FIELDS = /** @type {const} */ (["org", "user", "query", "operator", "filter"]);
+/** Half of the last digit that is shown. */
+const SCORE_TOLERANCE = 0.0005;
+
+/** The IDs of the generations in the two lists. A name can be used again. */
+let offeredIds = "";
+
+function checkGenerationsAreKnown() {
+  if (offeredIds === "") throw new Error("The generations are unknown, because the control group has not answered since this page was loaded.");
+}
 
 /** @returns {string[]} The names of the baseline and the candidate. */
 function getSelectedGenerations() {
@@ -24,16 +33,17 @@ function getSelectedGenerations() {
  * @param {import("./api.js").Route} route
  */
 export function updateGenerationChoices(generations, route) {
-  const names = generations.toSorted((left, right) => left.id - right.id)
-    .filter(({state}) => state === "ready" || state === "active").map(({name}) => name);
+  const offered = generations.toSorted((left, right) => left.id - right.id).filter(({state}) => state === "ready" || state === "active");
+  const [names, ids] = [offered.map(({name}) => name), offered.map(({id}) => id).join()];
+  if (ids === offeredIds) return;
+  offeredIds = ids;
   const [baseline, candidate] = [findElement("#baseline"), findElement("#candidate")];
-  if (JSON.stringify(names) === JSON.stringify([...baseline.options].map((option) => option.value))) return;
   for (const select of [baseline, candidate]) select.replaceChildren(...names.map((name) => new Option(name, name)));
   const otherNames = names.filter((name) => name !== route.active);
   const otherName = route.rollout?.generation ?? (names.at(-1) === route.active ? route.rollback_target : undefined) ?? otherNames.at(-1);
   const pair = names.filter((name) => name === route.active || name === otherName);
   [baseline.value, candidate.value] = [pair[0], pair.at(-1)];
-  clearComparison();
+  for (const selector of ["#comparison", "#results"]) clearOutput(findElement(selector));
 }
 
 function clearComparison() {
@@ -43,18 +53,27 @@ function clearComparison() {
 export function registerSearchHandlers() {
   findElement("#search").onsubmit = (/** @type {Event} */ event) => {
     event.preventDefault();
-    showResults();
+    showResults(readQueryForm);
   };
   findElement("#baseline").onchange = findElement("#candidate").onchange = clearComparison;
   findElement("#compare").onclick = () => runAction(findElement("#compare"), findElement("#comparison"), compareRecentQueries);
 }
 
-/** @returns {Promise<void>} */
-function showResults() {
-  const [org, user, text, operator, filterText] = QUERY_FIELDS.map((field) => findElement(`#${field}`).value.trim());
+/** @returns {Query} */
+function readQueryForm() {
+  const [org, user, query, operator, filterText] = QUERY_FIELDS.map((field) => findElement(`#${field}`).value.trim());
+  return {org, user, query, operator, filter: filterText ? parseJson(filterText) : undefined};
+}
+
+/**
+ * @param {() => Query} getQuery Its error is shown in place of the results.
+ * @returns {Promise<void>}
+ */
+function showResults(getQuery) {
   return runAction(findElement("#search button"), findElement("#results"), async () => {
-    const filter = filterText ? JSON.parse(filterText) : undefined;
-    const query = {org, user, query: text, operator, filter};
+    checkGenerationsAreKnown();
+    const query = getQuery();
+    const {org, user, query: text, operator, filter} = query;
     const outcomes = await Promise.allSettled(getSelectedGenerations().map((generation) =>
       callApi("POST", ["orgs", org, "search"], {user, query: text, operator, filter, generation, total: true})));
     const baseline = outcomes[0].status === "fulfilled" ? outcomes[0].value : undefined;
@@ -80,7 +99,7 @@ function createHitList(query, {generation, stale, total, hits}, otherAnswer) {
     const score = createElement("button", {className: "link", title: "Explain this score"}, hit.score.toFixed(3));
     score.onclick = () => explanation.hasChildNodes()
       ? explanation.replaceChildren()
-      : runAction(score, explanation, () => explainHit(query, generation, hit.id));
+      : runAction(score, explanation, () => explainHit(query, generation, hit));
     const title = createElement("strong", {title: hit.id}, `${rank + 1}. `, createElement("bdi", {}, hit.title || hit.id));
     return createElement("div", {className: "hit"},
       createElement("div", {className: "heading"}, title, describeOtherRank(hit.id, rank, otherAnswer), score),
@@ -121,15 +140,19 @@ function createSnippet({snippet, highlights}) {
 /**
  * @param {Query} query
  * @param {string} generation
- * @param {string} id
+ * @param {Hit} hit
  * @returns {Promise<Node[]>}
  */
-async function explainHit({org, user, query, operator}, generation, id) {
-  const explanation = await callApi("POST", ["orgs", org, "documents", id, "explain"], {user, query, operator, generation});
+async function explainHit({org, user, query, operator}, generation, hit) {
+  const explanation = await callApi("POST", ["orgs", org, "documents", hit.id, "explain"], {user, query, operator, generation});
   /** @type {(label: string, field: {length: number, terms: TermScore[]}) => (string | number)[][]} */
   const listRows = (label, {length, terms}) => terms.filter(({tf}) => tf > 0)
     .map(({term, tf, df, idf, score}) => [term, label, length, tf, ...df > 0 ? [df, idf.toFixed(3)] : ["–", "–"], score.toFixed(3)]);
-  return [createTable(["Term", "Field", "Tokens", "tf", "df", "idf", "Score"], [
+  const cause = JSON.stringify(explanation.version) !== JSON.stringify(hit.version) ? "The document has"
+    : Math.abs(explanation.score - hit.score) >= SCORE_TOLERANCE ? "The term statistics have" : "";
+  const notice = cause && createElement("p", {className: "error"},
+    `${cause} changed since the search. This explains the current score, ${explanation.score.toFixed(3)}.`);
+  return [notice, createTable(["Term", "Field", "Tokens", "tf", "df", "idf", "Score"], [
     ...listRows(`title × ${explanation.title.boost}`, explanation.title),
     ...listRows(`chunk ${explanation.chunk_index + 1} of ${explanation.chunk_count}`, explanation.chunk),
   ])];
@@ -142,8 +165,9 @@ async function explainHit({org, user, query, operator}, generation, id) {
 function createQueryLink(query) {
   const onclick = () => {
     const values = {operator: "and", ...query, filter: JSON.stringify(query.filter) ?? ""};
-    for (const field of QUERY_FIELDS) findElement(`#${field}`).value = values[field];
-    showResults();
+    // An input element deletes line breaks, which would join words.
+    for (const field of QUERY_FIELDS) findElement(`#${field}`).value = values[field].replace(/[\r\n]+/g, " ");
+    showResults(() => query);
   };
   return createElement("button", {className: "link", dir: "auto", onclick}, query.query.slice(0, 80));
 }
@@ -153,6 +177,7 @@ async function compareRecentQueries() {
   const [baseline, candidate] = getSelectedGenerations();
   const {queries} = await callApi("GET", ["queries", "recent"]);
   if (queries.length === 0) return [createNote("This router has answered no query in the last hour. Use the search box, or the command line with a file of queries.")];
+  checkGenerationsAreKnown();
   const report = await callApi("POST", ["compare"], {baseline, candidate, queries});
   /** @type {(field: string) => string} */
   const formatChange = (field) => [report.baseline, report.candidate].map((side) => Number(side[field].toFixed(1))).join(" → ");
