@@ -108,7 +108,7 @@ func (p *Process) AllowFailedExit(isAllowed bool) {
 	p.allowsFailedExit = isAllowed
 }
 
-// Pause sends SIGSTOP.
+// Pause sends SIGSTOP, and on Linux waits until every thread has stopped.
 func (p *Process) Pause() error { return p.setPaused(true) }
 
 // Resume sends SIGCONT.
@@ -185,7 +185,10 @@ func (p *Process) setPaused(paused bool) error {
 	}
 	p.run.paused = paused
 	if paused {
-		return p.run.handle.Signal(syscall.SIGSTOP)
+		if err := p.run.handle.Signal(syscall.SIGSTOP); err != nil {
+			return err
+		}
+		return waitUntilStopped(p.run.handle.Pid)
 	}
 	return p.run.handle.Signal(syscall.SIGCONT)
 }

@@ -20,3 +20,16 @@ func setThreadAffinity(cpus []int) error {
 	}
 	return unix.SchedSetaffinity(0, &set)
 }
+
+// waitUntilStopped also returns once the child process has exited.
+func waitUntilStopped(pid int) error {
+	for {
+		switch err := unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil); err {
+		case unix.EINTR:
+		case unix.ECHILD:
+			return nil
+		default:
+			return err
+		}
+	}
+}

@@ -12,3 +12,5 @@ import (
 func newProcessAttributes() *syscall.SysProcAttr { return nil }
 
 func setThreadAffinity([]int) error { return errors.New("CPU affinity requires Linux") }
+
+func waitUntilStopped(int) error { return nil }
