@@ -210,6 +210,6 @@ func checkPossibleDescendants(x *exchange, records []*pb.TokenRecord) error {
 	if len(validIDs) == 0 {
 		return nil
 	}
-	return apierror.New(apierror.UnknownDescendants, "token %s and its known descendants are revoked, but version 0.1.0 recorded no creators, "+
+	return apierror.New(apierror.UnknownDescendants, "token %s and its known descendants are revoked, but an earlier version did not keep all creators, "+
 		"so these valid tokens may also descend from it: %s; revoke each that you did not create", x.id, strings.Join(validIDs, ", "))
 }

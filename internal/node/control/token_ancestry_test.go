@@ -89,6 +89,26 @@ func TestRevocationListsTokensThatMayDescendWithoutACreator(t *testing.T) {
 	require.False(t, r.isRevoked("earlier") || r.isRevoked("permanent"))
 }
 
+func TestRevocationListsTokensThatMayDescendThroughAPrunedCreator(t *testing.T) {
+	for revokedID, expected := range map[string][]string{
+		"pruned child of root":  {"b", "c"},
+		"pruned child of d":     nil,
+		"pruned token of 0.1.0": {"f", "h"},
+		"f":                     {"g", "h"},
+		"d":                     nil,
+	} {
+		r := newTestRegistry(t)
+		for i, row := range []struct{ id, creatorID, ancestorID string }{
+			{"a", "pruned child of root", "root"}, {"b", "pruned 1", "root"}, {"c", "b", ""}, {"d", "root", ""},
+			{"e", "pruned child of d", "d"}, {"f", "", ""}, {"g", "pruned 2", "pruned token of 0.1.0"}, {"h", "pruned 3", ""},
+		} {
+			claims := &pb.TokenClaims{Id: row.id, Role: pb.Role_ROLE_ADMIN, MapVersion: uint64(i + 1)}
+			r.Tokens = append(r.Tokens, &pb.TokenRecord{Claims: claims, CreatorId: row.creatorID, AncestorId: row.ancestorID})
+		}
+		require.Equal(t, expected, r.revokeToken(revokedID, true), "revocation of %q", revokedID)
+	}
+}
+
 func TestOneClockThatIsAheadPrunesNoToken(t *testing.T) {
 	r := newTestRegistry(t)
 	for i := range int64(maxTokenCount) {

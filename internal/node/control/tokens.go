@@ -124,7 +124,7 @@ func markRevoked(next *pb.ClusterMap, request *pb.RevokeTokenRequest) (_ *pb.Rev
 	}
 	if request.IncludesDescendants {
 		revoked = selectSubtrees(next.Tokens, func(record *pb.TokenRecord) bool {
-			return record.Claims.Id == request.Id || record.CreatorId == request.Id
+			return record.Claims.Id == request.Id || record.CreatorId == request.Id || record.AncestorId == request.Id
 		})
 	}
 	if len(revoked) == 0 {
@@ -135,21 +135,37 @@ func markRevoked(next *pb.ClusterMap, request *pb.RevokeTokenRequest) (_ *pb.Rev
 		revision = max(revision, record.RevocationRevision)
 	}
 	next.Configuration.Revision = max(next.Configuration.Revision, revision)
-	if request.IncludesDescendants && isFound {
-		response.PossibleDescendants = findPossibleDescendants(next.Tokens, response.Record)
+	if request.IncludesDescendants && response.Record.CreatorId == "" {
+		parentID := ""
+		if !isFound {
+			parentID = findKnownParentID(next.Tokens, revoked[0]) // Pruning passed the token's children to its parent.
+		}
+		response.PossibleDescendants = findPossibleDescendants(next.Tokens, response.Record.Claims, parentID)
 	}
 	return response, revision, nil
 }
 
-// findPossibleDescendants returns the tokens that are not revoked and that may descend from ancestor through a token of
-// version 0.1.0, which recorded no creator. Only an admin of all creates tokens, and they do not outlive its expiry.
-func findPossibleDescendants(records []*pb.TokenRecord, ancestor *pb.TokenRecord) []*pb.TokenRecord {
-	claims := ancestor.Claims
-	if ancestor.CreatorId != "" || claims.Role != pb.Role_ROLE_ADMIN || len(claims.Orgs) > 0 {
+func isKnownToken(records []*pb.TokenRecord, id string) bool {
+	_, isFound := access.FindRecord(records, id)
+	return isFound || id == access.RootTokenID
+}
+
+// findKnownParentID returns "" if no ancestor of record is known, since version 0.1.0 recorded no creators.
+func findKnownParentID(records []*pb.TokenRecord, record *pb.TokenRecord) string {
+	if id := getParentID(record); isKnownToken(records, id) {
+		return id
+	}
+	return ""
+}
+
+// findPossibleDescendants returns the tokens that are not revoked and that may descend from the token with claims and parentID
+// through a creator that an earlier version pruned or did not record. Only an admin of all creates tokens, and they do not outlive its expiry.
+func findPossibleDescendants(records []*pb.TokenRecord, claims *pb.TokenClaims, parentID string) []*pb.TokenRecord {
+	if claims.Role != pb.Role_ROLE_ADMIN || len(claims.Orgs) > 0 {
 		return nil
 	}
 	possible := selectSubtrees(records, func(record *pb.TokenRecord) bool {
-		return record.CreatorId == "" && record.Claims.MapVersion > claims.MapVersion &&
+		return !isKnownToken(records, record.CreatorId) && findKnownParentID(records, record) == parentID && record.Claims.MapVersion > claims.MapVersion &&
 			(claims.ExpiryTime == 0 || access.IsExpired(record.Claims, time.Unix(claims.ExpiryTime, 0)))
 	})
 	return slices.DeleteFunc(possible, func(record *pb.TokenRecord) bool { return record.RevocationRevision != 0 })
