@@ -10,7 +10,7 @@ answers.
 **Fix.** If both members vote in each half of the log's last membership, and no half has more than three voters, nothing commits without the holder
 while the node is stopped. So the holder's log gets the first change that ends this condition. A replica with such a token stops waiting once the
 holder is removed: its mark proves it, or else it runs the full proof. In return, the holder redeems the token after a reboot only while the condition
-holds in its own log.
+holds in its own log, [for the outgoing half](planned_reboot_during_move_stops_partition.md).
 
 **Test.** `changelog.TestMarkProvesReplicaWhoseTokenHolderWasRemoved` and `TestRemovedHolderRedeemsNoTokenAfterReboot`.
 

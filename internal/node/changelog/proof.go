@@ -163,7 +163,7 @@ func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	isHolderAwaited := holder == 0
 	if group != nil && !group.update(func() {
 		sender, reply = group.memberID, group.buildStateReply()
-		isHolderAwaited = isHolderAwaited || holder == sender && group.proof == nil && group.needsEitherVoter(asker, holder)
+		isHolderAwaited = isHolderAwaited || holder == sender && group.isHolderStillMember(asker)
 		group.countBlockedQuery(asker, query.GetQuery())
 	}) {
 		return

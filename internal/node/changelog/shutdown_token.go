@@ -123,25 +123,30 @@ func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) me
 	return 0
 }
 
+// stopWithToken lets a later start skip a removed holder only if both halves of the membership need either voter.
+// The holder's log may get one more change than this one, and isHolderStillMember must hold after it too.
 func (g *Group) stopWithToken(token *pb.RaftShutdownToken, holder memberID) {
-	if g.state.ShutdownToken, g.state.TokenHolderMemberId = token, 0; g.needsEitherVoter(g.memberID, holder) {
+	last := g.findMembershipAt(g.state.LastIndex)
+	g.state.ShutdownToken, g.state.TokenHolderMemberId = token, 0
+	if needsEitherVoter(listOutgoingVoters(last), g.memberID, holder) && needsEitherVoter(listIncomingVoters(last), g.memberID, holder) {
 		g.state.TokenHolderMemberId = uint64(holder)
 	}
 	g.writeState(nil)
 	g.stopReplica()
 }
 
-// needsEitherVoter reports whether, in each half of the log's last membership, both members vote and every
-// majority includes one of them.
+// needsEitherVoter reports whether both members are among voters, and every majority includes one of them.
+func needsEitherVoter(voters []uint64, first, second memberID) bool {
+	return len(voters) <= 3 && slices.Contains(voters, uint64(first)) && slices.Contains(voters, uint64(second))
+}
+
+// isHolderStillMember reports whether this replica, which the token of owner names as TokenHolderMemberId, cannot have
+// been removed, so that no start has stopped waiting for it.
 //
-// If that holds when a token is written, the holder's log gets every change up to the first for which it does
-// not. So a holder for which it still holds has not been removed, and no start has stopped waiting for it.
-func (g *Group) needsEitherVoter(first, second memberID) bool {
-	last := g.findMembershipAt(g.state.LastIndex)
-	isNeeded := func(voters []uint64) bool {
-		return len(voters) <= 3 && slices.Contains(voters, uint64(first)) && slices.Contains(voters, uint64(second))
-	}
-	return isNeeded(listIncomingVoters(last)) && isNeeded(listOutgoingVoters(last))
+// A majority of a membership's outgoing voters must acknowledge that membership, any other in its stead, and the next
+// one. So while owner is stopped, the holder's log gets every change up to the first for which the result is false.
+func (g *Group) isHolderStillMember(owner memberID) bool {
+	return g.proof == nil && needsEitherVoter(listOutgoingVoters(g.findMembershipAt(g.state.LastIndex)), owner, g.memberID)
 }
 
 // probeOtherVoters returns the responses that arrive within an election timeout.

@@ -2,7 +2,10 @@ package changelog
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
@@ -67,6 +70,47 @@ func TestRemovedHolderRedeemsNoTokenAfterReboot(t *testing.T) {
 	c.requireNoService(1, nodeB, nodeD)
 	c.startNode(nodeA)
 	c.requireValues(1, acknowledged, nodeB, nodeD)
+}
+
+// B stops during the move of its replica, and its token's holder has one membership more than B.
+func TestPlannedRebootDuringMoveNeedsNoDeadVoter(t *testing.T) {
+	for name, isMissedJoint := range map[string]bool{"before the joint membership": true, "before the final membership": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 4, 3, 1, nil)
+			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+			c.stopNode(nodeA)
+			isMissed := func(membership *pb.RaftMembership) bool {
+				return hasVoterOn(c.nodes[nodeD].id)(membership) && isJoint(membership) == isMissedJoint
+			}
+			var hasMissed atomic.Bool
+			c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+				if slices.ContainsFunc(listAppendedMemberships(message), isMissed) {
+					hasMissed.Store(true)
+					return false
+				}
+				messageType := raftpb.MessageType(message.GetProtocol().GetType())
+				return path.from == c.nodes[nodeC].address || messageType != raftpb.MsgPreVote && messageType != raftpb.MsgVote
+			})
+			c.setPlacement(nodeC, nodeA, nodeB)
+			c.waitUntil("C leads", func() bool { return c.getStatus(nodeC, 1).IsLeader })
+			c.setPlacement(nodeC, nodeA, nodeD)
+			c.waitUntil("C has appended the membership", hasMissed.Load)
+			c.network.setLinkCut(c.nodes[nodeB].address, c.nodes[nodeD].address, true)
+			group, _ := c.findReplica(nodeB, 1)
+			c.waitUntil("B has a token", func() bool {
+				c.getHost(nodeB).DepositShutdownTokens(t.Context())
+				return group.context.Err() != nil
+			})
+			c.stopNode(nodeB)
+			// The deposit can time out on a busy machine.
+			c.getHost(nodeC).heldTokens.storeToken(c.nodes[nodeB].id, group.state.ShutdownToken)
+			c.setIsolated(nodeB, false)
+			c.network.filterMessage.Store(nil)
+			c.rebootNode(nodeB)
+			c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC, nodeD)
+		})
+	}
 }
 
 func TestLeaderOfFiveVotersReplacesMemberWhoseTokenHolderIsGone(t *testing.T) {
