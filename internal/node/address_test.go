@@ -36,3 +36,42 @@ func TestNodeRestartsAtNewAddress(t *testing.T) {
 		})
 	}
 }
+
+// moveNodes gives stopped nodes new addresses, which replace the former ones in their Join.
+func (c *testCluster) moveNodes(nodes ...*testNode) {
+	ports, err := localcluster.ReservePorts(len(nodes))
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() {
+		for _, node := range nodes {
+			node.stopNode()
+		}
+		require.NoError(c.t, ports.Release())
+	})
+	c.addresses = slices.Clone(c.addresses)
+	for i, node := range nodes {
+		node.Listen, node.Join = fmt.Sprintf("127.0.0.1:%d", ports.BasePort+i), c.addresses
+		c.addresses[slices.Index(c.nodes, node)] = node.Listen
+	}
+}
+
+func TestAllNodesRestartAtNewAddresses(t *testing.T) {
+	t.Parallel()
+	for name, isRebooted := range map[string]bool{"restart": false, "reboot": true} {
+		t.Run(name, func(t *testing.T) {
+			c := startCluster(t, 4)
+			c.stopWatcher()
+			for _, node := range c.nodes {
+				if node.stopNode(); isRebooted {
+					node.MarkDirectory = t.TempDir()
+				}
+			}
+			c.moveNodes(c.nodes...)
+			for _, node := range c.nodes {
+				node.startNode()
+			}
+			c.startWatcher()
+			c.waitUntilHealthy(0)
+			c.checkReplicas()
+		})
+	}
+}

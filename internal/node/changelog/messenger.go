@@ -198,10 +198,24 @@ func (m *messenger) reportFailure(nodeID NodeID) {
 func (m *messenger) recordAddress(nodeID NodeID, address string) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.recordAddressLocked(nodeID, address)
+}
+
+func (m *messenger) recordAddressLocked(nodeID NodeID, address string) {
 	m.addresses[nodeID] = nodeAddress{reported: address}
 	for _, lane := range []lane{controlLane, appendLane} {
 		if outgoing := m.links[linkKey{nodeID, lane}]; outgoing != nil && outgoing.address != address {
 			outgoing.cancel(errAddressChanged)
 		}
+	}
+}
+
+// SuggestAddress names an address at which a node was found. One that the node has reported itself takes precedence,
+// since only that is checked for a fenced copy.
+func (h *Host) SuggestAddress(nodeID NodeID, address string) {
+	h.messenger.mutex.Lock()
+	defer h.messenger.mutex.Unlock()
+	if h.messenger.addresses[nodeID].reported == "" {
+		h.messenger.recordAddressLocked(nodeID, address)
 	}
 }
