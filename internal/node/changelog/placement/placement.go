@@ -91,8 +91,10 @@ func planVoterChange[NodeID comparable](members []Member[NodeID], voterNodes []N
 		removed = unplaced
 	}
 	added = selectIDs(func(m Member[NodeID]) bool { return !m.IsVoter && m.IsStable && m.isOn(voterNodes...) })
+	// A removal that cannot commit stays in the log, and would take effect when the lost voters return with their data.
+	canCommit := len(selectIDs(func(m Member[NodeID]) bool { return m.IsVoter && m.IsHealthy && !m.IsLost })) > voterCount/2
 	switch {
-	case removed != nil && keepsHealthyMajority(nil, removed):
+	case removed != nil && canCommit && keepsHealthyMajority(nil, removed):
 		return nil, removed
 	case added == nil:
 	case voterCount < len(voterNodes):
