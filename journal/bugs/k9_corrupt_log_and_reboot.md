@@ -8,7 +8,9 @@
 
 **Fix.** `Salvage` treats the tail as `Open` does: damage is torn unless a later record shows that it had been synced.
 
-**Test.** `changelog.TestSalvagedLogAnswersProofUnlessAWriteMayBeLost`.
+**Test.** `changelog.TestSalvagedLogAnswersProofUnlessAWriteMayBeLost` and `TestTornTailBeforeTheMarkIsNotSalvaged`.
 
 **Cost.** A tail that was synced and then damaged now counts as one old disk, as it does in a log without other damage. A log that is unreadable, or
 damaged up to a later synced record, still needs `recover` after such a reboot: that state equals one in which a write is lost.
+If the damaged tail held an acknowledged entry, its other copy is on a disk that was rolled back, and both machines have rebooted, the group serves without
+that entry. These are two old disks without marks, which no replica can tell from a power loss before the sync.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,17 +21,19 @@ func (c *testCluster) damageLog(nodeIndex int, value uint64, selectBytes func([]
 	for i := range damaged {
 		damaged[i] ^= 0xff
 	}
-	_, err = file.WriteAt(damaged, int64(offset))
+	_, err = file.WriteAt(data[offset:], int64(offset))
 	c.requireNoError(err)
 	c.requireNoError(file.Close())
 }
 
 func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 	selectFirstByte := func(data []byte) []byte { return data[:1] }
-	selectAllButLastRecord := func(data []byte) []byte {
+	findLastRecord := func(data []byte) int {
 		const recordHeaderBytes = 21
-		return data[:bytes.LastIndex(data, append(encodeIncarnationRecord(1).Prefix, encodeIncarnationRecord(1).Data[0]))-recordHeaderBytes]
+		return bytes.LastIndex(data, append(encodeIncarnationRecord(1).Prefix, encodeIncarnationRecord(1).Data[0])) - recordHeaderBytes
 	}
+	selectAllButLastRecord := func(data []byte) []byte { return data[:findLastRecord(data)] }
+	selectLastRecord := func(data []byte) []byte { return data[findLastRecord(data):] }
 	for name, scenario := range map[string]struct {
 		selectDamagedBytes       func([]byte) []byte
 		isOtherDiskOld, isServed bool
@@ -39,6 +42,7 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 		"a torn tail":                    {slices.Clip[[]byte], false, true},
 		"damage up to the group's end":   {selectAllButLastRecord, false, false},
 		"the other holder's disk is old": {selectFirstByte, true, false},
+		"a torn tail and an old disk":    {selectLastRecord, true, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -72,5 +76,18 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 				c.requireNoService(1, nodeB, nodeC)
 			}
 		})
+	}
+}
+
+// Such a log would end before an acknowledged entry, and let an old disk prove itself without it.
+func TestTornTailBeforeTheMarkIsNotSalvaged(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 1, 1, 1, nil)
+	c.lastValue.Store(0x0123456789abcdef)
+	acknowledged := c.appendValues(1, 1, 0)
+	c.stopNode(nodeA)
+	c.damageLog(nodeA, acknowledged[0], slices.Clip[[]byte])
+	if _, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id); err == nil || !strings.Contains(err.Error(), "known to be old") {
+		t.Fatalf("SalvageLog returned %v, expected a log that is known to be old", err)
 	}
 }
