@@ -92,7 +92,15 @@ func (f *serverFlags) runServer(command *cobra.Command, serve func(serverEnviron
 	}
 	// A server outlives the reader of its log and its terminal.
 	signal.Ignore(syscall.SIGPIPE, syscall.SIGHUP)
-	logger, registry := f.newLogger(command.ErrOrStderr(), f.logLevel), newMetricsRegistry(command.Name())
+	queue := &logQueue{output: command.ErrOrStderr()}
+	logger, registry := f.newLogger(logWriter{queue, logTimeout, maxQueuedLogBytes}, f.logLevel), newMetricsRegistry(command.Name())
+	queue.reportDropped = func(entryCount int) {
+		logger.Error("dropped entries while the log was blocked", "entry_count", entryCount)
+	}
+	auditWriter := logWriter{queue, auditTimeout, maxQueuedAuditBytes}
+	// A blocked log must not prevent the exit. An empty entry waits for those before it.
+	command.Root().SetErr(auditWriter)
+	defer func() { _, _ = auditWriter.Write(nil) }()
 	slog.SetDefault(logger)
 	for _, endpoint := range []struct {
 		flag    string
@@ -108,7 +116,7 @@ func (f *serverFlags) runServer(command *cobra.Command, serve func(serverEnviron
 		}
 		defer func() { _ = server.Close() }()
 	}
-	err = serve(serverEnvironment{credentials, logger, f.newLogger(command.ErrOrStderr(), slog.LevelInfo), registry})
+	err = serve(serverEnvironment{credentials, logger, f.newLogger(auditWriter, slog.LevelInfo), registry})
 	if command.Context().Err() != nil && errors.Is(err, context.Canceled) {
 		return nil
 	}
