@@ -56,6 +56,8 @@ type leaderCall[Reply any] struct {
 	running []callPath
 	// failed holds the paths that failed since the last retry delay.
 	failed []callPath
+	// unavailablePath is that of the last attempt whose outcome is unknown, as after a failed connection.
+	unavailablePath callPath
 }
 
 // callPath leads to node, through proxy unless that is zero.
@@ -104,7 +106,7 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			}
 			switch result.err.Code {
 			case apierror.Unavailable:
-				outcomeUnknown = true
+				outcomeUnknown, c.unavailablePath = true, result.path
 			case apierror.NotLeader, apierror.ReplicaNotReady:
 			case apierror.Overloaded:
 				if outcomeUnknown || len(c.running) > 0 {
@@ -156,8 +158,8 @@ func (c *leaderCall[Reply]) isUntried(path callPath) bool {
 	return !slices.Contains(c.running, path) && !slices.Contains(c.failed, path)
 }
 
-// findPathToLeader goes through a follower if the leader fails this process's probes. A leader that is
-// only slow answers them, so an overload causes no repeated writes.
+// findPathToLeader goes through a follower if the leader fails this process's probes, or has failed
+// this call, whose connection is not that of the probes. A leader that is only slow does neither, so an overload causes no repeated writes.
 func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
 	d := c.dispatcher
 	id, isKnown := d.leaders.Load(c.id)
@@ -166,8 +168,9 @@ func (c *leaderCall[Reply]) findPathToLeader() (callPath, bool) {
 	}
 	leader, found := d.getMap().FindNode(id.(clustermap.NodeID))
 	path := callPath{node: leader}
-	if peer := d.getPeer(leader.ID); found && peer.suspected.Load() {
-		if follower, silentNode := d.getLookup(c.id).getSources(); follower.ID != leader.ID && (silentNode == leader.ID || peer.isUnready.Load()) {
+	hasFailed := path == c.unavailablePath
+	if peer := d.getPeer(leader.ID); found && (hasFailed || peer.suspected.Load()) {
+		if follower, silentNode := d.getLookup(c.id).getSources(); follower.ID != leader.ID && (hasFailed || silentNode == leader.ID || peer.isUnready.Load()) {
 			path.proxy = follower
 		}
 	}
