@@ -16,23 +16,28 @@ func (p *planner) adjustReaders() {
 	threshold := float64(cmp.Or(p.next.PlacementPolicy.GetHotReadsPerSecond(), DefaultHotReadsPerSecond))
 	for _, group := range p.groups[1:] {
 		readers := group.ReaderNodeIds
-		servingCount := float64(len(group.NodeIds) + len(readers))
+		servingCount := float64(len(p.listUpNodes(slices.Concat(group.NodeIds, readers))))
 		if i := slices.IndexFunc(readers, p.isLearnerLost); i >= 0 {
 			p.removeReader(group, readers[i])
 		} else if len(readers) > 0 && group.readRate >= 0 && group.readRate < (servingCount-1)*threshold/2 {
 			p.removeReader(group, readers[len(readers)-1])
-		} else if len(readers) < maxReaderCount && group.readRate > servingCount*threshold && p.isMovable(group) {
+		} else if len(readers) < maxReaderCount && group.readRate > servingCount*threshold && group.isSettled && group.Move == nil {
 			p.addReader(group)
 		}
 	}
+}
+
+func (p *planner) listUpNodes(ids []uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(ids), func(id uint64) bool { return !p.nodesByID[id].isUp })
 }
 
 // addReader needs a node with under half the reads of the voters' nodes. If all nodes are as busy, a
 // reader would only add a copy and its indexing.
 func (p *planner) addReader(group *plannedGroup) {
 	var maxRate float64
-	for _, id := range group.NodeIds {
-		maxRate += p.nodesByID[id].readRate / float64(2*len(group.NodeIds))
+	voters := p.listUpNodes(group.NodeIds)
+	for _, id := range voters {
+		maxRate += p.nodesByID[id].readRate / float64(2*len(voters))
 	}
 	var target *plannedNode
 	for _, node := range p.nodes {
