@@ -129,6 +129,10 @@ func (c *stateCollector) Collect(metrics chan<- prometheus.Metric) {
 	listed, err := c.control.ListGenerations(ctx, &pb.ListGenerationsRequest{})
 	if err != nil {
 		sink.emitGauge(controlLeaderGauge, 0)
+		// Alerts need the state of the partitions most when the control group has no leader to report it.
+		if group := c.member.getGroup(changelog.ControlGroupID); group != nil && group.GetStatus().Leader == 0 {
+			collectCluster(sink, current.CollectStatus(ctx, c.member.pool))
+		}
 		return
 	}
 	sink.emitGauge(controlLeaderGauge, 1)
