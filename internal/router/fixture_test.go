@@ -129,6 +129,7 @@ func startFixture(t *testing.T, node *fakeNode, generations ...*pb.Generation) *
 	pb.RegisterDataServer(nodeServer, node)
 	pb.RegisterQueryServer(nodeServer, node)
 	pb.RegisterControlServer(nodeServer, node)
+	pb.RegisterNodeServer(nodeServer, identityServer{})
 	go func() { _ = nodeServer.Serve(listener) }()
 	t.Cleanup(nodeServer.Stop)
 
