@@ -44,6 +44,21 @@ func DescribeNode(ctx context.Context, pool *transport.Pool, target transport.Ta
 		})
 }
 
+// IsReachable reports whether the node answers through proxy, or directly if that is nil.
+func (n Node) IsReachable(ctx context.Context, pool *transport.Pool, proxy *transport.Target) bool {
+	connection, err := pool.DialDirect(n.GetTarget(), transport.InteractiveTraffic)
+	if proxy != nil {
+		connection, err = pool.DialForwarded(*proxy, uint64(n.ID), transport.InteractiveTraffic)
+	}
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	_, err = pb.NewNodeClient(connection).DescribeNode(ctx, &pb.DescribeNodeRequest{})
+	return err == nil
+}
+
 // Descriptions holds the groups of each node that answered under its expected identity.
 type Descriptions map[NodeID]map[keyspace.PartitionID]*pb.GroupInfo
 

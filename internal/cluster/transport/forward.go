@@ -10,7 +10,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// NodeDialer returns a connection to a member of the cluster.
+// NodeDialer returns a direct connection to a member of the cluster.
 type NodeDialer func(nodeID uint64, traffic Traffic) (grpc.ClientConnInterface, error)
 
 // EnableForwarding lets the server pass on the calls of DialForwarded. Call it before Serve.
@@ -23,6 +23,43 @@ func (p *Pool) DialForwarded(proxyTarget Target, nodeID uint64, traffic Traffic)
 		return nil, err
 	}
 	return forwardedConnection{proxy, nodeID, traffic}, nil
+}
+
+// SetProxy makes later dials of target forward their unary calls through proxy. nil ends that.
+func (p *Pool) SetProxy(target Target, proxy *Target) {
+	if proxy == nil {
+		p.proxies.Delete(target)
+	} else {
+		p.proxies.Store(target, *proxy)
+	}
+}
+
+// HasProxy reports whether calls to target are forwarded.
+func (p *Pool) HasProxy(target Target) bool {
+	_, hasProxy := p.proxies.Load(target)
+	return hasProxy
+}
+
+// RemoveProxies undoes every SetProxy.
+func (p *Pool) RemoveProxies() { p.proxies.Clear() }
+
+func (p *Pool) applyProxy(direct grpc.ClientConnInterface, target Target, traffic Traffic) (grpc.ClientConnInterface, error) {
+	proxy, hasProxy := p.proxies.Load(target)
+	if !hasProxy {
+		return direct, nil
+	}
+	forwarded, err := p.DialForwarded(proxy.(Target), target.NodeID, traffic)
+	return proxiedConnection{direct, forwarded}, err
+}
+
+// proxiedConnection leaves streams, which cannot be forwarded, on the direct connection.
+type proxiedConnection struct {
+	grpc.ClientConnInterface
+	forwarded grpc.ClientConnInterface
+}
+
+func (c proxiedConnection) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	return c.forwarded.Invoke(ctx, method, request, response, options...)
 }
 
 type forwardedConnection struct {
@@ -51,6 +88,9 @@ func (m *multiplexer) forwardCall(call runningCall) ([]byte, error) {
 	connection, err := m.dialNode(call.ForwardNodeId, traffic)
 	if err != nil {
 		return nil, apierror.New(apierror.ReplicaNotReady, "forward %s: %v", call.Method, err)
+	}
+	if proxied, isProxied := connection.(proxiedConnection); isProxied {
+		connection = proxied.ClientConnInterface
 	}
 	var response encodedMessage
 	err = connection.Invoke(call.ctx, call.Method, &encodedMessage{call.Request}, &response)

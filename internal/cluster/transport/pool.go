@@ -49,6 +49,8 @@ type Pool struct {
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
 	downloads idleDownloads
+	// proxies maps a Target to the Target that SetProxy has given it.
+	proxies sync.Map
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*multiplexedConnection // nil once closed
@@ -87,8 +89,12 @@ func (p *Pool) EnableBatching(clock *batching.Clock, interval time.Duration) {
 	p.batchClock, p.batchPolicy.Interval = clock, interval
 }
 
+// tcpDialer has no Timeout, which would include the lookup: that takes 5 s for each silent name server. The
+// retransmission timeout ends an unanswered connection attempt, and handshakeTimeout bounds the whole.
+var tcpDialer = net.Dialer{Control: setRetransmissionTimeout}
+
 func dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	connection, err := (&net.Dialer{Timeout: connectTimeout, Control: setRetransmissionTimeout}).DialContext(ctx, "tcp", address)
+	connection, err := tcpDialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -106,11 +112,20 @@ func (p *Pool) DialTraffic(target Target, traffic Traffic) (grpc.ClientConnInter
 	if err != nil {
 		return nil, err
 	}
-	return connection.ClientConn, nil
+	return p.applyProxy(connection.ClientConn, target, traffic)
 }
 
 // DialMultiplexed is DialTraffic for frequent unary calls, which then share one Link.
 func (p *Pool) DialMultiplexed(target Target, traffic Traffic) (grpc.ClientConnInterface, error) {
+	connection, err := p.DialDirect(target, traffic)
+	if err != nil {
+		return nil, err
+	}
+	return p.applyProxy(connection, target, traffic)
+}
+
+// DialDirect is DialMultiplexed, but ignores SetProxy.
+func (p *Pool) DialDirect(target Target, traffic Traffic) (grpc.ClientConnInterface, error) {
 	connection, err := p.getConnection(target, traffic)
 	if err != nil {
 		return nil, err

@@ -26,7 +26,6 @@ const (
 	// connections; package dispatch avoids a silent peer much sooner.
 	keepaliveInterval = 10 * time.Second
 	keepaliveTimeout  = 5 * time.Second
-	connectTimeout    = 3 * time.Second
 	// handshakeTimeout is as long as a silent peer is tolerated later. A busy process that fails
 	// its handshakes only gets more of them.
 	handshakeTimeout = keepaliveInterval + keepaliveTimeout

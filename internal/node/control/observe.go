@@ -96,12 +96,18 @@ type observer struct {
 	downSince  map[clustermap.NodeID]time.Time
 	samples    map[keyspace.PartitionID]groupSample
 	sampleTime time.Time
+	// rounds offers the answers of each round to runProxySelection.
+	rounds chan clustermap.Descriptions
 }
 
 // observeCluster makes two calls to each node, and takes about a second at most.
 func (c *controller) observeCluster(ctx context.Context, o *observer) *observation {
 	m := c.Watcher.GetMap()
 	descriptions, surveyed := m.InspectNodes(ctx, c.Pool)
+	select {
+	case o.rounds <- descriptions:
+	default:
+	}
 	return o.buildObservation(m, &survey{surveyed, m}, descriptions, time.Now())
 }
 

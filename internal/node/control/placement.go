@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -23,7 +24,10 @@ func (c *controller) runPlacement(ctx context.Context) {
 	if _, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool { return m.DeliveredConfiguration != nil }); err != nil {
 		return
 	}
-	var o observer
+	o := observer{rounds: make(chan clustermap.Descriptions)}
+	var proxySelection sync.WaitGroup
+	defer proxySelection.Wait()
+	proxySelection.Go(func() { c.runProxySelection(ctx, o.rounds) })
 	for {
 		before, mapChanged := c.Watcher.SubscribeToMap()
 		observed := c.observeCluster(ctx, &o)

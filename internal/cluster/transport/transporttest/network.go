@@ -27,9 +27,20 @@ func NewNetwork(t testing.TB) *Network {
 	return &Network{t, CreateCredentials(t), map[string]*bufconn.Listener{}}
 }
 
+// GetAddress returns the address of a network's server. The first has the nodeID 1.
+func GetAddress(nodeID uint64) string { return fmt.Sprintf("server%d.invalid:1", nodeID-1) }
+
+// EnableForwarding lets server, which StartServer is starting, pass calls on to the others.
+func (n *Network) EnableForwarding(server grpc.ServiceRegistrar) {
+	pool := n.NewPool()
+	server.(*transport.Server).EnableForwarding(func(nodeID uint64, traffic transport.Traffic) (grpc.ClientConnInterface, error) {
+		return pool.DialTraffic(transport.Target{Address: GetAddress(nodeID)}, traffic)
+	})
+}
+
 // StartServer serves the services that register adds, and returns the address.
 func (n *Network) StartServer(register func(grpc.ServiceRegistrar)) string {
-	address := fmt.Sprintf("server%d.invalid:1", len(n.listeners))
+	address := GetAddress(uint64(len(n.listeners) + 1))
 	n.listeners[address] = bufconn.Listen(connectionBufferBytes)
 	serveListener(n.t, n.credentials, n.listeners[address], register)
 	return address
@@ -37,9 +48,14 @@ func (n *Network) StartServer(register func(grpc.ServiceRegistrar)) string {
 
 // NewPool returns a pool that reaches the network's servers.
 func (n *Network) NewPool() *transport.Pool {
+	return n.NewPartitionedPool(func(string) bool { return false })
+}
+
+// NewPartitionedPool is NewPool, but opens no connection to an address for which isCut holds.
+func (n *Network) NewPartitionedPool(isCut func(address string) bool) *transport.Pool {
 	pool := transport.NewPoolWithDialer(n.credentials, func(ctx context.Context, address string) (net.Conn, error) {
-		if n.listeners[address] == nil {
-			return nil, fmt.Errorf("no server has the address %s", address)
+		if n.listeners[address] == nil || isCut(address) {
+			return nil, fmt.Errorf("no reachable server has the address %s", address)
 		}
 		return n.listeners[address].DialContext(ctx)
 	})
