@@ -88,7 +88,9 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 			return response{}, err
 		}
 		x.body, precedingCount = rest, precedingCount+bytes.Count(window, newline)
-		s.logAdminLineStarts(x, items)
+		if err := s.logAdminLineStarts(x, items); err != nil {
+			return response{}, err
+		}
 		if lineCount > maxWindowLines {
 			failures.failLaterItems(current, items)
 		}
