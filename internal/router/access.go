@@ -61,7 +61,7 @@ func (s *server) authenticateRequest(x *exchange) error {
 			convertUnixTime(x.claims.ExpiryTime).Format(time.RFC3339))
 	case !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout):
 		return s.addRefusal(errUnconfirmedRegistry)
-	case access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):
+	case s.lease.IsRecentlyRevoked(x.claims) || access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):
 		return apierror.New(apierror.Unauthenticated, "token %s is revoked, or belongs to another cluster", x.claims.Id)
 	}
 	return nil

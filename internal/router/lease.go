@@ -16,26 +16,39 @@ import (
 const revisionHedgeDelay = 100 * time.Millisecond
 
 // confirmRegistry renews the lease. A revocation advances the configuration revision and waits until
-// every partition has it. So a map with the revision of any one partition, read behind its barrier,
-// holds all completed revocations, and the control group is not needed.
+// every partition has it. So the map and the recent revocations of any one partition, read behind its barrier,
+// hold all completed revocations, and the control group is not needed.
 func (s *server) confirmRegistry(ctx context.Context) error {
 	current, err := s.watcher.WaitForMap(ctx, 0)
 	if err != nil {
 		return err
 	}
-	revision, err := s.readAnyRevision(ctx, current.Partitions)
-	for err == nil && current.Configuration.GetRevision() < revision.ConfigurationRevision {
-		current, err = s.watcher.WaitForMap(ctx, current.Version)
+	revision, err := s.readAnyRevision(ctx, current)
+	for err == nil && current.Configuration.GetRevision() < getRequiredRevision(revision) {
+		current, err = s.watcher.FetchNewerMap(ctx, current)
+	}
+	if err != nil {
+		return err
 	}
 	// Revisions of different recoveries are not comparable.
-	if err == nil && current.Configuration.GetRecoveryNumber() != revision.RecoveryNumber {
+	if current.Configuration.GetRecoveryNumber() != revision.RecoveryNumber {
 		return fmt.Errorf("the cluster map is from recovery %d, but a partition is from recovery %d", current.Configuration.GetRecoveryNumber(), revision.RecoveryNumber)
 	}
-	return err
+	s.lease.SetRecentRevocations(revision.RecentRevocations)
+	return nil
+}
+
+// getRequiredRevision returns the revision that a map needs to hold the revocations which reply does not list.
+func getRequiredRevision(reply *pb.GetRevisionResponse) uint64 {
+	if reply.RecentRevocations != nil {
+		return reply.RecentRevocations.BaseRevision
+	}
+	return reply.ConfigurationRevision
 }
 
 // readAnyRevision returns the configuration revision of the first partition to answer.
-func (s *server) readAnyRevision(ctx context.Context, partitions []*clustermap.Partition) (*pb.GetRevisionResponse, error) {
+func (s *server) readAnyRevision(ctx context.Context, current *clustermap.Map) (*pb.GetRevisionResponse, error) {
+	partitions := current.Partitions
 	ctx, cancel := context.WithCancel(ctx)
 	var calls sync.WaitGroup
 	defer calls.Wait()
@@ -48,7 +61,7 @@ func (s *server) readAnyRevision(ctx context.Context, partitions []*clustermap.P
 			id := partitions[index].ID
 			calls.Go(func() {
 				reply, err := dispatch.CallAnyReplica(ctx, s.dispatcher, id, func(ctx context.Context, client pb.DataClient) (*pb.GetRevisionResponse, error) {
-					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id)})
+					return client.GetRevision(ctx, &pb.GetRevisionRequest{PartitionId: uint32(id), KnownRevision: current.Configuration.GetRevision()})
 				})
 				if err == nil {
 					revisions <- reply

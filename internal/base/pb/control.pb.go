@@ -28,9 +28,11 @@ type NodeInfo struct {
 	// The failure domain. Nodes without one constrain no placement.
 	Zone string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The operator has asked to empty and retire the node.
-	IsDraining    bool `protobuf:"varint,21,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDraining bool `protobuf:"varint,21,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// For how long controllers have found the node unreachable, in steps, up to the dead node timeout.
+	DownMilliseconds uint64 `protobuf:"varint,70,opt,name=down_milliseconds,json=downMilliseconds,proto3" json:"down_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -89,6 +91,13 @@ func (x *NodeInfo) GetIsDraining() bool {
 		return x.IsDraining
 	}
 	return false
+}
+
+func (x *NodeInfo) GetDownMilliseconds() uint64 {
+	if x != nil {
+		return x.DownMilliseconds
+	}
+	return 0
 }
 
 // The nodes that are to hold the replicas of one Raft group.
@@ -1155,6 +1164,8 @@ type GroupInfo struct {
 	OutgoingVoters []uint64 `protobuf:"fixed64,41,rep,packed,name=outgoing_voters,json=outgoingVoters,proto3" json:"outgoing_voters,omitempty"`
 	// From a leader: the learners that answer it, and are caught up or receiving data.
 	ProgressingLearners []uint64 `protobuf:"fixed64,42,rep,packed,name=progressing_learners,json=progressingLearners,proto3" json:"progressing_learners,omitempty"`
+	// The voters that are behind the log. A leader judges all of them, and any other replica only itself.
+	LaggingVoters []uint64 `protobuf:"fixed64,70,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
 	// The last recovery that forced the group's membership, or 0.
 	RecoveryNumber uint64 `protobuf:"varint,45,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1285,6 +1296,13 @@ func (x *GroupInfo) GetOutgoingVoters() []uint64 {
 func (x *GroupInfo) GetProgressingLearners() []uint64 {
 	if x != nil {
 		return x.ProgressingLearners
+	}
+	return nil
+}
+
+func (x *GroupInfo) GetLaggingVoters() []uint64 {
+	if x != nil {
+		return x.LaggingVoters
 	}
 	return nil
 }
@@ -3623,13 +3641,14 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
-	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"i\n" +
+	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"\x96\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x14 \x01(\tR\x04zone\x12\x1f\n" +
 	"\vis_draining\x18\x15 \x01(\bR\n" +
-	"isDraining\"\x97\x01\n" +
+	"isDraining\x12+\n" +
+	"\x11down_milliseconds\x18F \x01(\x04R\x10downMilliseconds\"\x97\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x12&\n" +
@@ -3718,7 +3737,7 @@ const file_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
-	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\x92\x04\n" +
+	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xb9\x04\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3734,7 +3753,8 @@ const file_control_proto_rawDesc = "" +
 	"\x12has_stale_majority\x18\x15 \x01(\bR\x10hasStaleMajority\x12'\n" +
 	"\x0fincoming_voters\x18( \x03(\x06R\x0eincomingVoters\x12'\n" +
 	"\x0foutgoing_voters\x18) \x03(\x06R\x0eoutgoingVoters\x121\n" +
-	"\x14progressing_learners\x18* \x03(\x06R\x13progressingLearners\x12'\n" +
+	"\x14progressing_learners\x18* \x03(\x06R\x13progressingLearners\x12%\n" +
+	"\x0elagging_voters\x18F \x03(\x06R\rlaggingVoters\x12'\n" +
 	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\"\xcd\x01\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +

@@ -30,6 +30,7 @@ func (m *NodeInfo) CloneVT() *NodeInfo {
 	r.Address = m.Address
 	r.Zone = m.Zone
 	r.IsDraining = m.IsDraining
+	r.DownMilliseconds = m.DownMilliseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -443,6 +444,11 @@ func (m *GroupInfo) CloneVT() *GroupInfo {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.ProgressingLearners = tmpContainer
+	}
+	if rhs := m.LaggingVoters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LaggingVoters = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1340,6 +1346,9 @@ func (this *NodeInfo) EqualVT(that *NodeInfo) bool {
 	if this.IsDraining != that.IsDraining {
 		return false
 	}
+	if this.DownMilliseconds != that.DownMilliseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1986,6 +1995,15 @@ func (this *GroupInfo) EqualVT(that *GroupInfo) bool {
 	}
 	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
+	}
+	if len(this.LaggingVoters) != len(that.LaggingVoters) {
+		return false
+	}
+	for i, vx := range this.LaggingVoters {
+		vy := that.LaggingVoters[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3209,6 +3227,13 @@ func (m *NodeInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DownMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DownMilliseconds))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.IsDraining {
 		i--
 		if m.IsDraining {
@@ -4313,6 +4338,17 @@ func (m *GroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.LaggingVoters) > 0 {
+		for iNdEx := len(m.LaggingVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LaggingVoters[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaggingVoters)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.RecoveryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
@@ -6717,6 +6753,9 @@ func (m *NodeInfo) SizeVT() (n int) {
 	if m.IsDraining {
 		n += 3
 	}
+	if m.DownMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DownMilliseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7150,6 +7189,9 @@ func (m *GroupInfo) SizeVT() (n int) {
 	}
 	if m.RecoveryNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
+	}
+	if len(m.LaggingVoters) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LaggingVoters)*8)) + len(m.LaggingVoters)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8109,6 +8151,25 @@ func (m *NodeInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDraining = bool(v != 0)
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DownMilliseconds", wireType)
+			}
+			m.DownMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DownMilliseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11165,6 +11226,58 @@ func (m *GroupInfo) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 70:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.LaggingVoters = append(m.LaggingVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.LaggingVoters) == 0 {
+					m.LaggingVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.LaggingVoters = append(m.LaggingVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingVoters", wireType)
 			}
 		default:
 			iNdEx = preIndex

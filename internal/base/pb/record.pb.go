@@ -894,8 +894,10 @@ type Configuration struct {
 	LastGenerationId uint64 `protobuf:"varint,4,opt,name=last_generation_id,json=lastGenerationId,proto3" json:"last_generation_id,omitempty"`
 	// Identifies the last recovery of the cluster, or is 0. It is at most revision.
 	RecoveryNumber uint64 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Unset until the first change by a version that records revocations.
+	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Configuration) Reset() {
@@ -963,6 +965,119 @@ func (x *Configuration) GetRecoveryNumber() uint64 {
 	return 0
 }
 
+func (x *Configuration) GetRecentRevocations() *RecentRevocations {
+	if x != nil {
+		return x.RecentRevocations
+	}
+	return nil
+}
+
+// With these, a router needs no cluster map that is newer than base_revision.
+type RecentRevocations struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// revocations has every token that was revoked in a later revision, oldest first.
+	BaseRevision  uint64        `protobuf:"varint,1,opt,name=base_revision,json=baseRevision,proto3" json:"base_revision,omitempty"`
+	Revocations   []*Revocation `protobuf:"bytes,2,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecentRevocations) Reset() {
+	*x = RecentRevocations{}
+	mi := &file_record_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecentRevocations) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecentRevocations) ProtoMessage() {}
+
+func (x *RecentRevocations) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecentRevocations.ProtoReflect.Descriptor instead.
+func (*RecentRevocations) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RecentRevocations) GetBaseRevision() uint64 {
+	if x != nil {
+		return x.BaseRevision
+	}
+	return 0
+}
+
+func (x *RecentRevocations) GetRevocations() []*Revocation {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
+}
+
+type Revocation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TokenId       string                 `protobuf:"bytes,1,opt,name=token_id,json=tokenId,proto3" json:"token_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Revocation) Reset() {
+	*x = Revocation{}
+	mi := &file_record_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Revocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Revocation) ProtoMessage() {}
+
+func (x *Revocation) ProtoReflect() protoreflect.Message {
+	mi := &file_record_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Revocation.ProtoReflect.Descriptor instead.
+func (*Revocation) Descriptor() ([]byte, []int) {
+	return file_record_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Revocation) GetTokenId() string {
+	if x != nil {
+		return x.TokenId
+	}
+	return ""
+}
+
+func (x *Revocation) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // One entry of a partition's Raft log.
 type Record struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -988,7 +1103,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1115,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[11]
+	mi := &file_record_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1128,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{11}
+	return file_record_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Record) GetTimestamp() uint64 {
@@ -1091,7 +1206,7 @@ type Split struct {
 
 func (x *Split) Reset() {
 	*x = Split{}
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1218,7 @@ func (x *Split) String() string {
 func (*Split) ProtoMessage() {}
 
 func (x *Split) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[12]
+	mi := &file_record_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1231,7 @@ func (x *Split) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Split.ProtoReflect.Descriptor instead.
 func (*Split) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{12}
+	return file_record_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Split) GetChildId() uint32 {
@@ -1172,7 +1287,7 @@ type Ancestor struct {
 
 func (x *Ancestor) Reset() {
 	*x = Ancestor{}
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1184,7 +1299,7 @@ func (x *Ancestor) String() string {
 func (*Ancestor) ProtoMessage() {}
 
 func (x *Ancestor) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[13]
+	mi := &file_record_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1197,7 +1312,7 @@ func (x *Ancestor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ancestor.ProtoReflect.Descriptor instead.
 func (*Ancestor) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{13}
+	return file_record_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ancestor) GetPartitionId() uint32 {
@@ -1227,7 +1342,7 @@ type SplitLimits struct {
 
 func (x *SplitLimits) Reset() {
 	*x = SplitLimits{}
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1239,7 +1354,7 @@ func (x *SplitLimits) String() string {
 func (*SplitLimits) ProtoMessage() {}
 
 func (x *SplitLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_record_proto_msgTypes[14]
+	mi := &file_record_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1252,7 +1367,7 @@ func (x *SplitLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitLimits.ProtoReflect.Descriptor instead.
 func (*SplitLimits) Descriptor() ([]byte, []int) {
-	return file_record_proto_rawDescGZIP(), []int{14}
+	return file_record_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitLimits) GetTextBytes() uint64 {
@@ -1348,13 +1463,21 @@ const file_record_proto_rawDesc = "" +
 	"\rgeneration_id\x18\x01 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x02 \x01(\tR\x0egenerationName\x12\x18\n" +
 	"\apercent\x18\x03 \x01(\x01R\apercent\x12\x12\n" +
-	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xe9\x01\n" +
+	"\x04orgs\x18\x04 \x03(\tR\x04orgs\"\xb9\x02\n" +
 	"\rConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12:\n" +
 	"\vgenerations\x18\x02 \x03(\v2\x18.genswitch.v1.GenerationR\vgenerations\x12)\n" +
 	"\x05route\x18\x03 \x01(\v2\x13.genswitch.v1.RouteR\x05route\x12,\n" +
 	"\x12last_generation_id\x18\x04 \x01(\x04R\x10lastGenerationId\x12'\n" +
-	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\"\x83\x03\n" +
+	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x12N\n" +
+	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations\"t\n" +
+	"\x11RecentRevocations\x12#\n" +
+	"\rbase_revision\x18\x01 \x01(\x04R\fbaseRevision\x12:\n" +
+	"\vrevocations\x18\x02 \x03(\v2\x18.genswitch.v1.RevocationR\vrevocations\"C\n" +
+	"\n" +
+	"Revocation\x12\x19\n" +
+	"\btoken_id\x18\x01 \x01(\tR\atokenId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"\x83\x03\n" +
 	"\x06Record\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x127\n" +
 	"\n" +
@@ -1409,24 +1532,26 @@ func file_record_proto_rawDescGZIP() []byte {
 }
 
 var file_record_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_record_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_record_proto_goTypes = []any{
-	(OperationKind)(0),     // 0: genswitch.v1.OperationKind
-	(*Key)(nil),            // 1: genswitch.v1.Key
-	(*KeyRange)(nil),       // 2: genswitch.v1.KeyRange
-	(*Content)(nil),        // 3: genswitch.v1.Content
-	(*ACL)(nil),            // 4: genswitch.v1.ACL
-	(*Operation)(nil),      // 5: genswitch.v1.Operation
-	(*Repair)(nil),         // 6: genswitch.v1.Repair
-	(*RepairInterval)(nil), // 7: genswitch.v1.RepairInterval
-	(*Generation)(nil),     // 8: genswitch.v1.Generation
-	(*Route)(nil),          // 9: genswitch.v1.Route
-	(*Rollout)(nil),        // 10: genswitch.v1.Rollout
-	(*Configuration)(nil),  // 11: genswitch.v1.Configuration
-	(*Record)(nil),         // 12: genswitch.v1.Record
-	(*Split)(nil),          // 13: genswitch.v1.Split
-	(*Ancestor)(nil),       // 14: genswitch.v1.Ancestor
-	(*SplitLimits)(nil),    // 15: genswitch.v1.SplitLimits
+	(OperationKind)(0),        // 0: genswitch.v1.OperationKind
+	(*Key)(nil),               // 1: genswitch.v1.Key
+	(*KeyRange)(nil),          // 2: genswitch.v1.KeyRange
+	(*Content)(nil),           // 3: genswitch.v1.Content
+	(*ACL)(nil),               // 4: genswitch.v1.ACL
+	(*Operation)(nil),         // 5: genswitch.v1.Operation
+	(*Repair)(nil),            // 6: genswitch.v1.Repair
+	(*RepairInterval)(nil),    // 7: genswitch.v1.RepairInterval
+	(*Generation)(nil),        // 8: genswitch.v1.Generation
+	(*Route)(nil),             // 9: genswitch.v1.Route
+	(*Rollout)(nil),           // 10: genswitch.v1.Rollout
+	(*Configuration)(nil),     // 11: genswitch.v1.Configuration
+	(*RecentRevocations)(nil), // 12: genswitch.v1.RecentRevocations
+	(*Revocation)(nil),        // 13: genswitch.v1.Revocation
+	(*Record)(nil),            // 14: genswitch.v1.Record
+	(*Split)(nil),             // 15: genswitch.v1.Split
+	(*Ancestor)(nil),          // 16: genswitch.v1.Ancestor
+	(*SplitLimits)(nil),       // 17: genswitch.v1.SplitLimits
 }
 var file_record_proto_depIdxs = []int32{
 	1,  // 0: genswitch.v1.KeyRange.first:type_name -> genswitch.v1.Key
@@ -1441,16 +1566,18 @@ var file_record_proto_depIdxs = []int32{
 	10, // 9: genswitch.v1.Route.rollout:type_name -> genswitch.v1.Rollout
 	8,  // 10: genswitch.v1.Configuration.generations:type_name -> genswitch.v1.Generation
 	9,  // 11: genswitch.v1.Configuration.route:type_name -> genswitch.v1.Route
-	5,  // 12: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
-	11, // 13: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
-	2,  // 14: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
-	13, // 15: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
-	2,  // 16: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 12: genswitch.v1.Configuration.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	13, // 13: genswitch.v1.RecentRevocations.revocations:type_name -> genswitch.v1.Revocation
+	5,  // 14: genswitch.v1.Record.operations:type_name -> genswitch.v1.Operation
+	11, // 15: genswitch.v1.Record.configuration:type_name -> genswitch.v1.Configuration
+	2,  // 16: genswitch.v1.Record.initial_range:type_name -> genswitch.v1.KeyRange
+	15, // 17: genswitch.v1.Record.split:type_name -> genswitch.v1.Split
+	2,  // 18: genswitch.v1.Split.child_range:type_name -> genswitch.v1.KeyRange
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_record_proto_init() }
@@ -1464,7 +1591,7 @@ func file_record_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_record_proto_rawDesc), len(file_record_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -457,8 +457,10 @@ func (x *RevokeTokenResponse) GetPossibleDescendants() []*TokenRecord {
 }
 
 type GetRevisionRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// The configuration revision of the caller's cluster map.
+	KnownRevision uint64 `protobuf:"varint,70,opt,name=known_revision,json=knownRevision,proto3" json:"known_revision,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,12 +502,21 @@ func (x *GetRevisionRequest) GetPartitionId() uint32 {
 	return 0
 }
 
+func (x *GetRevisionRequest) GetKnownRevision() uint64 {
+	if x != nil {
+		return x.KnownRevision
+	}
+	return 0
+}
+
 type GetRevisionResponse struct {
 	state                 protoimpl.MessageState `protogen:"open.v1"`
 	ConfigurationRevision uint64                 `protobuf:"varint,1,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	RecoveryNumber        uint64                 `protobuf:"varint,40,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set only if configuration_revision is above known_revision.
+	RecentRevocations *RecentRevocations `protobuf:"bytes,70,opt,name=recent_revocations,json=recentRevocations,proto3" json:"recent_revocations,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRevisionResponse) Reset() {
@@ -552,11 +563,18 @@ func (x *GetRevisionResponse) GetRecoveryNumber() uint64 {
 	return 0
 }
 
+func (x *GetRevisionResponse) GetRecentRevocations() *RecentRevocations {
+	if x != nil {
+		return x.RecentRevocations
+	}
+	return nil
+}
+
 var File_token_proto protoreflect.FileDescriptor
 
 const file_token_proto_rawDesc = "" +
 	"\n" +
-	"\vtoken.proto\x12\fgenswitch.v1\"\xee\x01\n" +
+	"\vtoken.proto\x12\fgenswitch.v1\x1a\frecord.proto\"\xee\x01\n" +
 	"\vTokenClaims\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -588,12 +606,14 @@ const file_token_proto_rawDesc = "" +
 	"\x14includes_descendants\x18\x02 \x01(\bR\x13includesDescendants\"\x96\x01\n" +
 	"\x13RevokeTokenResponse\x121\n" +
 	"\x06record\x18\x01 \x01(\v2\x19.genswitch.v1.TokenRecordR\x06record\x12L\n" +
-	"\x14possible_descendants\x18\x02 \x03(\v2\x19.genswitch.v1.TokenRecordR\x13possibleDescendants\"7\n" +
+	"\x14possible_descendants\x18\x02 \x03(\v2\x19.genswitch.v1.TokenRecordR\x13possibleDescendants\"^\n" +
 	"\x12GetRevisionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\"u\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12%\n" +
+	"\x0eknown_revision\x18F \x01(\x04R\rknownRevision\"\xc5\x01\n" +
 	"\x13GetRevisionResponse\x125\n" +
 	"\x16configuration_revision\x18\x01 \x01(\x04R\x15configurationRevision\x12'\n" +
-	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber*M\n" +
+	"\x0frecovery_number\x18( \x01(\x04R\x0erecoveryNumber\x12N\n" +
+	"\x12recent_revocations\x18F \x01(\v2\x1f.genswitch.v1.RecentRevocationsR\x11recentRevocations*M\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vROLE_SEARCH\x10\x01\x12\x0e\n" +
@@ -626,6 +646,7 @@ var file_token_proto_goTypes = []any{
 	(*RevokeTokenResponse)(nil), // 6: genswitch.v1.RevokeTokenResponse
 	(*GetRevisionRequest)(nil),  // 7: genswitch.v1.GetRevisionRequest
 	(*GetRevisionResponse)(nil), // 8: genswitch.v1.GetRevisionResponse
+	(*RecentRevocations)(nil),   // 9: genswitch.v1.RecentRevocations
 }
 var file_token_proto_depIdxs = []int32{
 	0, // 0: genswitch.v1.TokenClaims.role:type_name -> genswitch.v1.Role
@@ -633,11 +654,12 @@ var file_token_proto_depIdxs = []int32{
 	2, // 2: genswitch.v1.ListTokensResponse.tokens:type_name -> genswitch.v1.TokenRecord
 	2, // 3: genswitch.v1.RevokeTokenResponse.record:type_name -> genswitch.v1.TokenRecord
 	2, // 4: genswitch.v1.RevokeTokenResponse.possible_descendants:type_name -> genswitch.v1.TokenRecord
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 5: genswitch.v1.GetRevisionResponse.recent_revocations:type_name -> genswitch.v1.RecentRevocations
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_token_proto_init() }
@@ -645,6 +667,7 @@ func file_token_proto_init() {
 	if File_token_proto != nil {
 		return
 	}
+	file_record_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

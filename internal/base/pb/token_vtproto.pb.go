@@ -161,6 +161,7 @@ func (m *GetRevisionRequest) CloneVT() *GetRevisionRequest {
 	}
 	r := new(GetRevisionRequest)
 	r.PartitionId = m.PartitionId
+	r.KnownRevision = m.KnownRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -179,6 +180,7 @@ func (m *GetRevisionResponse) CloneVT() *GetRevisionResponse {
 	r := new(GetRevisionResponse)
 	r.ConfigurationRevision = m.ConfigurationRevision
 	r.RecoveryNumber = m.RecoveryNumber
+	r.RecentRevocations = m.RecentRevocations.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -392,6 +394,9 @@ func (this *GetRevisionRequest) EqualVT(that *GetRevisionRequest) bool {
 	if this.PartitionId != that.PartitionId {
 		return false
 	}
+	if this.KnownRevision != that.KnownRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -412,6 +417,9 @@ func (this *GetRevisionResponse) EqualVT(that *GetRevisionResponse) bool {
 		return false
 	}
 	if this.RecoveryNumber != that.RecoveryNumber {
+		return false
+	}
+	if !this.RecentRevocations.EqualVT(that.RecentRevocations) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -797,6 +805,13 @@ func (m *GetRevisionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.KnownRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.KnownRevision))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.PartitionId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionId))
 		i--
@@ -834,6 +849,18 @@ func (m *GetRevisionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RecentRevocations != nil {
+		size, err := m.RecentRevocations.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb2
 	}
 	if m.RecoveryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
@@ -996,6 +1023,9 @@ func (m *GetRevisionRequest) SizeVT() (n int) {
 	if m.PartitionId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartitionId))
 	}
+	if m.KnownRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.KnownRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1011,6 +1041,10 @@ func (m *GetRevisionResponse) SizeVT() (n int) {
 	}
 	if m.RecoveryNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
+	}
+	if m.RecentRevocations != nil {
+		l = m.RecentRevocations.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1891,6 +1925,25 @@ func (m *GetRevisionRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRevision", wireType)
+			}
+			m.KnownRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.KnownRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1980,6 +2033,42 @@ func (m *GetRevisionResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 70:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RecentRevocations", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RecentRevocations == nil {
+				m.RecentRevocations = &RecentRevocations{}
+			}
+			if err := m.RecentRevocations.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
 const (
@@ -28,7 +30,8 @@ type Lease struct {
 	confirmedTime atomic.Pointer[clockReading]
 	requested     chan struct{}
 	// hasFailed is the result of the last renewal.
-	hasFailed atomic.Bool
+	hasFailed         atomic.Bool
+	recentRevocations atomic.Pointer[pb.RecentRevocations]
 
 	mutex sync.Mutex
 	// renewed is closed and replaced after each successful confirmation.

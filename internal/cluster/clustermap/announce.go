@@ -29,8 +29,9 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 			return
 		}
 		var calls sync.WaitGroup
-		for range min(len(w.seeds), maxAnnouncementCount) {
-			address := w.seeds[next%len(w.seeds)]
+		seeds := *w.seeds.Load()
+		for range min(len(seeds), maxAnnouncementCount) {
+			address := seeds[next%len(seeds)]
 			next++
 			calls.Go(func() { w.updateSeed(ctx, address, known.Encoded) })
 		}

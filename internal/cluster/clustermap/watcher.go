@@ -30,9 +30,13 @@ const (
 // Watcher holds the newest map that the process has seen. Every node serves its own copy, so a
 // Watcher starts and keeps working without the control group.
 type Watcher struct {
-	pool   *transport.Pool
-	seeds  []string
-	logger *slog.Logger
+	pool *transport.Pool
+	// seedNames are the configured addresses, and seeds those with expandSeeds applied.
+	seedNames     []string
+	seeds         atomic.Pointer[[]string]
+	hasPollFailed atomic.Bool
+	lookupHost    func(ctx context.Context, host string) ([]string, error)
+	logger        *slog.Logger
 
 	// mutex serializes replacements of current and protects the fields after it.
 	mutex   sync.Mutex
@@ -51,7 +55,9 @@ type earlierMap struct {
 
 // NewWatcher returns a Watcher that Run feeds from the nodes at seeds and those in the map.
 func NewWatcher(pool *transport.Pool, seeds []string, logger *slog.Logger) *Watcher {
-	return &Watcher{pool: pool, seeds: seeds, logger: logger, changed: make(chan struct{})}
+	w := &Watcher{pool: pool, seedNames: seeds, lookupHost: pool.LookupHost, logger: logger, changed: make(chan struct{})}
+	w.seeds.Store(&seeds)
+	return w
 }
 
 // GetMap returns the newest map, or nil before the first.
@@ -132,12 +138,14 @@ func (w *Watcher) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { w.updateSeeds(ctx) })
+	tasks.Go(func() { w.expandSeeds(ctx) })
 	for round, failureCount := rand.IntN(1<<20), 0; ctx.Err() == nil; round++ {
 		if address := w.chooseAddress(round, failureCount); address != "" && w.pollNode(ctx, address) {
 			failureCount = 0
 			continue
 		}
 		failureCount++
+		w.hasPollFailed.Store(true)
 		select {
 		case <-time.After(retryDelay):
 		case <-ctx.Done():
@@ -148,20 +156,33 @@ func (w *Watcher) Run(ctx context.Context) {
 // chooseAddress asks control members, since they learn of a change first and few connections result.
 // Other nodes and the seeds are asked too, in case the known members are all gone or out of date.
 func (w *Watcher) chooseAddress(round, failureCount int) string {
-	current := w.GetMap()
+	current, seeds := w.GetMap(), *w.seeds.Load()
 	isFallback := round%fallbackPollInterval == 0 || failureCount%3 == 2
 	switch {
-	case current == nil && len(w.seeds) == 0:
+	case current == nil && len(seeds) == 0:
 		return ""
 	case current == nil:
-		return w.seeds[round%len(w.seeds)]
+		return seeds[round%len(seeds)]
 	case !isFallback:
 		return current.Control.Replicas[round%len(current.Control.Replicas)].Address
-	case len(w.seeds) > 0 && rand.IntN(2) == 0:
-		return w.seeds[rand.IntN(len(w.seeds))]
+	case len(seeds) > 0 && rand.IntN(2) == 0:
+		return seeds[rand.IntN(len(seeds))]
 	default:
 		return current.Nodes[rand.IntN(len(current.Nodes))].Address
 	}
+}
+
+// FetchNewerMap is WaitForMap for a caller that knows of a newer map. It asks all control members at once, since Run
+// may be waiting for a silent one.
+func (w *Watcher) FetchNewerMap(ctx context.Context, known *Map) (*Map, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	var polls sync.WaitGroup
+	defer polls.Wait()
+	defer cancel()
+	for _, node := range known.Control.Replicas {
+		polls.Go(func() { w.pollNode(ctx, node.Address) })
+	}
+	return w.WaitForMap(ctx, known.Version)
 }
 
 // pollNode reports whether the next poll may follow at once.

@@ -41,6 +41,7 @@ type Pool struct {
 	binding          *clusterBinding
 	refusals         refusalLog
 	dial             DialFunc
+	usesDNS          bool
 	options          []grpc.DialOption
 	keepaliveTimeout time.Duration
 	batchClock       *batching.Clock
@@ -57,7 +58,19 @@ type Pool struct {
 }
 
 // NewPool returns a pool that connects only to holders of credentials.
-func NewPool(credentials *Credentials) *Pool { return NewPoolWithDialer(credentials, dialTCP) }
+func NewPool(credentials *Credentials) *Pool {
+	pool := NewPoolWithDialer(credentials, dialTCP)
+	pool.usesDNS = true
+	return pool
+}
+
+// LookupHost returns the addresses of host on the pool's network.
+func (p *Pool) LookupHost(ctx context.Context, host string) ([]string, error) {
+	if !p.usesDNS {
+		return []string{host}, nil
+	}
+	return net.DefaultResolver.LookupHost(ctx, host)
+}
 
 // DialFunc opens an unencrypted connection to address.
 type DialFunc func(ctx context.Context, address string) (net.Conn, error)

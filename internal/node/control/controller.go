@@ -8,6 +8,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/access"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 )
@@ -108,6 +109,7 @@ func (c *controller) updateMap(ctx context.Context, modify func(next *pb.Cluster
 		}
 		if !next.Configuration.EqualVT(current.Configuration) {
 			next.Configuration.Revision++
+			access.RecordRevocations(next, current.Configuration)
 		}
 		if swapped, err := c.swapMap(ctx, current, next); err != nil || swapped {
 			return next, err

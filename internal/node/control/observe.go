@@ -32,7 +32,7 @@ type observation struct {
 
 type nodeObservation struct {
 	isUp, isReplaced bool
-	// downDuration is for how long this controller has found the node unreachable.
+	// downDuration is for how long controllers have found the node unreachable.
 	downDuration time.Duration
 	// freeBytes is 0 if the node did not report it. isDiskFull means that it reported 0.
 	freeBytes  uint64
@@ -114,10 +114,10 @@ func (c *controller) observeCluster(ctx context.Context, o *observer) *observati
 func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions clustermap.Descriptions, now time.Time) *observation {
 	result := &observation{nodes: map[uint64]nodeObservation{}, groups: map[uint32]groupObservation{}, raftMembers: map[uint64]bool{}}
 	downSince, leaders := map[clustermap.NodeID]time.Time{}, map[keyspace.PartitionID]*pb.GroupInfo{}
-	for _, node := range m.Nodes {
+	for i, node := range m.Nodes {
 		if descriptions[node.ID] == nil {
 			if downSince[node.ID] = o.downSince[node.ID]; downSince[node.ID].IsZero() {
-				downSince[node.ID] = now
+				downSince[node.ID] = now.Add(-getRecordedDownDuration(m.Encoded.Nodes[i]))
 			}
 			result.nodes[uint64(node.ID)] = nodeObservation{downDuration: now.Sub(downSince[node.ID])}
 			continue

@@ -18,8 +18,8 @@ const (
 	idlePlacementInterval   = time.Second
 )
 
-// runPlacement observes the nodes and commits the planner's next steps. Moves are part of the map, so a
-// new controller continues them. It only starts the timeouts of unreachable nodes again.
+// runPlacement observes the nodes and commits the planner's next steps. Moves and the timeouts of unreachable
+// nodes are part of the map, so a new controller continues them.
 func (c *controller) runPlacement(ctx context.Context) {
 	if _, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool { return m.DeliveredConfiguration != nil }); err != nil {
 		return

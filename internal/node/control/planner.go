@@ -22,6 +22,8 @@ const (
 	// learnerTimeout is how long a reader or the target of a move may be unreachable before it is dropped.
 	// It also limits how long a move may make no progress.
 	learnerTimeout = 15 * time.Second
+	// downDurationStep is the most that a change of the controller adds to the timeout of an unreachable node.
+	downDurationStep = 5 * time.Second
 	// diskBytesPerTextByte estimates the disk space of a replica: its snapshot, store and two generations.
 	diskBytesPerTextByte = 2
 	// maxCandidateCount bounds the nodes of one zone that are compared as the target of one move.
@@ -111,6 +113,7 @@ func (p *planner) planSteps() {
 	}
 	p.balanceLeaders()
 	p.adjustReaders()
+	p.recordDownDurations()
 	p.retireNodes()
 }
 
@@ -181,11 +184,25 @@ func (p *planner) markDeadNodes() {
 	if len(down) > 1 && 4*len(down) >= len(p.nodes) {
 		return
 	}
-	timeout := cmp.Or(time.Duration(p.next.PlacementPolicy.GetDeadNodeTimeoutMilliseconds())*time.Millisecond, DefaultDeadNodeTimeout)
 	slices.SortStableFunc(down, func(a, b *plannedNode) int { return cmp.Compare(b.downDuration, a.downDuration) })
 	for _, node := range down[:min(len(down), 1+len(p.nodes)/50)] {
-		node.isLeaving = node.downDuration >= timeout
+		node.isLeaving = node.downDuration >= p.getDeadNodeTimeout()
 	}
+}
+
+func (p *planner) getDeadNodeTimeout() time.Duration {
+	return cmp.Or(time.Duration(p.next.PlacementPolicy.GetDeadNodeTimeoutMilliseconds())*time.Millisecond, DefaultDeadNodeTimeout)
+}
+
+// recordDownDurations stores durations, not times, so that the next controller needs no synchronized clock.
+func (p *planner) recordDownDurations() {
+	for _, node := range p.nodes {
+		node.DownMilliseconds = uint64(min(node.downDuration.Truncate(downDurationStep), max(p.getDeadNodeTimeout(), learnerTimeout)).Milliseconds())
+	}
+}
+
+func getRecordedDownDuration(node *pb.NodeInfo) time.Duration {
+	return time.Duration(node.DownMilliseconds) * time.Millisecond
 }
 
 // recordChange must follow every change to the placement of group.
