@@ -17,8 +17,8 @@ type Replica struct {
 	// Healthy means that the replica is reachable and can answer.
 	Healthy bool   `json:"healthy"`
 	NodeID  string `json:"node_id"`
-	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "indexing", "diverged",
-	// "unproven", "missing" or "unreachable".
+	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "lagging", "indexing",
+	// "diverged", "unproven", "missing" or "unreachable".
 	State        string `json:"state"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// AwaitedNodes are the voters that an unproven replica waits for.
@@ -37,7 +37,7 @@ type Partition struct {
 	MoveTarget string `json:"move_target,omitempty"`
 	// Range is the first and the last key. The control group has none.
 	Range string `json:"range,omitempty"`
-	// Healthy means that there is a leader and that every replica is healthy.
+	// Healthy means that there is a leader, and that the group has all its replicas and each is healthy.
 	Healthy bool `json:"healthy"`
 }
 

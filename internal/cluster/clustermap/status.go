@@ -12,7 +12,11 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
-const describeTimeout = time.Second
+const (
+	describeTimeout = time.Second
+	// minRedundantVoterCount voters tolerate one failure.
+	minRedundantVoterCount = 3
+)
 
 // ReplicaState summarizes what a replica can do.
 type ReplicaState string
@@ -20,12 +24,14 @@ type ReplicaState string
 // The states of a replica. A reconfiguring one is a voter of a group whose voters are not yet its
 // placement: until a replaced voter is removed, the group tolerates fewer failures than it seems to.
 // An indexing one is a healthy voter that has yet to copy or build a generation that is ready or active.
+// A lagging one is a voter that needs a snapshot, or is seconds behind the log.
 const (
 	ReplicaLeader        ReplicaState = "leader"
 	ReplicaFollower      ReplicaState = "follower"
 	ReplicaLeaderless    ReplicaState = "leaderless"
 	ReplicaReconfiguring ReplicaState = "reconfiguring"
 	ReplicaIndexing      ReplicaState = "indexing"
+	ReplicaLagging       ReplicaState = "lagging"
 	ReplicaDiverged      ReplicaState = "diverged"
 	ReplicaLearner       ReplicaState = "learner"
 	ReplicaUnproven      ReplicaState = "unproven"
@@ -33,7 +39,7 @@ const (
 	ReplicaUnreachable   ReplicaState = "unreachable"
 )
 
-// IsHealthy reports whether the replica is a proven voter of a settled group with a leader, and is not indexing.
+// IsHealthy reports whether the replica is a proven voter of a settled group with a leader, and is neither lagging nor indexing.
 func (s ReplicaState) IsHealthy() bool { return s == ReplicaLeader || s == ReplicaFollower }
 
 // DescribeNode asks target for its identity and the requested groups.
@@ -118,13 +124,21 @@ func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *api.Clus
 }
 
 func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey *Survey) api.Partition {
-	status := api.Partition{ID: uint32(group.ID), Healthy: true}
+	// A recovery shrinks the placements to the surviving nodes.
+	minVoterCount := int(m.Encoded.ReplicaCount)
+	if group == m.Control {
+		minVoterCount = min(minVoterCount, minRedundantVoterCount)
+	}
+	status := api.Partition{ID: uint32(group.ID), Healthy: len(group.Replicas) >= minVoterCount}
 	var leaderTerm uint64
 	for _, node := range group.Replicas {
 		info := descriptions[node.ID][group.ID]
 		state := ReplicaUnreachable
 		if descriptions[node.ID] != nil {
 			state = group.ClassifyReplica(node.ID, info)
+		}
+		if state.IsHealthy() && descriptions.isLagging(group, node.ID) {
+			state = ReplicaLagging
 		}
 		if state.IsHealthy() && group != m.Control {
 			if survey.Nodes[node.ID] == nil {
@@ -156,6 +170,12 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 	}
 	status.Healthy = status.Healthy && status.Leader != ""
 	return status
+}
+
+func (d Descriptions) isLagging(group *Partition, id NodeID) bool {
+	return slices.ContainsFunc(group.Replicas, func(reporter Node) bool {
+		return slices.Contains(d[reporter.ID][group.ID].GetLaggingVoters(), uint64(id))
+	})
 }
 
 // ClassifyReplica returns the state of the replica that node id described as info, which may be nil.
