@@ -7,12 +7,14 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -153,7 +155,7 @@ func (c *testCluster) waitUntil(attempt func() error) {
 	require.NoError(c.t, ctxtime.RetryUntilSuccess(c.newContext(), commandRetryDelay, attempt))
 }
 
-// waitUntilHealthy waits until retiredCount identities are retired, the status is healthy,
+// waitUntilHealthy waits until retiredCount identities are retired, the status is as healthy as the node count allows,
 // and no node keeps discarded data.
 func (c *testCluster) waitUntilHealthy(retiredCount int) {
 	c.t.Helper()
@@ -162,7 +164,7 @@ func (c *testCluster) waitUntilHealthy(retiredCount int) {
 		if current == nil || len(current.Encoded.RetiredNodeIds) != retiredCount {
 			return fmt.Errorf("map is %+v, expected %d retired nodes", current, retiredCount)
 		}
-		if status := current.CollectStatus(c.t.Context(), c.pool); !status.Healthy {
+		if status := current.CollectStatus(c.t.Context(), c.pool); !status.Healthy && !isOnlyShortOfNodes(current, status) {
 			return fmt.Errorf("status is %+v", status)
 		}
 		for _, node := range c.nodes {
@@ -171,6 +173,14 @@ func (c *testCluster) waitUntilHealthy(retiredCount int) {
 			}
 		}
 		return nil
+	})
+}
+
+// isOnlyShortOfNodes reports whether a cluster with fewer nodes than replicas has a leader, and a healthy replica on each node, in every group.
+func isOnlyShortOfNodes(current *clustermap.Map, status *api.Cluster) bool {
+	return len(current.Nodes) < int(current.Encoded.ReplicaCount) && !slices.ContainsFunc(append(status.Partitions, status.Control), func(group api.Partition) bool {
+		return group.Leader == "" || len(group.Replicas) != len(current.Nodes) ||
+			slices.ContainsFunc(group.Replicas, func(replica api.Replica) bool { return !replica.Healthy })
 	})
 }
 

@@ -194,6 +194,7 @@ func TestRecoverEndsWaitForLostVoter(t *testing.T) {
 	require.NoError(t, err)
 	c.waitUntilHealthy(1)
 	c.checkReplicas()
+	require.False(t, c.watcher.GetMap().CollectStatus(t.Context(), c.pool).Healthy, "two replicas of three count as healthy")
 }
 
 func TestRecoverMovesReplicasOfMinorityToOtherNodes(t *testing.T) {

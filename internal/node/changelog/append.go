@@ -20,6 +20,8 @@ type appendFlow struct {
 	throttleEndTick  int64
 	// hasGap means that appendLane has refused an append, so the peer will reject the later ones.
 	hasGap bool
+	// replicationLag follows the end of the peer's log toward the commit index.
+	replicationLag lagMeter
 }
 
 // sendAppend puts a small append on controlLane, where it shares frames with barriers and responses,

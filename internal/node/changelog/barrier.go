@@ -21,7 +21,8 @@ const broadcastInterval = 8
 
 // readRound is one ReadIndex request, shared by all callers that arrived before it was first sent.
 type readRound struct {
-	creationTick int64
+	// firstRequestTick is that of the first transmission to the current leader.
+	creationTick, firstRequestTick int64
 	// requestContext identifies the round among all nodes and restarts.
 	requestContext []byte
 	// The last transmission. A round may be sent many times: any response to it is valid.
@@ -84,16 +85,20 @@ func (g *Group) joinReadRound() (round *readRound, _ error) {
 		if reason = g.findUnreadableReason(); reason != "" {
 			return
 		}
-		if g.barrier.collecting == nil {
-			g.barrier.collecting = &readRound{creationTick: g.tick, done: make(chan struct{})}
-		}
-		round = g.barrier.collecting
+		round = g.openReadRound()
 		g.barrier.readCount++
 	})
 	if round == nil {
 		return nil, g.newNotReadyError(reason)
 	}
 	return round, nil
+}
+
+func (g *Group) openReadRound() *readRound {
+	if g.barrier.collecting == nil {
+		g.barrier.collecting = &readRound{creationTick: g.tick, done: make(chan struct{})}
+	}
+	return g.barrier.collecting
 }
 
 func (g *Group) findUnreadableReason() string {
@@ -134,6 +139,9 @@ func (g *Group) requestReadIndex() {
 		b.requested.requestContext = binary.LittleEndian.AppendUint64(requestContext, b.roundCount)
 	}
 	round := b.requested
+	if round.requestLeader != g.leader {
+		round.firstRequestTick = g.tick
+	}
 	if round.requestLeader != g.leader || round.requestTerm != g.state.Term || g.tick-round.requestTick >= retryTicks {
 		if round.requestLeader != 0 {
 			g.wakeAllReplicas()

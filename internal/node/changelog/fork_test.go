@@ -9,12 +9,10 @@ import (
 	"io"
 	"math"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 )
 
 // A test machine forks at most once. The entry is forkMarker, its term and three voters, and the list gets
@@ -197,20 +195,9 @@ func TestForkSendsItsInitialStateToEmptyMember(t *testing.T) {
 	c, acknowledged := startParent(t, 1, 3)
 	c.waitUntil("A leads", func() bool { return c.getStatus(nodeA, parentID).IsLeader })
 	c.stopNode(nodeC)
-	stalled, machine := c.findReplica(nodeB, parentID)
+	_, machine := c.findReplica(nodeB, parentID)
 	machine.applyGate.Lock()
 	defer machine.applyGate.Unlock()
-	// A slow machine can cause an election, and B acknowledges nothing while it leads without applying.
-	preferred, _ := c.findReplica(nodeA, parentID)
-	var transfers sync.WaitGroup
-	t.Cleanup(transfers.Wait)
-	transfers.Go(func() {
-		for ctxtime.TrySleep(t.Context(), testTickInterval) {
-			if stalled.GetStatus().IsLeader {
-				stalled.update(func() { stalled.node.TransferLeader(uint64(preferred.memberID)) })
-			}
-		}
-	})
 	c.waitUntil("the fork is acknowledged", c.proposeFork)
 	c.truncateParentLog(nodeA)
 	c.startNode(nodeC)

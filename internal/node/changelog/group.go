@@ -83,6 +83,7 @@ type Group struct {
 	barrier    readBarrier
 	placement  placementTarget
 	transfers  transferPacer
+	progress   progressMonitor
 	divergence divergenceCheck
 	// proof is set while state.Unproven or state.ShutdownToken is.
 	proof *diskProof
@@ -191,6 +192,7 @@ func (g *Group) advanceTick() {
 		return
 	}
 	g.updateQuiescence()
+	g.measureProgress()
 	g.queryPeers()
 	g.seekMajority()
 	if g.isAwaitingPeers() {

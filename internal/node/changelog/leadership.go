@@ -16,7 +16,7 @@ const (
 
 // fitness says how well a replica could lead. Every Raft message carries its sender's.
 type fitness struct {
-	// delay is the mean of the node's delayMeter.
+	// delay is the mean of the node's delayMeter, or maxDelaySample if the replica is late.
 	delay time.Duration
 	space spaceLevel
 	// unreachableCount is the number of voters whose nodes fail this node's probes.
@@ -24,6 +24,9 @@ type fitness struct {
 	// hearsCandidate means that the replica has a leader, but is asked for votes by a voter that has none.
 	hearsCandidate bool
 }
+
+// isLate also holds for a node that is starved.
+func (f fitness) isLate() bool { return f.delay >= maxDelaySample/2 }
 
 func (f fitness) encodeInto(body *pb.RaftProtocolMessage) {
 	body.DelayMilliseconds, body.SpaceLevel = uint32(f.delay.Milliseconds()), int32(f.space)
@@ -83,8 +86,12 @@ type transferPacer struct {
 }
 
 func (g *Group) measureFitness() fitness {
+	delay := g.host.delay.getMean()
+	if g.progress.isLate() {
+		delay = maxDelaySample
+	}
 	return fitness{
-		delay: g.host.delay.getMean(), space: g.getReportedSpaceLevel(),
+		delay: delay, space: g.getReportedSpaceLevel(),
 		unreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
 		hearsCandidate:   g.leader != 0 && g.voteRequests.isPersistent(g.tick),
 	}
@@ -94,9 +101,10 @@ func (g *Group) measureFitness() fitness {
 func (g *Group) yieldToFitterVoter() bool {
 	own := g.measureFitness()
 	for _, voter := range g.state.Membership.Voters {
+		peer := g.getPeer(memberID(voter))
 		// A leader whose disk is stalled cannot apply, so it answers no proposal.
 		isBetter := g.isDiskStalled() || !slices.Contains(g.state.Membership.RemovedVoters, voter) && g.placement.mayContainNode(memberID(voter).getNodeID()) &&
-			g.getPeer(memberID(voter)).isBetterThan(own, g.host.delay.isPersistent())
+			(g.isApplyOverdue() && !peer.isLate() || peer.isBetterThan(own, g.host.delay.isPersistent()))
 		if isBetter && g.tryTransfer(memberID(voter), retryTicks) {
 			return true
 		}

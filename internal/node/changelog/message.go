@@ -64,6 +64,8 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 		return
 	case (g.proof != nil || g.isEmpty()) && (messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote):
 		return // This replica may lack entries that it acknowledged, or the group's initial state.
+	case messageType == raftpb.MsgPreVote && g.tick < g.progress.nextCampaignTick:
+		return
 	case messageType == raftpb.MsgHeartbeat && len(message.GetContext()) == 0 && !g.recordHeartbeat(g.getPeer(recipient)):
 		return
 	case messageType == raftpb.MsgHeartbeat && g.barrier.soleRecipient != 0 && recipient != g.barrier.soleRecipient:

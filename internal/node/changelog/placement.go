@@ -141,8 +141,9 @@ func (g *Group) updatePeerHealth() {
 			peer.progressTick = g.tick
 		}
 		peer.matchIndex = progress.Match
+		peer.replicationLag.recordIndexes(g.tick, progress.Match, g.state.CommitIndex)
 		isHealthy := progress.State == tracker.StateReplicate && !peer.isCatchingUp && g.tick-peer.contactTick < electionTicks/2 &&
-			g.log.countBytes(progress.Match, g.state.CommitIndex) <= 2*g.host.config.GroupBacklogBytes
+			!g.isFarFromCommit(progress.Match)
 		if !isHealthy && memberID(member) != g.memberID {
 			peer.healthySinceTick = g.tick
 			if g.tick-max(peer.contactTick, g.proposals.roleChangeTick) >= suspicionTicks {
@@ -159,7 +160,7 @@ func (g *Group) convergePlacement() {
 		g.transferToSuccessor()
 		return
 	}
-	if g.yieldToFitterVoter() {
+	if g.resignIfOverdue() || g.yieldToFitterVoter() {
 		return
 	}
 	if isJoint(g.state.Membership) {

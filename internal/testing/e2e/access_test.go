@@ -1,16 +1,16 @@
 package e2e
 
 import (
-	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/fault"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/cli/localcluster"
 )
 
@@ -223,12 +223,24 @@ func TestTokensWorkWithoutTheControlGroup(t *testing.T) {
 	})
 	f.killProcesses(append(lostNodes, f.Routers[0])...)
 	f.restartProcesses(f.Routers[0])
-	// Some partitions have lost their majority too, so each attempt writes to another organization.
-	attemptCount := 0
-	waitUntil(t, "a restarted router accepts the token", func() error {
-		attemptCount++
-		ctx, cancel := context.WithTimeout(f.ctx, 2*time.Second)
-		defer cancel()
-		return discardResult(writer.PutDocument(ctx, fmt.Sprint("org", attemptCount), "id", client.Document{Version: 1}))
+	// Some partitions have lost their majority too.
+	isLost := func(replica client.Replica) bool {
+		return replica.Address == lostNodes[0].Address || replica.Address == lostNodes[1].Address
+	}
+	index := slices.IndexFunc(status.Partitions, func(partition client.Partition) bool {
+		return len(slices.DeleteFunc(slices.Clone(partition.Replicas), isLost)) >= 2
 	})
+	firstKey, lastKey, _ := strings.Cut(status.Partitions[index].Range, "-")
+	org := "org"
+	for i := 0; keyspace.GetHomeKey(org).String() < firstKey || keyspace.GetHomeKey(org).String() > lastKey; i++ {
+		org = fmt.Sprint("org", i)
+	}
+	waitUntil(t, "the partition has a leader", func() error {
+		cluster, err := f.api.GetCluster(f.ctx)
+		if err == nil && cluster.Partitions[index].Leader == "" {
+			err = fmt.Errorf("partition status: %+v", cluster.Partitions[index])
+		}
+		return err
+	})
+	require.NoError(t, discardResult(writer.PutDocument(f.ctx, org, "id", client.Document{Version: 1})))
 }

@@ -1,0 +1,107 @@
+package changelog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func (c *testCluster) dropMessages(isDropped func(link, *pb.RaftProtocolMessage) bool) {
+	c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool { return !isDropped(path, message.GetProtocol()) })))
+}
+
+// countTermsDuring proposes on every node for tickCount ticks, and returns the number of new terms.
+func (c *testCluster) countTermsDuring(tickCount int) int {
+	firstTerm := c.getStatus(nodeA, 1).Term
+	for deadline := time.Now().Add(time.Duration(tickCount) * testTickInterval); time.Now().Before(deadline); time.Sleep(testTickInterval) {
+		for nodeIndex := range c.nodes {
+			_, _, _ = c.proposeValue(nodeIndex, 1, 0)
+		}
+	}
+	return int(c.getStatus(nodeA, 1).Term - firstTerm)
+}
+
+func TestLeaderThatCannotReplicateResigns(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		acknowledged := c.appendValues(1, 1, 0)
+		c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
+			return path.from == c.nodes[nodeA].address && body.GetType() == int32(raftpb.MsgApp)
+		})
+		c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeA, nodeB, nodeC)
+		c.network.filterMessage.Store(nil)
+		c.waitUntil("the preferred leader leads again", func() bool { return c.getStatus(nodeA, 1).IsLeader })
+	})
+}
+
+func TestLeaderWithOverdueBarriersResignsUntilTheyPass(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
+			if path.to != c.nodes[nodeA].address {
+				return false
+			}
+			if body.GetType() == int32(raftpb.MsgHeartbeatResp) {
+				body.Context = nil
+			}
+			return body.GetType() == int32(raftpb.MsgReadIndexResp)
+		})
+		c.waitUntil("another node leads", func() bool {
+			c.readValues(nodeA, 1)
+			return c.getStatus(nodeB, 1).IsLeader || c.getStatus(nodeC, 1).IsLeader
+		})
+		term := c.getStatus(nodeB, 1).Term
+		time.Sleep(4 * minPenaltyTicks * testTickInterval)
+		require.Equal(t, term, c.getStatus(nodeB, 1).Term)
+	})
+}
+
+func TestLeaderThatCannotApplyYields(t *testing.T) {
+	c, acknowledged := startParent(t, 1, 3)
+	leaderIndex := c.waitForLeader(parentID)
+	_, machine := c.findReplica(leaderIndex, parentID)
+	machine.applyGate.Lock()
+	defer machine.applyGate.Unlock()
+	c.requireValues(parentID, append(acknowledged, c.appendValues(parentID, 1, 0)...), (leaderIndex+1)%3)
+}
+
+func TestEquallySlowDisksCauseNoElection(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		for _, node := range c.nodes {
+			process := node.process.Load()
+			process.onDiskOperation.Store(new(errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpFileSyncData {
+					time.Sleep(2 * overdueTicks * testTickInterval)
+				}
+				return nil
+			})))
+			defer process.onDiskOperation.Store(nil)
+		}
+		require.Zero(t, c.countTermsDuring(4*minPenaltyTicks))
+	})
+}
+
+func TestEquallyStalledLinksCauseOneElectionPerPenalty(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.dropMessages(func(_ link, body *pb.RaftProtocolMessage) bool { return body.GetType() == int32(raftpb.MsgApp) })
+		require.Equal(t, 1, c.countTermsDuring(minPenaltyTicks))
+	})
+}
+
+func TestVoterThatIsBehindIsListedAsLagging(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		leader, _ := c.findReplica(nodeA, 1)
+		require.Empty(t, leader.ListLaggingVoters())
+		c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
+			return path.to == c.nodes[nodeC].address && body.GetType() == int32(raftpb.MsgApp)
+		})
+		c.appendValues(1, 1, 0)
+		c.waitUntil("C lags", func() bool { return slices.Equal(leader.ListLaggingVoters(), c.collectNodeIDs(nodeC)) })
+		c.network.filterMessage.Store(nil)
+		c.waitUntil("no voter lags", func() bool { return len(leader.ListLaggingVoters()) == 0 })
+	})
+}
