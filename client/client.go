@@ -74,7 +74,7 @@ func New(urls []string, token string, options ...Option) *Client {
 	if c.httpClient == nil {
 		c.httpClient = &http.Client{Transport: &http.Transport{
 			Proxy:                 http.ProxyFromEnvironment,
-			DialContext:           (&net.Dialer{Timeout: 3 * time.Second}).DialContext,
+			DialContext:           routerDialer{net.DefaultResolver}.dialAddress,
 			MaxIdleConnsPerHost:   1024,
 			IdleConnTimeout:       time.Minute,
 			TLSHandshakeTimeout:   10 * time.Second,

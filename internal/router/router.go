@@ -239,7 +239,9 @@ func (s *server) runHandler(x *exchange, endpoint *endpoint) (response, error) {
 		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
 	}
-	s.logAdminActionStart(x)
+	if err := s.logAdminActionStart(x); err != nil {
+		return response{}, err
+	}
 	return endpoint.handle(s, ctx, x)
 }
 
