@@ -25,7 +25,7 @@ func TestGroupIsHealthyOnlyWithAllVotersCaughtUp(t *testing.T) {
 			descriptions[NodeID(id)] = map[keyspace.PartitionID]*pb.GroupInfo{ControlGroupID: {LeaderNodeId: 1, Voters: c.voters}}
 		}
 		descriptions[1][ControlGroupID].LaggingVoters = c.laggingVoters
-		status := m.summarizeGroup(m.Control, descriptions, nil)
+		status := m.summarizeGroup(m.Control, descriptions, NewSurvey(nil))
 		require.Equal(t, c.isHealthy, status.Healthy, name)
 		require.Equal(t, string(c.lastState), status.Replicas[len(c.voters)-1].State, name)
 	}
