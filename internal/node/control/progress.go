@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,6 +17,8 @@ const (
 	finalReadinessInterval = 25 * time.Millisecond
 	// maxReadyLag is well under maxGateLag, so that a cutover right after `ready` passes the gate.
 	maxReadyLag = 2 * time.Second
+	// minorityTimeout is how long a generation that a majority of each partition has built waits for the other replicas.
+	minorityTimeout = 10 * time.Second
 )
 
 // survey is what the nodes of clusterMap reported.
@@ -48,22 +51,41 @@ func isMajority(count int, partition *clustermap.Partition) bool {
 	return 2*count > len(partition.Replicas)
 }
 
-// isCaughtUp reports whether every reachable replica, and a majority of each partition, has built
-// the generation and follows its log. A status from before revision may predate a pause.
-func (s *survey) isCaughtUp(generationID, revision uint64) bool {
+// checkCaughtUp reports whether a majority of each partition's voters has built the generation and follows its
+// log, and whether every reachable replica does too. A status from before revision may predate a pause.
+func (s *survey) checkCaughtUp(generationID, revision uint64) (hasMajority, hasAll bool) {
+	isLate := func(replica *pb.ReplicaStatus) bool {
+		status := clustermap.FindGenerationStatus(replica, generationID)
+		return replica.ConfigurationRevision < revision || !status.GetBuilt() || status.LagSeconds > maxReadyLag.Seconds()
+	}
+	hasAll = true
 	for _, partition := range s.clusterMap.Partitions {
-		replicas := s.getReplicas(partition)
-		if !isMajority(len(replicas), partition) {
-			return false
+		if !isMajority(len(slices.DeleteFunc(s.getReplicas(partition), isLate)), partition) {
+			return false, false
 		}
-		for _, replica := range append(replicas, s.findReplicas(partition, partition.Readers)...) {
-			status := clustermap.FindGenerationStatus(replica, generationID)
-			if replica.ConfigurationRevision < revision || !status.GetBuilt() || status.LagSeconds > maxReadyLag.Seconds() {
-				return false
+		hasAll = hasAll && !slices.ContainsFunc(s.findReplicas(partition, partition.GetServingNodes()), isLate)
+	}
+	return true, hasAll
+}
+
+// majorityTimes holds, by ID, when each unready generation was first caught up on a majority of each partition.
+type majorityTimes map[uint64]time.Time
+
+// listReadyGenerations records s, and returns the generations of configuration that may become ready. Routers prefer
+// other replicas to a late one, and after a cutover it refuses queries until it has passed the gate's record.
+func (m majorityTimes) listReadyGenerations(s *survey, configuration *pb.Configuration, now time.Time) (ready []*pb.Generation) {
+	for _, generation := range configuration.Generations {
+		if !isIndexingUnready(generation) {
+			continue
+		}
+		if hasMajority, hasAll := s.checkCaughtUp(generation.Id, configuration.Revision); hasMajority {
+			m[generation.Id] = cmp.Or(m[generation.Id], now)
+			if hasAll || now.Sub(m[generation.Id]) >= minorityTimeout {
+				ready = append(ready, generation)
 			}
 		}
 	}
-	return true
+	return ready
 }
 
 // generationSummary adds up the slowest replica of each partition.
@@ -133,6 +155,7 @@ func isIndexingUnready(generation *pb.Generation) bool {
 
 // runReadiness marks generations ready. Only a pause takes that back: lag does not.
 func (c *controller) runReadiness(ctx context.Context) {
+	times := majorityTimes{}
 	for interval := readinessInterval; ctxtime.TrySleep(ctx, scaleInterval(interval, c.Watcher.GetMap())); {
 		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
 			return slices.ContainsFunc(m.Configuration.Generations, isIndexingUnready)
@@ -149,22 +172,25 @@ func (c *controller) runReadiness(ctx context.Context) {
 			if seconds := c.estimateSeconds(generation, s.summarizeGeneration(generation.Id)); seconds != nil && *seconds < 1 {
 				interval = finalReadinessInterval
 			}
-			if s.isCaughtUp(generation.Id, current.Configuration.Revision) {
-				c.markReady(ctx, generation, current.Configuration.Revision)
+		}
+		for _, generation := range times.listReadyGenerations(s, current.Configuration, time.Now()) {
+			if c.markReady(ctx, generation, current.Configuration.Revision) {
+				delete(times, generation.Id)
 			}
 		}
 	}
 }
 
 // markReady does nothing if the configuration has left revision. runReadiness retries.
-func (c *controller) markReady(ctx context.Context, generation *pb.Generation, revision uint64) {
+func (c *controller) markReady(ctx context.Context, generation *pb.Generation, revision uint64) (isReady bool) {
 	updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
 		if next.Configuration.Revision == revision {
 			findGenerationByID(next.Configuration, generation.Id).Ready = true
 		}
 		return nil
 	})
-	if err == nil && findGenerationByID(updated.Configuration, generation.Id).GetReady() {
+	if isReady = err == nil && findGenerationByID(updated.Configuration, generation.Id).GetReady(); isReady {
 		c.Logger.Info("generation is ready", "generation", generation.Name)
 	}
+	return isReady
 }

@@ -1,0 +1,36 @@
+package control
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+)
+
+func TestReadinessWaitsForALateMinorityOnlyUntilItsTimeout(t *testing.T) {
+	partition := &clustermap.Partition{ID: 1, Replicas: []clustermap.Node{{ID: 1}, {ID: 2}, {ID: 3}}, Readers: []clustermap.Node{{ID: 4}}}
+	configuration := &pb.Configuration{Generations: []*pb.Generation{{Id: 2}}}
+	for name, test := range map[string]struct {
+		lagSeconds                       []float64
+		expectedCount, expectedLateCount int
+	}{
+		"no late replica": {[]float64{0, 0, 0, 0}, 1, 1},
+		"late voter":      {[]float64{9, 0, 0, 0}, 0, 1},
+		"late reader":     {[]float64{0, 0, 0, 9}, 0, 1},
+		"late majority":   {[]float64{9, 9, 0, 0}, 0, 0},
+	} {
+		nodes := map[clustermap.NodeID]*pb.GetStatusResponse{}
+		for i, lagSeconds := range test.lagSeconds {
+			nodes[clustermap.NodeID(i+1)] = &pb.GetStatusResponse{Replicas: []*pb.ReplicaStatus{{
+				PartitionId: 1, Range: partition.Range.Encode(), Generations: []*pb.GenerationStatus{{GenerationId: 2, Built: true, LagSeconds: lagSeconds}},
+			}}}
+		}
+		s := &survey{clustermap.NewSurvey(nodes), &clustermap.Map{Partitions: []*clustermap.Partition{partition}}}
+		times, start := majorityTimes{}, time.Now()
+		require.Len(t, times.listReadyGenerations(s, configuration, start), test.expectedCount, name)
+		require.Len(t, times.listReadyGenerations(s, configuration, start.Add(minorityTimeout)), test.expectedLateCount, name)
+	}
+}
