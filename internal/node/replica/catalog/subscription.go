@@ -17,6 +17,9 @@ type Subscription struct {
 	pending roaring.Bitmap
 	// waiting describes pending, and taken the changes between TakeChanges and AcknowledgeChanges.
 	waiting, taken Backlog
+	// takenOrdinals is the result of the last TakeChanges, until AcknowledgeChanges. hot holds the ordinals that
+	// changed again before an earlier change was acknowledged. Both may be nil.
+	takenOrdinals, hot *roaring.Bitmap
 }
 
 // Backlog describes the oldest of a set of changes. The zero value is the empty set.
@@ -67,7 +70,12 @@ func (o *Org) Subscribe(since keyspace.Timestamp) *Subscription {
 }
 
 func (s *Subscription) addLocked(ordinal Ordinal, timestamp keyspace.Timestamp) {
-	s.pending.Add(uint32(ordinal))
+	if !s.pending.CheckedAdd(uint32(ordinal)) || s.takenOrdinals != nil && s.takenOrdinals.Contains(uint32(ordinal)) {
+		if s.hot == nil {
+			s.hot = roaring.New()
+		}
+		s.hot.Add(uint32(ordinal))
+	}
 	if s.waiting.IsAfter(timestamp) {
 		s.waiting = s.waiting.Merge(Backlog{timestamp, time.Now()})
 	}
@@ -84,12 +92,13 @@ func (s *Subscription) AddOrdinals(ordinals []Ordinal, since keyspace.Timestamp)
 }
 
 // TakeChanges returns the current view and the ordinals whose text may differ from the view of the
-// previous call. They count as backlog until AcknowledgeChanges.
+// previous call. They count as backlog until AcknowledgeChanges. The caller must not modify them.
 func (s *Subscription) TakeChanges() (*View, *roaring.Bitmap) {
 	s.org.mutex.Lock()
 	defer s.org.mutex.Unlock()
 	changed := s.pending
 	s.pending, s.waiting, s.taken = roaring.Bitmap{}, Backlog{}, s.taken.Merge(s.waiting)
+	s.takenOrdinals = &changed
 	return s.org.getViewLocked(), &changed
 }
 
@@ -97,7 +106,24 @@ func (s *Subscription) TakeChanges() (*View, *roaring.Bitmap) {
 func (s *Subscription) AcknowledgeChanges() {
 	s.org.mutex.Lock()
 	defer s.org.mutex.Unlock()
-	s.taken = Backlog{}
+	s.taken, s.takenOrdinals = Backlog{}, nil
+	if s.hot != nil {
+		if s.hot.And(&s.pending); s.hot.IsEmpty() {
+			s.hot = nil
+		}
+	}
+}
+
+// ListHotOrdinals returns up to maxCount unacknowledged documents that change faster than their changes are acknowledged.
+func (s *Subscription) ListHotOrdinals(maxCount int) (ordinals []Ordinal) {
+	s.org.mutex.Lock()
+	defer s.org.mutex.Unlock()
+	if s.hot != nil {
+		for iterator := s.hot.Iterator(); iterator.HasNext() && len(ordinals) < maxCount; {
+			ordinals = append(ordinals, Ordinal(iterator.Next()))
+		}
+	}
+	return ordinals
 }
 
 // GetBacklog returns the changes that are not acknowledged.

@@ -1,6 +1,7 @@
 package generation
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,8 @@ const (
 	// A worker keeps the buffers of its largest input, so one above maxReusedWorkerBytes is stopped.
 	maxReusedWorkerBytes = 384 << 20
 )
+
+var errNoWorker = errors.New("no build worker is available")
 
 // idleCache shares builders or workers, by scheme, among all partitions of a node. The most recently
 // used one goes out first, because its cache is the warmest; a sync.Pool would drop them at each
@@ -66,7 +69,7 @@ func (g *Generation) runWorker(priority builder.Priority, use func(*builder.Work
 	worker, found := g.indexer.workers.takeItem(key)
 	if !found {
 		if worker, err = builder.StartWorker(priority); err != nil {
-			return err
+			return errors.Join(errNoWorker, err)
 		}
 	}
 	if err = use(worker); err != nil || worker.GetResidentBytes() > maxReusedWorkerBytes {

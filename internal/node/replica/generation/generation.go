@@ -232,7 +232,10 @@ func (g *Generation) GetStatus() *pb.GenerationStatus {
 	defer g.mutex.RUnlock()
 	total, done := g.scan.total, g.scan.done
 	if g.scan.pendingCount == 0 {
-		total = g.catalog.GetSize()
+		// Until the build has ended on all partitions, an edit must not look like progress.
+		if settings := g.GetSettings(); settings.Ready || settings.Paused {
+			total = g.catalog.GetSize()
+		}
 		done = total
 	}
 	return &pb.GenerationStatus{

@@ -34,6 +34,11 @@ const (
 	// New segments stay on the heap, where most are merged before they would be written, up to these sizes for a node.
 	heapBytesPerCore = 32 << 20
 	maxHeapBytes     = 256 << 20
+	// A slow or failing disk lets them grow further. Above these multiples, a node stops its large tasks and builds, then
+	// refuses text, and then stops all rounds, since it cannot refuse the text of the partitions that it follows.
+	heapFactorForTasks  = 2
+	heapFactorForText   = 3
+	heapFactorForRounds = 4
 	// unitsPerCore bounds the units that a node is building, copying or syncing, and copiesPerCore those that it
 	// has requested from others. With three replicas, up to 2.5 for each core are still being built there.
 	unitsPerCore  = 6
@@ -70,8 +75,9 @@ type Indexer struct {
 	// freeBatchBytes is what may be added to the batches of edits.
 	freeBatchBytes atomic.Int64
 	maxHeapBytes   int64
-	// isHeapFull means that the heap segments take twice maxHeapBytes, because the disk is slow or failing.
-	isDiskFull, isHeapFull atomic.Bool
+	// heapBytes is the size of all heap segments at the last maintenance.
+	heapBytes  atomic.Int64
+	isDiskFull atomic.Bool
 
 	mutex       sync.Mutex
 	generations map[*Generation]struct{}
@@ -122,9 +128,17 @@ func (x *Indexer) HasCapacityForText(textBytes int64) bool {
 	return x.scheduler.getCostAhead(taskClass, textBytes) <= taskBytesPerCore
 }
 
+// IsHeapFull reports whether text must be refused until the disk has taken more of the heap segments.
+func (x *Indexer) IsHeapFull() bool { return x.isHeapAbove(heapFactorForText) }
+
+func (x *Indexer) isHeapAbove(factor int64) bool { return x.heapBytes.Load() > factor*x.maxHeapBytes }
+
+// GetRoundDelay returns how long the rounds of ready generations wait for their turn.
+func (x *Indexer) GetRoundDelay() time.Duration { return x.scheduler.getQueueDelay(roundClass) }
+
 func (x *Indexer) maintainGenerations() {
 	generations := x.getGenerations()
-	x.isHeapFull.Store(x.limitHeap(generations) > 2*x.maxHeapBytes)
+	x.heapBytes.Store(x.limitHeap(generations))
 	if isDiskFull := !x.Pressure.HasSpace(pressure.Build); x.isDiskFull.Swap(isDiskFull) != isDiskFull {
 		x.Logger.Warn("disk space crossed the limit for builds", "builds_paused", isDiskFull)
 	}

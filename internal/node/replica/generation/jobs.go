@@ -5,6 +5,7 @@ import "github.com/genswitch/genswitch/internal/base/fault"
 // submitJob queues a job that waits while the generation is blocked, and is discarded by Close.
 func (g *Generation) submitJob(submitted job) {
 	guarded := submitted
+	guarded.class, guarded.flow = g.selectQueue(submitted)
 	guarded.run = func() {
 		if g.admitJob(submitted) {
 			defer g.running.Done()
@@ -12,6 +13,18 @@ func (g *Generation) submitJob(submitted job) {
 		}
 	}
 	g.indexer.scheduler.submitJob(guarded)
+}
+
+// selectQueue keeps the backlog of one generation from delaying the rounds of another.
+func (g *Generation) selectQueue(submitted job) (class jobClass, flow string) {
+	switch settings := g.GetSettings(); {
+	case !settings.Ready && submitted.class == roundClass:
+		return catchUpRoundClass, settings.Name
+	case !settings.Ready && submitted.class == taskClass:
+		return catchUpTaskClass, settings.Name
+	default:
+		return submitted.class, settings.Name + "/" + submitted.flow
+	}
 }
 
 // admitJob reports whether a job may run now. Otherwise it parks the job, or discards it after Close.
@@ -41,9 +54,11 @@ func (g *Generation) isBlocked(class jobClass) bool {
 		return true
 	case !settings.Ready && x.isDiskFull.Load():
 		return true
+	case class == roundClass && settings.Ready:
+		// Blocking these makes every edited organization stale, so it is the last resort.
+		return x.isHeapAbove(heapFactorForRounds)
 	default:
-		// Small rounds of a serving generation go on: blocking them would make every edited organization stale.
-		return x.isHeapFull.Load() && (class == taskClass || class == backgroundClass || class == roundClass && !settings.Ready)
+		return x.isHeapAbove(heapFactorForTasks) && (class == taskClass || class == backgroundClass || class == roundClass)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/RoaringBitmap/roaring/v2"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/engine/search"
@@ -21,6 +22,9 @@ type orgIndex struct {
 	subscription *catalog.Subscription
 	published    atomic.Pointer[publication]
 	lastMark     atomic.Pointer[viewMark]
+
+	// hotIndexing lets concurrent queries share one call of indexHotDocuments.
+	hotIndexing singleflight.Group
 
 	// scheduleMutex guards the next four fields. Apply takes it, so it is never held during indexing.
 	scheduleMutex sync.Mutex
@@ -43,7 +47,7 @@ type orgIndex struct {
 	scanChanges *roaring.Bitmap
 	// heapBytes is the size of the published segments that are in no file.
 	heapBytes int64
-	// repairCount counts the times that documents were removed from index outside a round.
+	// repairCount counts the times that documents of index were removed or replaced outside a round.
 	repairCount int
 }
 
@@ -187,11 +191,16 @@ func (o *orgIndex) repairIndex(removeDocuments func() []search.Ordinal) {
 		ordinals = append(ordinals, catalog.Ordinal(ordinal))
 	}
 	if len(ordinals) > 0 {
-		o.subscription.AddOrdinals(ordinals, scanTimestamp)
-		o.exactView = nil
-		o.repairCount++
-		o.publishLocked()
+		o.recordRepairLocked(ordinals, scanTimestamp)
 	}
 	o.mutex.Unlock()
 	o.scheduleRound()
+}
+
+// recordRepairLocked publishes a change of ordinals outside a round. Only a later round makes the index exact again.
+func (o *orgIndex) recordRepairLocked(ordinals []catalog.Ordinal, pendingSince keyspace.Timestamp) {
+	o.subscription.AddOrdinals(ordinals, pendingSince)
+	o.exactView = nil
+	o.repairCount++
+	o.publishLocked()
 }

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/engine/search"
 	"github.com/genswitch/genswitch/internal/engine/segment"
@@ -22,6 +24,9 @@ const (
 	documentOverheadBytes = 64
 	// workerTaskTimeout is far above the time of the largest task.
 	workerTaskTimeout = 30 * time.Second
+	// Each failure of a task adds taskRetryDelayStep to the delay of its next attempt.
+	taskRetryDelayStep = 50 * time.Millisecond
+	maxTaskRetryDelay  = 5 * time.Second
 )
 
 // round brings an orgIndex's index up to one catalog view, or past it.
@@ -43,11 +48,13 @@ type task struct {
 	ordinals []catalog.Ordinal
 	// textCount and bytes leave out the ordinals that are unused.
 	textCount, bytes int
+	// failureCount is the number of workers that have failed on these documents.
+	failureCount int
 }
 
-// isSmall means that the task may run on a worker for edits.
+// isSmall means that the task may run in this process.
 func (t task) isSmall() bool {
-	return t.bytes <= maxInlineRoundBytes && !t.isBulk()
+	return t.bytes <= maxInlineRoundBytes && !t.isBulk() && t.failureCount == 0
 }
 
 func (o *orgIndex) startRound() {
@@ -57,15 +64,42 @@ func (o *orgIndex) startRound() {
 }
 
 func (r *round) runTasks(tasks []task) {
-	o := r.orgIndex
 	if len(tasks) == 1 && tasks[0].isSmall() {
 		r.runTask(tasks[0], r.view)
-		return
+	} else {
+		r.submitTasks(tasks)
 	}
+}
+
+func (r *round) submitTasks(tasks []task) {
+	o := r.orgIndex
 	for _, planned := range tasks {
 		// The task may wait long. Reading the newest view skips superseded texts and leaves no hole.
 		o.generation.submitJob(job{taskClass, o.org.Name, int64(planned.bytes), func() { r.runTask(planned, o.org.GetView()) }})
 	}
+}
+
+// addPendingTasks must precede the commit of the running task, which could otherwise end the round.
+func (r *round) addPendingTasks(taskCount int) {
+	r.orgIndex.mutex.Lock()
+	defer r.orgIndex.mutex.Unlock()
+	r.pendingTaskCount += taskCount
+}
+
+// retryTask gives each half of failed to a new worker, after a delay. It never runs in this process, which it could
+// crash too. A document that always fails keeps the round from ending, until it is replaced or deleted.
+func (r *round) retryTask(failed task) {
+	var halves []task
+	for ordinals := range slices.Chunk(failed.ordinals, (len(failed.ordinals)+1)/2) {
+		halves = append(halves, task{ordinals: ordinals, bytes: failed.bytes / len(failed.ordinals) * len(ordinals), failureCount: failed.failureCount + 1})
+	}
+	r.addPendingTasks(len(halves) - 1)
+	g := r.orgIndex.generation
+	g.running.Go(func() {
+		if ctxtime.TrySleep(g.context, min(time.Duration(failed.failureCount)*taskRetryDelayStep, maxTaskRetryDelay)) {
+			r.submitTasks(halves)
+		}
+	})
 }
 
 // planRound returns at least one task.
@@ -75,8 +109,14 @@ func (o *orgIndex) planRound() (*round, []task) {
 	r := &round{orgIndex: o, view: view, repairCount: o.repairCount}
 	o.scanChanges = nil
 	o.mutex.Unlock()
+	tasks := planTasks(view, missing)
+	r.pendingTaskCount = len(tasks)
+	return r, tasks
+}
+
+func planTasks(view *catalog.View, ordinals []catalog.Ordinal) []task {
 	tasks := []task{{}}
-	for _, ordinal := range missing {
+	for _, ordinal := range ordinals {
 		// Removals are cheap, and a split makes many: they must not wait for a worker.
 		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 {
 			cost := int(getCost(entry))
@@ -89,8 +129,7 @@ func (o *orgIndex) planRound() (*round, []task) {
 		last := &tasks[len(tasks)-1]
 		last.ordinals = append(last.ordinals, ordinal)
 	}
-	r.pendingTaskCount = len(tasks)
-	return r, tasks
+	return tasks
 }
 
 // taskOutput is a segment with the ordinal of each of its documents, and the ordinals that are unused.
@@ -99,12 +138,22 @@ type taskOutput struct {
 	indexed, removed []search.Ordinal
 	size             catalog.Size
 	isPastView       bool
+	// remainder is the ordinals that were not read, because texts have grown since the task was planned.
+	remainder []catalog.Ordinal
 }
+
+var errWorkerFailed = errors.New("the build worker failed")
 
 func (r *round) runTask(planned task, source *catalog.View) {
 	o := r.orgIndex
 	output, err := r.buildSegment(planned, source)
 	if o.generation.context.Err() != nil {
+		return
+	}
+	if errors.Is(err, errWorkerFailed) {
+		o.generation.indexer.Logger.Warn("a build worker failed, and its task is repeated", "directory", o.generation.files.directory,
+			"org", o.org.Name, "documents", len(planned.ordinals), "error", err)
+		r.retryTask(planned)
 		return
 	}
 	if err != nil {
@@ -114,6 +163,14 @@ func (r *round) runTask(planned task, source *catalog.View) {
 	isScan := o.isScanPending
 	if output.segment != nil && !isScan {
 		o.shareSegment(output.segment)
+	}
+	if len(output.remainder) > 0 {
+		tasks := planTasks(o.org.GetView(), output.remainder)
+		for i := range tasks {
+			tasks[i].failureCount = planned.failureCount
+		}
+		r.addPendingTasks(len(tasks))
+		r.submitTasks(tasks)
 	}
 	isLastTask := r.commitTask(output)
 	if isScan {
@@ -141,10 +198,10 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 	}
 	g := r.orgIndex.generation
 	if !planned.isSmall() {
-		if output, err = r.buildInWorker(planned, source); err == nil || g.context.Err() != nil {
+		if output, err = r.buildInWorker(planned, source); !errors.Is(err, errNoWorker) || planned.failureCount > 0 {
 			return output, err
 		}
-		g.indexer.Logger.Warn("a build worker failed, and its task runs in the node", "directory", g.files.directory, "error", err)
+		g.indexer.Logger.Warn("a build worker did not start, and its task runs in the node", "directory", g.files.directory, "error", err)
 	}
 	b, found := g.indexer.builders.takeItem(g.schemeKey)
 	if !found {
@@ -170,22 +227,38 @@ func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOu
 	o, g := r.orgIndex, r.orgIndex.generation
 	ctx, cancel := context.WithTimeout(g.context, workerTaskTimeout)
 	defer cancel()
+	var readErr, sendErr error
+	var lastID string
 	err = g.runWorker(builder.LowPriority, func(worker *builder.Worker) error {
-		entries, err := worker.BuildSegments(ctx, g.GetSettings().Scheme, func(addText func(string, builder.Text) error) (err error) {
-			output, err = r.readTask(planned, source, func(text builder.Text) error { return addText(o.org.Name, text) })
-			return err
+		entries, err := worker.BuildSegments(ctx, g.GetSettings().Scheme, func(addText func(string, builder.Text) error) error {
+			output, readErr = r.readTask(planned, source, func(text builder.Text) error {
+				lastID, sendErr = text.ID, addText(o.org.Name, text)
+				return sendErr
+			})
+			return readErr
 		})
 		if len(entries) > 0 {
 			output.segment = entries[0].Segment
 		}
 		return err
 	})
+	if isStoreError := readErr != nil && sendErr == nil; err != nil && !isStoreError {
+		err = fmt.Errorf("%w at or before document %q: %w", errWorkerFailed, lastID, err)
+	}
 	return output, err
 }
 
-// readTask passes the task's texts to addText, and returns its output except for the segment.
+// readTask passes the task's texts to addText until they exceed its limit, and returns its output except for the segment.
 func (r *round) readTask(planned task, source *catalog.View, addText func(builder.Text) error) (output taskOutput, err error) {
-	for _, ordinal := range planned.ordinals {
+	maxBytes := int64(maxTaskBytes)
+	if planned.isSmall() {
+		maxBytes = maxInlineRoundBytes
+	}
+	for i, ordinal := range planned.ordinals {
+		if getTotalCost(output.size) > maxBytes {
+			output.remainder = planned.ordinals[i:]
+			break
+		}
 		entry, err := r.orgIndex.readText(ordinal, source, addText)
 		if err != nil {
 			return output, err
@@ -234,6 +307,9 @@ func (r *round) commitTask(output taskOutput) (isLastTask bool) {
 	o := r.orgIndex
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
+	if r.repairCount != o.repairCount {
+		o.omitCurrentDocumentsLocked(&output)
+	}
 	for _, ordinal := range output.removed {
 		o.index.Remove(ordinal)
 	}

@@ -143,12 +143,14 @@ func (u *unit) addPart(part unitPart, cost int64) {
 	u.id.orgCount++
 }
 
-// appendTextKeys appends the keys of the part's current texts, in the order of the store.
-func (p unitPart) appendTextKeys(keys []store.TextKey) []store.TextKey {
+// appendTextKeys appends the keys of the part's current texts, in the order of the store, and subtracts their
+// cost from freeBytes. It stops when that is used up.
+func (p unitPart) appendTextKeys(keys []store.TextKey, freeBytes *int64) []store.TextKey {
 	view, start := p.orgIndex.org.GetView(), len(keys)
 	for _, ordinal := range p.ordinals {
-		if hash, textTimestamp := view.GetIdentity(ordinal); textTimestamp != 0 {
-			keys = append(keys, view.GetTextKey(catalog.Entry{DocumentHash: hash, TextTimestamp: textTimestamp}))
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && *freeBytes > 0 {
+			keys = append(keys, view.GetTextKey(entry))
+			*freeBytes -= getCost(entry)
 		}
 	}
 	slices.SortFunc(keys[start:], func(a, b store.TextKey) int { return cmp.Compare(a.Key.DocumentHash, b.Key.DocumentHash) })

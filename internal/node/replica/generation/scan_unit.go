@@ -218,8 +218,10 @@ func (a *unitAttempts) buildUnit(class jobClass, priority builder.Priority) (*st
 
 func (a *unitAttempts) listTexts() (texts *pb.TextList, orgs []*pb.OrgTexts, err error) {
 	var keys []store.TextKey
+	// Texts may have grown since the plan. A later pass indexes those that do not fit.
+	freeBytes := a.unit.bytes + maxUnitBytes
 	for _, part := range a.unit.parts {
-		keys = part.appendTextKeys(keys)
+		keys = part.appendTextKeys(keys, &freeBytes)
 		orgs = append(orgs, &pb.OrgTexts{Org: part.orgIndex.org.Name, EndIndex: uint32(len(keys))})
 	}
 	texts, err = a.generation.indexer.Store.ListTexts(keys)

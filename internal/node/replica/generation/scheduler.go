@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // jobClass is a kind of work. Each class has its own share of the node, so none waits for another.
@@ -15,6 +16,9 @@ const (
 	roundClass jobClass = iota
 	// taskClass indexes a part of a large round in a worker process.
 	taskClass
+	// These two take the place of roundClass and taskClass for a generation that is not ready, whose backlog has no limit.
+	catchUpRoundClass
+	catchUpTaskClass
 	mergeClass
 	idleMergeClass
 	persistClass
@@ -40,7 +44,7 @@ const scanBytesPerWorker = 64 << 20
 
 type job struct {
 	class jobClass
-	// flow is the unit of fairness, usually an organization. cost is in bytes of input.
+	// flow is the unit of fairness, usually an organization in a generation. cost is in bytes of input.
 	flow string
 	cost int64
 	run  func()
@@ -83,6 +87,7 @@ type flowState struct {
 type queuedJob struct {
 	job
 	finishTime int64
+	submitTime time.Time
 }
 
 type jobHeap []*queuedJob
@@ -101,16 +106,18 @@ func (h *jobHeap) Pop() any {
 
 func startScheduler(coreCount int, getWorkerLimit func() int) *scheduler {
 	s := &scheduler{getWorkerLimit: getWorkerLimit, queues: [jobClassCount]fairQueue{
-		roundClass:      {maxRunningCount: coreCount},
-		taskClass:       {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
-		mergeClass:      {maxRunningCount: max(1, coreCount/2), usesWorkers: true},
-		idleMergeClass:  {maxRunningCount: 1},
-		persistClass:    {maxRunningCount: coreCount},
-		backgroundClass: {maxRunningCount: max(1, coreCount/2)},
-		claimClass:      {maxRunningCount: getClaimLimit(coreCount)},
-		unitClass:       {maxRunningCount: coreCount, usesWorkers: true},
-		overdueClass:    {maxRunningCount: 1},
-		reclaimClass:    {maxRunningCount: 1},
+		roundClass:        {maxRunningCount: coreCount},
+		taskClass:         {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
+		catchUpRoundClass: {maxRunningCount: max(1, coreCount/2)},
+		catchUpTaskClass:  {maxRunningCount: coreCount, usesWorkers: true, maxRunningCost: int64(coreCount) * taskBytesPerCore},
+		mergeClass:        {maxRunningCount: max(1, coreCount/2), usesWorkers: true},
+		idleMergeClass:    {maxRunningCount: 1},
+		persistClass:      {maxRunningCount: coreCount},
+		backgroundClass:   {maxRunningCount: max(1, coreCount/2)},
+		claimClass:        {maxRunningCount: getClaimLimit(coreCount)},
+		unitClass:         {maxRunningCount: coreCount, usesWorkers: true},
+		overdueClass:      {maxRunningCount: 1},
+		reclaimClass:      {maxRunningCount: 1},
 	}}
 	for class := range s.queues {
 		queue := &s.queues[class]
@@ -130,7 +137,7 @@ func (s *scheduler) submitJob(submitted job) {
 	flow := queue.flows[submitted.flow]
 	flow = flowState{flow.jobCount + 1, max(flow.finishTime, queue.virtualTime) + max(submitted.cost, 1)}
 	queue.flows[submitted.flow] = flow
-	heap.Push(&queue.jobs, &queuedJob{submitted, flow.finishTime})
+	heap.Push(&queue.jobs, &queuedJob{submitted, flow.finishTime, time.Now()})
 	queue.wakeup.Signal()
 }
 
@@ -175,6 +182,16 @@ func (s *scheduler) getCostAhead(class jobClass, cost int64) (costAhead int64) {
 		}
 	}
 	return costAhead / int64(s.getRunningLimit(queue))
+}
+
+// getQueueDelay returns how long the next job of class has waited.
+func (s *scheduler) getQueueDelay(class jobClass) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if jobs := s.queues[class].jobs; len(jobs) > 0 {
+		return time.Since(jobs[0].submitTime)
+	}
+	return 0
 }
 
 // registerScan raises the limit of unitClass for a scan of which this node expects to index textBytes.

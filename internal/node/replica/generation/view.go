@@ -21,7 +21,9 @@ type View struct {
 	Index   *search.View
 	// IsStale means that Index may lack documents of Catalog, or hold superseded ones.
 	IsStale bool
-	files   *fileVersion
+	// Lag is the age of the oldest change that a stale view lacks. It depends on the clock of the leader that logged it.
+	Lag   time.Duration
+	files *fileVersion
 }
 
 // Release must be called once for each pinned view. Until then its segments stay mapped, even if
@@ -83,6 +85,7 @@ func (o *orgIndex) waitForView(ctx context.Context, maxWait time.Duration) (View
 		case current.Size.DocumentCount == 0:
 			return View{Catalog: current, Index: emptyIndex}, nil
 		case isExpired:
+			o.refreshHotDocuments()
 			return o.pinStaleView()
 		case timeout == nil:
 			timeout = time.After(maxWait)
@@ -114,7 +117,12 @@ func (o *orgIndex) pinStaleView() (View, error) {
 	if !backlog.IsAfter(max(scanTimestamp, keyspace.Timestamp(o.generation.GetSettings().RequiredTimestamp))) {
 		return View{}, ErrCatchingUp
 	}
-	return View{Catalog: o.org.GetView(), Index: index, IsStale: true}, nil
+	// A replica that was disconnected has applied old changes only just now.
+	var lag time.Duration
+	if !backlog.IsEmpty() {
+		lag = max(backlog.GetAge(), fault.GetWallTime().Sub(time.Unix(0, int64(backlog.Timestamp))))
+	}
+	return View{Catalog: o.org.GetView(), Index: index, IsStale: true, Lag: lag}, nil
 }
 
 // PinIndex returns a view with an organization's index as it is now, and no catalog.

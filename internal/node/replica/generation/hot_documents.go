@@ -1,0 +1,82 @@
+package generation
+
+import (
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/engine/search"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+// A hot document changes more often than its organization's rounds end, as it can during an import. Each round then
+// publishes a text that the catalog already rejects, so the document would never be a hit. A query that is about to
+// answer stale therefore indexes such documents itself, ahead of their round.
+const (
+	// Below this lag, a round may still end in time for other queries, and a change of the index would make it inexact.
+	minLagForHotDocuments = 250 * time.Millisecond
+	// maxHotDocumentCount bounds the documents that a query examines. It indexes about maxBatchBytes of them.
+	maxHotDocumentCount = 4096
+)
+
+func (o *orgIndex) refreshHotDocuments() {
+	backlog := o.getScheduledBacklog()
+	if !backlog.IsAfter(scanTimestamp) || backlog.GetAge() < minLagForHotDocuments || o.generation.isBlocked(roundClass) {
+		return
+	}
+	// The round of these documents reports any error that persists.
+	_, _, _ = o.hotIndexing.Do("", func() (any, error) { return nil, o.indexHotDocuments() })
+}
+
+func (o *orgIndex) indexHotDocuments() error {
+	r := &round{orgIndex: o, view: o.org.GetView()}
+	output, err := r.buildSegment(o.planHotTask(r.view), r.view)
+	if err != nil || output.segment == nil {
+		return err
+	}
+	defer o.scheduleRound()
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.omitCurrentDocumentsLocked(&output)
+	var added []catalog.Ordinal
+	for _, ordinal := range output.indexed {
+		if ordinal != search.NoOrdinal {
+			added = append(added, catalog.Ordinal(ordinal))
+		}
+	}
+	if len(added) > 0 {
+		o.index.Add(output.segment, output.indexed)
+		o.recordRepairLocked(added, keyspace.Timestamp(o.generation.clock.Load())+1)
+	}
+	return nil
+}
+
+// planHotTask returns a small task.
+func (o *orgIndex) planHotTask(view *catalog.View) (planned task) {
+	for _, ordinal := range o.subscription.ListHotOrdinals(maxHotDocumentCount) {
+		if planned.bytes >= maxBatchBytes || ordinal >= view.GetOrdinalCount() {
+			break
+		}
+		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && o.isMissing(ordinal, entry) {
+			if extended := (task{textCount: planned.textCount + 1, bytes: planned.bytes + int(getCost(entry))}); extended.isSmall() {
+				planned.ordinals, planned.textCount, planned.bytes = append(planned.ordinals, ordinal), extended.textCount, extended.bytes
+			}
+		}
+	}
+	return planned
+}
+
+// omitCurrentDocumentsLocked keeps output from replacing or removing a document whose newest text is already indexed.
+func (o *orgIndex) omitCurrentDocumentsLocked(output *taskOutput) {
+	view := o.org.GetView()
+	isCurrent := func(ordinal search.Ordinal) bool {
+		_, textTimestamp := view.GetIdentity(catalog.Ordinal(ordinal))
+		return !o.isMissingLocked(catalog.Ordinal(ordinal), textTimestamp)
+	}
+	output.removed = slices.DeleteFunc(output.removed, isCurrent)
+	for i, ordinal := range output.indexed {
+		if isCurrent(ordinal) {
+			output.indexed[i] = search.NoOrdinal
+		}
+	}
+}
