@@ -7,25 +7,10 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
-	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
-	"github.com/genswitch/genswitch/internal/base/rollout"
 	"github.com/genswitch/genswitch/internal/node/changelog"
-	"github.com/genswitch/genswitch/internal/node/replica/generation"
-)
-
-const (
-	// A large record is acknowledged once this replica has indexed it, or after a second for each slowIndexingBytes,
-	// from one second to maxLagForEdits. That paces a bulk load to the indexer, and keeps the next query fresh.
-	slowIndexingBytes = 2 << 20
-	// capacityPollInterval is long enough for an admitted record to reach the queue before most other waiters look.
-	capacityPollInterval = 250 * time.Millisecond
-
-	// Text is refused for an organization whose active generation lags by more than this.
-	maxLagForBulk  = 2 * time.Second
-	maxLagForEdits = 4 * time.Second
 )
 
 // Write implements pb.DataServer. It keeps the operations of erased organizations out of the log. An erasure is
@@ -65,7 +50,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				class, maxLag = changelog.ClassBulk, maxLagForBulk
 			}
 			if current := r.state.Load(); current != nil && group.GetStatus().IsLeader {
-				if err := current.checkIndexingLag(request.Operations, maxLag); err != nil {
+				if err := s.checkIndexingLag(current, request.Operations, maxLag); err != nil {
 					return nil, err
 				}
 			}
@@ -94,32 +79,26 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 			}
 		}
 		r.waitForMembershipHold(ctx, request.Operations)
-		if cost <= largeRecordBytes {
-			defer s.config.Pressure.StartWait().End()
-		}
-		result, err := proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, FenceTimestamp: request.FenceTimestamp}, class)
+		result, err := s.proposeWrite(ctx, group, request, class, cost)
 		if err != nil {
 			return nil, err
 		}
 		if fault.IsPlanted(fault.ApplyRefusedWrites) {
 			return nil, apierror.New(apierror.Overloaded, "partition %d refuses a write that it has applied", r.id)
 		}
-		if cost > largeRecordBytes && class != changelog.ClassUrgent {
-			result.waitForIndexing(ctx, min(time.Duration(max(cost/slowIndexingBytes, 1))*time.Second, maxLagForEdits))
+		if class != changelog.ClassUrgent {
+			result.paceWriter(ctx, request.Operations, cost)
 		}
 		return &pb.WriteResponse{Results: result.writes}, nil
 	})
 }
 
-// waitForIndexingCapacity returns false after maxLargeRecordWait. It covers organizations that are each within
-// their lag, but together have queued more text than can become visible in time.
-func (s *Service) waitForIndexingCapacity(ctx context.Context, current *state, cost int64) bool {
-	for start := time.Now(); current != nil && !s.indexer.HasCapacityForText(cost*int64(len(current.generations))); {
-		if time.Since(start) > maxLargeRecordWait || !ctxtime.TrySleep(ctx, capacityPollInterval) {
-			return false
-		}
+// proposeWrite reports the latency of a small record to the pressure controller.
+func (s *Service) proposeWrite(ctx context.Context, group *changelog.Group, request *pb.WriteRequest, class changelog.Class, cost int64) (*applyResult, error) {
+	if cost <= largeRecordBytes {
+		defer s.config.Pressure.StartWait().End()
 	}
-	return true
+	return proposeRecord(ctx, group, &pb.Record{Operations: request.Operations, FenceTimestamp: request.FenceTimestamp}, class)
 }
 
 // Append implements pb.DataServer.
@@ -165,31 +144,4 @@ func submitRecord(record *pb.Record, propose func(data []byte) (any, error)) (*a
 	}
 	result := applied.(*applyResult)
 	return result, result.refusal
-}
-
-func (s *state) checkIndexingLag(operations []*pb.Operation, maxLag time.Duration) error {
-	for i, operation := range operations {
-		if i > 0 && operation.Org == operations[i-1].Org {
-			continue
-		}
-		active := s.generations[generation.ID(rollout.GetGenerationID(s.configuration.Route, operation.Org))]
-		if org := s.catalog.GetOrg(operation.Org); org != nil && active != nil {
-			if lag := active.GetReplayLag(org); lag > maxLag {
-				return apierror.New(apierror.Overloaded, "indexing of organization %q lags by %s, limit %s", org.Name, lag.Round(time.Millisecond), maxLag)
-			}
-		}
-	}
-	return nil
-}
-
-func (result *applyResult) waitForIndexing(ctx context.Context, timeout time.Duration) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	for _, g := range result.state.generations {
-		if g.GetSettings().Ready {
-			for _, org := range result.changedTexts {
-				g.WaitForWatermark(ctx, org, result.state.clock)
-			}
-		}
-	}
 }

@@ -1,0 +1,104 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+)
+
+const (
+	// A large record is acknowledged once this replica has indexed it, or after a second for each slowIndexingBytes,
+	// from one second to maxLagForEdits. That paces a bulk load to the indexer, and keeps the next query fresh.
+	slowIndexingBytes = 2 << 20
+	// Above maxUnpacedLag, a small record waits too, up to a second for each pacedTextBytes. Lag is the age of a backlog,
+	// and a writer that is several times faster than the indexer would queue too much before it is refused.
+	maxUnpacedLag  = 500 * time.Millisecond
+	pacedTextBytes = 64 << 10
+	// capacityPollInterval is long enough for an admitted record to reach the queue before most other waiters look.
+	capacityPollInterval = 250 * time.Millisecond
+
+	// Text is refused for an organization that lags by more than this in a ready generation.
+	maxLagForBulk  = 2 * time.Second
+	maxLagForEdits = 4 * time.Second
+)
+
+// waitForIndexingCapacity returns false after maxLargeRecordWait. It covers organizations that are each within
+// their lag, but together have queued more text than can become visible in time.
+func (s *Service) waitForIndexingCapacity(ctx context.Context, current *state, cost int64) bool {
+	for start := time.Now(); current != nil && !s.indexer.HasCapacityForText(cost*int64(len(current.generations))); {
+		if time.Since(start) > maxLargeRecordWait || !ctxtime.TrySleep(ctx, capacityPollInterval) {
+			return false
+		}
+	}
+	return true
+}
+
+func isPut(operation *pb.Operation) bool {
+	return operation.Kind == pb.OperationKind_OPERATION_KIND_PUT
+}
+
+// checkIndexingLag returns Overloaded if a text of operations would wait behind more than maxLag of indexing.
+func (s *Service) checkIndexingLag(current *state, operations []*pb.Operation, maxLag time.Duration) error {
+	if !slices.ContainsFunc(operations, isPut) {
+		return nil
+	}
+	if s.indexer.IsHeapFull() {
+		return apierror.New(apierror.Overloaded, "the node indexes text faster than its disk writes the segments")
+	}
+	if delay := s.indexer.GetRoundDelay(); delay > maxLag {
+		return apierror.New(apierror.Overloaded, "indexing on the node lags by %s, limit %s", delay.Round(time.Millisecond), maxLag)
+	}
+	var checkedOrg string
+	for _, operation := range operations {
+		if !isPut(operation) || operation.Org == checkedOrg {
+			continue
+		}
+		checkedOrg = operation.Org
+		if org := current.catalog.GetOrg(operation.Org); org != nil {
+			if lag := current.getIndexingLag(org); lag > maxLag {
+				return apierror.New(apierror.Overloaded, "indexing of organization %q lags by %s, limit %s", org.Name, lag.Round(time.Millisecond), maxLag)
+			}
+		}
+	}
+	return nil
+}
+
+// getIndexingLag returns the largest lag of org among the ready generations, since a switch can make any of them answer.
+func (s *state) getIndexingLag(org *catalog.Org) (lag time.Duration) {
+	for _, g := range s.generations {
+		if g.GetSettings().Ready {
+			lag = max(lag, g.GetReplayLag(org))
+		}
+	}
+	return lag
+}
+
+// paceWriter delays the acknowledgment of operations, whose cost is from estimateCost.
+func (result *applyResult) paceWriter(ctx context.Context, operations []*pb.Operation, cost int64) {
+	if cost > largeRecordBytes {
+		result.waitForIndexing(ctx, min(time.Duration(max(cost/slowIndexingBytes, 1))*time.Second, maxLagForEdits))
+	} else if slices.ContainsFunc(result.changedTexts, func(org *catalog.Org) bool { return result.state.getIndexingLag(org) > maxUnpacedLag }) {
+		var timeout time.Duration
+		for _, operation := range operations {
+			timeout += time.Duration(operation.Content.GetTextBytes()) * time.Second / pacedTextBytes
+		}
+		result.waitForIndexing(ctx, timeout)
+	}
+}
+
+func (result *applyResult) waitForIndexing(ctx context.Context, timeout time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, g := range result.state.generations {
+		if g.GetSettings().Ready {
+			for _, org := range result.changedTexts {
+				g.WaitForWatermark(ctx, org, result.state.clock)
+			}
+		}
+	}
+}
