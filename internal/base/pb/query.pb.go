@@ -824,7 +824,9 @@ type SearchResponse struct {
 	GenerationId   uint64                 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	GenerationName string                 `protobuf:"bytes,3,opt,name=generation_name,json=generationName,proto3" json:"generation_name,omitempty"`
 	Stale          bool                   `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
-	Hits           []*Hit                 `protobuf:"bytes,5,rep,name=hits,proto3" json:"hits,omitempty"`
+	// With stale: the age of the oldest change that the replica has not indexed.
+	LagMilliseconds uint64 `protobuf:"varint,80,opt,name=lag_milliseconds,json=lagMilliseconds,proto3" json:"lag_milliseconds,omitempty"`
+	Hits            []*Hit `protobuf:"bytes,5,rep,name=hits,proto3" json:"hits,omitempty"`
 	// Whether a readable match follows the last hit.
 	HasMore bool `protobuf:"varint,6,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	// The partition's own statistics, unless the request supplied some.
@@ -905,6 +907,13 @@ func (x *SearchResponse) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *SearchResponse) GetLagMilliseconds() uint64 {
+	if x != nil {
+		return x.LagMilliseconds
+	}
+	return 0
 }
 
 func (x *SearchResponse) GetHits() []*Hit {
@@ -1123,6 +1132,8 @@ type PartitionStatistics struct {
 	GenerationId   uint64 `protobuf:"varint,2,opt,name=generation_id,json=generationId,proto3" json:"generation_id,omitempty"`
 	GenerationName string `protobuf:"bytes,3,opt,name=generation_name,json=generationName,proto3" json:"generation_name,omitempty"`
 	Stale          bool   `protobuf:"varint,4,opt,name=stale,proto3" json:"stale,omitempty"`
+	// With stale: the age of the oldest change that the replica has not indexed.
+	LagMilliseconds uint64 `protobuf:"varint,80,opt,name=lag_milliseconds,json=lagMilliseconds,proto3" json:"lag_milliseconds,omitempty"`
 	// The read token. It is at or after the membership_timestamp of principals.
 	Timestamp  uint64      `protobuf:"fixed64,5,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
 	Statistics *Statistics `protobuf:"bytes,6,opt,name=statistics,proto3" json:"statistics,omitempty"`
@@ -1190,6 +1201,13 @@ func (x *PartitionStatistics) GetStale() bool {
 		return x.Stale
 	}
 	return false
+}
+
+func (x *PartitionStatistics) GetLagMilliseconds() uint64 {
+	if x != nil {
+		return x.LagMilliseconds
+	}
+	return 0
 }
 
 func (x *PartitionStatistics) GetTimestamp() uint64 {
@@ -1726,12 +1744,13 @@ const file_query_proto_rawDesc = "" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04load\x18\x01 \x01(\x02R\x04load\x12\x1b\n" +
-	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xc8\x04\n" +
+	"\tis_paging\x18\x02 \x01(\bR\bisPaging\"\xf3\x04\n" +
 	"\x0eSearchResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x03 \x01(\tR\x0egenerationName\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\x12%\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12)\n" +
+	"\x10lag_milliseconds\x18P \x01(\x04R\x0flagMilliseconds\x12%\n" +
 	"\x04hits\x18\x05 \x03(\v2\x11.genswitch.v1.HitR\x04hits\x12\x19\n" +
 	"\bhas_more\x18\x06 \x01(\bR\ahasMore\x128\n" +
 	"\n" +
@@ -1756,12 +1775,13 @@ const file_query_proto_rawDesc = "" +
 	"partitions\x12\x19\n" +
 	"\bis_hedge\x18\x02 \x01(\bR\aisHedge\x123\n" +
 	"\x06search\x18\x03 \x01(\v2\x1b.genswitch.v1.SearchRequestR\x06search\x122\n" +
-	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\"\xdb\x02\n" +
+	"\x15guessed_generation_id\x18\x04 \x01(\x04R\x13guessedGenerationId\"\x86\x03\n" +
 	"\x13PartitionStatistics\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12#\n" +
 	"\rgeneration_id\x18\x02 \x01(\x04R\fgenerationId\x12'\n" +
 	"\x0fgeneration_name\x18\x03 \x01(\tR\x0egenerationName\x12\x14\n" +
-	"\x05stale\x18\x04 \x01(\bR\x05stale\x12\x1c\n" +
+	"\x05stale\x18\x04 \x01(\bR\x05stale\x12)\n" +
+	"\x10lag_milliseconds\x18P \x01(\x04R\x0flagMilliseconds\x12\x1c\n" +
 	"\ttimestamp\x18\x05 \x01(\x06R\ttimestamp\x128\n" +
 	"\n" +
 	"statistics\x18\x06 \x01(\v2\x18.genswitch.v1.StatisticsR\n" +

@@ -285,6 +285,7 @@ func (m *SearchResponse) CloneVT() *SearchResponse {
 	r.GenerationId = m.GenerationId
 	r.GenerationName = m.GenerationName
 	r.Stale = m.Stale
+	r.LagMilliseconds = m.LagMilliseconds
 	r.HasMore = m.HasMore
 	r.Statistics = m.Statistics.CloneVT()
 	r.Total = m.Total
@@ -373,6 +374,7 @@ func (m *PartitionStatistics) CloneVT() *PartitionStatistics {
 	r.GenerationId = m.GenerationId
 	r.GenerationName = m.GenerationName
 	r.Stale = m.Stale
+	r.LagMilliseconds = m.LagMilliseconds
 	r.Timestamp = m.Timestamp
 	r.Statistics = m.Statistics.CloneVT()
 	r.HasNoMatch = m.HasNoMatch
@@ -1001,6 +1003,9 @@ func (this *SearchResponse) EqualVT(that *SearchResponse) bool {
 	if this.OmitsRecentWrites != that.OmitsRecentWrites {
 		return false
 	}
+	if this.LagMilliseconds != that.LagMilliseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1106,6 +1111,9 @@ func (this *PartitionStatistics) EqualVT(that *PartitionStatistics) bool {
 		return false
 	}
 	if !this.Principals.EqualVT(that.Principals) {
+		return false
+	}
+	if this.LagMilliseconds != that.LagMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2196,6 +2204,13 @@ func (m *SearchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LagMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMilliseconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.OmitsRecentWrites {
 		i--
 		if m.OmitsRecentWrites {
@@ -2473,6 +2488,13 @@ func (m *PartitionStatistics) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LagMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LagMilliseconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.Principals != nil {
 		size, err := m.Principals.MarshalToSizedBufferVT(dAtA[:i])
@@ -3337,6 +3359,9 @@ func (m *SearchResponse) SizeVT() (n int) {
 	if m.OmitsRecentWrites {
 		n += 2
 	}
+	if m.LagMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3419,6 +3444,9 @@ func (m *PartitionStatistics) SizeVT() (n int) {
 	if m.Principals != nil {
 		l = m.Principals.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LagMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LagMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6013,6 +6041,25 @@ func (m *SearchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OmitsRecentWrites = bool(v != 0)
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMilliseconds", wireType)
+			}
+			m.LagMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMilliseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6523,6 +6570,25 @@ func (m *PartitionStatistics) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 80:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LagMilliseconds", wireType)
+			}
+			m.LagMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LagMilliseconds |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

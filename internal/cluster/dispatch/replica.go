@@ -66,7 +66,8 @@ func CallAnyReplica[Reply any](ctx context.Context, d *Dispatcher, id keyspace.P
 
 // CallReplicas is CallAnyReplica for each of targets, and fails if one of them does. Targets share calls,
 // except after ReplicaNotReady, so that one partition cannot fail another twice. A reply that isPreferred rejects, such as a
-// stale one, is held back briefly while another replica is asked. That counts as an early hedge.
+// stale one, is held back briefly while another replica is asked. That counts as an early hedge. One that lags by more than
+// maxReplyLag is used only if no replica has a better one.
 func CallReplicas[Reply any](ctx context.Context, d *Dispatcher, targets []Target, isPreferred func(Reply) bool,
 	call func(context.Context, Attempt) (Batch[Reply], error),
 ) ([]Reply, error) {
@@ -137,6 +138,8 @@ type targetState struct {
 	isDone   bool
 	// isLong means that a hedge has expired, so no further one starts.
 	isLong bool
+	// overdue is nil unless the reply at hand is overdue.
+	overdue *overdueReply
 }
 
 type batchResult[Reply any] struct {
@@ -225,6 +228,8 @@ func (c *readCall[Reply]) handleResult(ctx context.Context, result batchResult[R
 	for i, index := range result.indexes {
 		switch state := &c.states[index]; {
 		case state.isDone:
+		case state.overdue != nil || state.heldNode.ID == 0 && result.err == nil && getLag(result.reply.Replies[i]) > maxReplyLag:
+			c.handleOverdueResult(result, i)
 		case state.heldNode.ID != 0:
 			if result.err == nil && c.isPreferred(result.reply.Replies[i]) {
 				c.dispatcher.getPeer(state.heldNode.ID).markStale(c.targets[index].PartitionID)
@@ -291,6 +296,11 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 		case state.isDone:
 		case state.wakeTime.After(now):
 			c.scheduleWake(state, state.wakeTime)
+		case state.overdue != nil && state.overdue.deadline.After(now):
+			c.scheduleWake(state, state.overdue.deadline)
+		case state.overdue != nil:
+			state.running = nil
+			c.planReplacement(index)
 		case state.heldNode.ID != 0:
 			c.finishTarget(state)
 		default:
@@ -311,7 +321,7 @@ func (c *readCall[Reply]) handleTimer(ctx context.Context) error {
 // handleTimeout fails unless every target has some reply.
 func (c *readCall[Reply]) handleTimeout() error {
 	for index := range c.states {
-		if state := &c.states[index]; !state.isDone && state.heldNode.ID == 0 {
+		if state := &c.states[index]; !state.isDone && state.heldNode.ID == 0 && state.overdue == nil {
 			return buildTimeoutError(c.targets[index].PartitionID, state.lastErr)
 		}
 	}

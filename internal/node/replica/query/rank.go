@@ -44,6 +44,7 @@ func (w *worker) collectStatistics(v *view, encodedRequest string) (*pb.Partitio
 	}
 	settings := v.generation.GetSettings()
 	answer.GenerationId, answer.GenerationName, answer.Stale = settings.Id, settings.Name, v.IsStale
+	answer.LagMilliseconds = uint64(v.Lag.Milliseconds())
 	// The view can be later than Clock. A replica at Clock would apply its memberships to earlier ACLs.
 	answer.Timestamp = max(uint64(v.Clock), answer.Principals.GetMembershipTimestamp())
 	return answer, nil
@@ -93,6 +94,7 @@ func (w *worker) rankDocuments(v *view, getSubject func() *catalog.Subject, limi
 	request, settings := w.request, v.generation.GetSettings()
 	answer.Range, answer.GenerationId, answer.GenerationName = v.Keys.Encode(), settings.Id, settings.Name
 	answer.Stale, answer.AclTimestamp, answer.MinScore = v.IsStale, uint64(v.Catalog.ACLRevision), limits.minScore
+	answer.LagMilliseconds = uint64(v.Lag.Milliseconds())
 	// One more hit than the limit tells whether another page follows.
 	options := search.Options{Limit: int(request.Limit) + 1, MinScore: limits.minScore}
 	if request.Statistics != nil {

@@ -1,0 +1,50 @@
+package dispatch
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestOverdueReplyIsUsedOnlyIfNoReplicaHasLessLag(t *testing.T) {
+	const silent, failing = 1, 2
+	for name, test := range map[string]struct {
+		lagMilliseconds [3]uint64
+		expected        uint64
+	}{
+		"one is current":         {[3]uint64{9000, 0, 9000}, 0},
+		"all are overdue":        {[3]uint64{9000, 8000, 7000}, 7000},
+		"one is silent":          {[3]uint64{9000, silent, 0}, 0},
+		"only one has an answer": {[3]uint64{9000, silent, failing}, 9000},
+	} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			for range 20 {
+				f.hedgeCredit.Store(0)
+				replies, err := CallReplicas(t.Context(), f.Dispatcher, listAllTargets(), nil, func(ctx context.Context, attempt Attempt) (batch Batch[*pb.SearchResponse], err error) {
+					response, err := pb.NewDataClient(attempt.Connection).GetRevision(ctx, &pb.GetRevisionRequest{})
+					if err != nil {
+						return batch, err
+					}
+					lag := test.lagMilliseconds[response.ConfigurationRevision-1]
+					if lag == silent {
+						<-ctx.Done()
+					}
+					if lag == silent || lag == failing {
+						return batch, apierror.New(apierror.ReplicaNotReady, "")
+					}
+					batch.Replies = slices.Repeat([]*pb.SearchResponse{{LagMilliseconds: lag}}, len(attempt.Indexes))
+					return batch, nil
+				})
+				require.NoError(t, err, name)
+				for _, reply := range replies {
+					require.Equal(t, test.expected, reply.LagMilliseconds, name)
+				}
+			}
+		})
+	}
+}
