@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -94,12 +95,10 @@ func TestInterruptedRecoveryBlocksChangesAndKeepsItsReport(t *testing.T) {
 		}
 		return err
 	})
+	c.waitUntilRecoveryIsDemanded(func() error {
+		return callLeader(t.Context(), interrupted, interrupted.plan.groups[0], pb.NewControlClient, pb.ControlClient.CreateToken, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "a"}})
+	})
 	c.waitUntil(func() error {
-		err := callLeader(t.Context(), interrupted, interrupted.plan.groups[0], pb.NewControlClient, pb.ControlClient.CreateToken, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: "a"}})
-		require.Error(t, err)
-		if !strings.Contains(err.Error(), "genswitch recover") {
-			return err
-		}
 		if c.watcher.GetMap().CollectStatus(t.Context(), c.pool).RecoveryCommand == "" {
 			return errors.New("the status has no recovery command")
 		}
@@ -131,6 +130,46 @@ func TestSecondRecoveryFromSameDisksRepeatsNoCounter(t *testing.T) {
 		require.Greater(t, after.LastGenerationId, before.LastGenerationId)
 	}
 	c.checkReplicas()
+}
+
+func TestControlGroupBehindPublishedMapRefusesChangesUntilRecovery(t *testing.T) {
+	c := startCluster(t, 1)
+	node := c.nodes[0]
+	createToken := func(id string) error {
+		_, err := dispatch.CallControl(t.Context(), c.dispatcher, func(ctx context.Context, client pb.ControlClient) (*pb.TokenRecord, error) {
+			return client.CreateToken(ctx, &pb.TokenRecord{Claims: &pb.TokenClaims{Id: id}})
+		})
+		return err
+	}
+	node.stopNode()
+	restoreDisk := node.copyData()
+	node.startNode()
+	c.waitUntil(func() error { return createToken("first") })
+	checkFirstToken := func(current *clustermap.Map, err error) error {
+		if err == nil && len(current.Encoded.Tokens) == 0 {
+			return errors.New("the map lacks the token")
+		}
+		return err
+	}
+	c.waitUntil(func() error { return checkFirstToken(c.watcher.GetMap(), nil) })
+	node.restartWith(func(directory string) error {
+		return errors.Join(restoreDisk(directory), os.RemoveAll(node.MarkDirectory))
+	})
+	c.waitUntil(func() error { return checkFirstToken(fetchClusterMap(t.Context(), c.pool, c.addresses)) })
+	c.waitUntilRecoveryIsDemanded(func() error { return createToken("second") })
+	c.recoverWithout()
+	c.waitUntil(func() error { return createToken("second") })
+}
+
+// waitUntilRecoveryIsDemanded fails the test if changeMap succeeds.
+func (c *testCluster) waitUntilRecoveryIsDemanded(changeMap func() error) {
+	c.waitUntil(func() error {
+		err := changeMap()
+		if require.Error(c.t, err); strings.Contains(err.Error(), "genswitch recover") {
+			return nil
+		}
+		return err
+	})
 }
 
 func (c *testCluster) waitUntilAnswering(nodes ...*testNode) {

@@ -10,4 +10,4 @@
 
 **Test.** `node.TestRecoveryRepeatsSplitThatSurvivorMissed` and `TestRecoveryCutsWideSurvivorFromItsEnd`.
 
-**Cost.** An empty replica under the child's former ID stays on its node, unused.
+**Cost.** An empty replica under the child's former ID stays on its node, unused. One case is open: if a later replica of the parent survives too, the parent continues from that one, and the command still refuses a child without a survivor. Taking the keys from the older replica needs a split outside any log.

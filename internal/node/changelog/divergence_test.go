@@ -105,3 +105,18 @@ func TestReplicaThatStaysFarBehindIsCompared(t *testing.T) {
 	}
 	require.True(t, comparison.isDifferent)
 }
+
+func TestRecoveryEndsTie(t *testing.T) {
+	c := startWithLeaderA(t, 3)
+	c.stopNode(nodeC)
+	c.divergeReplica(nodeA)
+	_, intact := c.findReplica(nodeB, 1)
+	c.waitUntil("the intact voter is diverged", intact.isDiverged.Load)
+	c.stopNode(nodeA)
+	// The third voter then needs a snapshot, which a diverged replica does not send.
+	c.requireNoError(c.getHost(nodeB).PurgeLog(t.Context()))
+	c.stopNode(nodeB)
+	c.startNode(nodeB, nodeC)
+	c.recoverGroup(1, nodeB, nodeC)
+	c.requireValues(1, c.appendValues(1, 3, 0), nodeB, nodeC)
+}
