@@ -208,11 +208,13 @@ func (h *repairHistory) replayLine(target registerCopy, line *pb.Operation) *pb.
 }
 
 func (h *repairHistory) replayRandomLine() {
-	cluster, lines := drawElement(h.random, h.clusters[:]...), drawElement(h.random, h.clusters[:]...).lines
-	if len(lines) > 0 {
+	cluster, source := drawElement(h.random, h.clusters[:]...), drawElement(h.random, h.clusters[:]...)
+	if len(source.lines) > 0 {
 		previous := formatValues(cluster.readValues()...)
-		cluster.lostVersion = max(cluster.lostVersion, h.replayLine(cluster.registerCopy, drawElement(h.random, lines...)).LostVersion)
+		lostVersion := h.replayLine(cluster.registerCopy, drawElement(h.random, source.lines...)).LostVersion
+		cluster.lostVersion = max(cluster.lostVersion, lostVersion)
 		h.requireProperty(!h.hasOneWriter || cluster != h.clusters[0] || formatValues(cluster.readValues()...) == previous, "a replay changes its own source")
+		h.requireProperty(!h.hasOneWriter || cluster != h.clusters[0] || source != cluster || lostVersion == 0, "a cluster's own line reports a lost write")
 	}
 }
 
