@@ -7,8 +7,9 @@
 **Cause** A line without `repair` counted as repaired if its position followed the reset's, but a copy assigns new positions. A register that learned the reset from another line never learned its position.
 
 **Fix** `inferRepairs` trusts the position only while the register follows a feed whose reset it has replayed, and the version is plausible. Otherwise the line is superseded with `lost_version`, or applied with it if it can only hide the document. A repeated reset supplies its position.
+The model also showed that a repair of record version 1 omits from its interval the mistakes that it did not know. An earlier line above the repaired value is now treated the same way.
 
-**Test** `TestBackupOfAnOutdatedCopyKeepsAnUnmarkedRepair`, `TestUnmarkedBackupRestoresThePutBelowANewerAttributeUpdate`, `TestRandomHistoriesAcrossUpgrades`.
+**Test** `TestBackupOfAnOutdatedCopyKeepsAnUnmarkedRepair`, `TestUnmarkedBackupRestoresThePutBelowANewerAttributeUpdate`, `TestMistakeBelowTheIntervalOfALegacyRepairIsReported`, `TestRandomHistoriesAcrossUpgrades`.
 
 **Cost** An increment of 0.1.0 in which a repaired register is stuck again at an implausible version is reported, and that write is not applied.
 

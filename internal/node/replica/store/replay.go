@@ -29,12 +29,23 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		}
 		result.LostVersion = max(result.LostVersion, r.addRepairs(repairs, change.knownWrite, math.MaxUint64))
 	}
+	repairTimestamp := cmp.Or(r.repairFeedTimestamp, r.resetTimestamp)
+	competingVersion := r.writes.getHighest().version
+	if change.isUpdate {
+		competingVersion = r.getHighestVersion()
+	}
+	mayBeMistake := competingVersion != 0 && change.version > competingVersion && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
+	if mayBeMistake {
+		doubtfulVersion = competingVersion
+	}
 	// A repair may use a version again, so between different payloads of one version the later repair wins.
 	switch {
 	case lacked.containsVersion(change.version):
-		if mayBeCorrect(change.knownWrite, lacked, cmp.Or(r.repairFeedTimestamp, r.resetTimestamp)) {
+		if mayBeCorrect(change.knownWrite, lacked, repairTimestamp) {
 			result.LostVersion = max(result.LostVersion, change.version)
 		}
+	case mayBeMistake && !r.isSafeRemoval(change.knownWrite):
+		doubtfulVersion = change.version
 	case len(added) > 0 || len(lacked) == 0 && r.precedesRepair:
 		result.Outcome = r.mergeChange(change, pb.Outcome_OUTCOME_APPLIED)
 	case len(lacked) > 0:
@@ -52,7 +63,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		doubtfulVersion = max(doubtfulVersion, lowestVersion)
 	}
 	result.LostVersion = max(result.LostVersion, doubtfulVersion)
-	if result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED && r.mayBeStuck(repairs, change.version) {
+	if result.Outcome == pb.Outcome_OUTCOME_SUPERSEDED && r.mayBeStuck(repairs, change.knownWrite) {
 		result.LostVersion = max(result.LostVersion, change.version)
 	}
 	// An attribute update, or a change from before a repair, can precede the value that replaces a lost write of the same feed.
@@ -68,12 +79,13 @@ func mayBeCorrect(voided knownWrite, repairs repairSet, repairTimestamp uint64) 
 	return (voided.hasUnknownOrigin || voided.feedTimestamp > repairTimestamp) && !repairs.hasStuckVersion(voided.version)
 }
 
-// mayBeStuck reports whether a direct write above version may be the mistake of repairs, which have spared it. A removal is taken
-// to be correct if version is in their intervals too.
-func (r *registerState) mayBeStuck(repairs repairSet, version int64) bool {
+// mayBeStuck reports whether a write above change may be the mistake of repairs, which have spared it. A direct removal is taken
+// to be correct if change is in their intervals too.
+func (r *registerState) mayBeStuck(repairs repairSet, change knownWrite) bool {
 	return r.precedesRepair && slices.ContainsFunc([]knownWrite{r.writes.getHighest(), r.updates.getHighest()}, func(current knownWrite) bool {
-		return !current.isReplayed && current.version > version && repairs.containsVersion(current.version) &&
-			(!current.isRemoval || current.hasUnknownOrigin || !repairs.containsVersion(version))
+		mayBeDirectMistake := !current.isReplayed && repairs.containsVersion(current.version) &&
+			(!current.isRemoval || current.hasUnknownOrigin || !repairs.containsVersion(change.version))
+		return current.version > change.version && (mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp))
 	})
 }
 

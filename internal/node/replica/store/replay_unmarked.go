@@ -36,7 +36,7 @@ func (r *registerState) replayUnmarkedReset(reset *pb.Operation) (lostVersion in
 	} else if isMember || slices.ContainsFunc(r.writes, func(known knownWrite) bool { return known.hasUnknownOrigin }) {
 		return reset.Version
 	}
-	if lostVersion = r.applyPendingReset(value); r.mayBeStuck(r.repairs, value.version) {
+	if lostVersion = r.applyPendingReset(value); r.mayBeStuck(r.repairs, value) {
 		return value.version
 	} else if current := r.writes.getHighest(); current.isReplayed && current.minVersion < current.version {
 		// A write from after the reset may have been merged into a mistake.
@@ -53,6 +53,15 @@ func (r *registerState) applyPendingReset(value knownWrite) (lostVersion int64) 
 		r.minFeedTimestamp = reset.Timestamp
 	}
 	return lostVersion
+}
+
+// mayBeForgottenMistake reports whether a replayed write precedes repairTimestamp and a repair of record format version 1.
+// The interval of such a repair omits the mistakes that its register had forgotten, or had received under release 0.1.0.
+func mayBeForgottenMistake(known knownWrite, repairs repairSet, repairTimestamp uint64) bool {
+	return known.isReplayed && known.feedTimestamp < repairTimestamp &&
+		slices.ContainsFunc(repairs, func(repair repairInterval) bool {
+			return repair.stuckVersion == math.MaxInt64 && known.version < repair.minVersion
+		})
 }
 
 // hasLocalResetPosition reports whether release 0.1.0 applied the last reset. If it replayed that, minFeedTimestamp is too late.
@@ -96,17 +105,16 @@ func (r *registerState) inferRepairs(change registerChange) (resets repairSet, d
 	}
 	current, followsReset := r.writes.getHighest(), change.feedTimestamp >= r.minFeedTimestamp
 	canWin := compareWrites(change.knownWrite, current) > 0 && !r.repairs.subtractRepairs(resets).containsVersion(change.version)
-	isImplausible := isImplausibleVersion(change.version, current.version)
+	isImplausible, mayBeReplayed := isImplausibleVersion(change.version, current.version), current.isReplayed || current.hasUnknownOrigin
 	// A copy that was restored from before the repair has given the mistake a later position.
-	isFromSameFeed := current.version == 0 || !isImplausible && r.minFeedTimestamp != r.resetTimestamp &&
-		(current.isReplayed || current.hasUnknownOrigin || r.precedesRepair)
+	isFromSameFeed := current.version == 0 || !isImplausible && r.minFeedTimestamp != r.resetTimestamp && (mayBeReplayed || r.precedesRepair)
 	switch {
 	case followsReset && (!canWin || isFromSameFeed):
 		return resets, 0
 	case !followsReset && (!canWin || isImplausible || !r.hasLocalResetPosition()):
 		return nil, 0
-	case r.isSafeRemoval(change.knownWrite) && change.version-current.version <= 1:
-		// This version skips none, so it is no mistaken one.
+	case r.isSafeRemoval(change.knownWrite) && !followsReset && change.version-current.version == 1 && mayBeReplayed && len(r.writes) == 1:
+		// A mistake skips versions, and this removal skips none. Only release 0.1.0 has written the register since the reset.
 		return resets, 0
 	case r.isSafeRemoval(change.knownWrite) && !current.isRemoval && followsReset && !isImplausible:
 		return resets, current.version

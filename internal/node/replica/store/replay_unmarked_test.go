@@ -136,3 +136,18 @@ func TestImportedMistakeStaysRepairedWithoutItsPosition(t *testing.T) {
 		}
 	})
 }
+
+func TestMistakeBelowTheIntervalOfALegacyRepairIsReported(t *testing.T) {
+	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
+		source := newCopy()
+		var stuck []*pb.Operation
+		source.runWithRecordVersion(0, func() {
+			stuck = source.writeVersions(1000).exportLines()
+			source.writeVersions(hugeVersion)
+		})
+		source.runWithRecordVersion(1, func() { source.sendRepair(-8, 0, hugeVersion) })
+		require.EqualValues(t, 1000, source.applyOperations(stuck...).LostVersion)
+		source.requireValue(-8)
+		require.NotZero(t, newCopy().applyOperations(slices.Concat(stuck, source.exportLines())...).LostVersion)
+	})
+}
