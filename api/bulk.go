@@ -41,6 +41,9 @@ type Operation struct {
 	// Repair is set if the operation's register has been repaired, and ACLRepair if that of a put's ACL has.
 	Repair    *Repair `json:"repair,omitempty"`
 	ACLRepair *Repair `json:"acl_repair,omitempty"`
+	// DeletedVersion and EmptyACLVersion are those of a delete and an empty ACL that a possibly mistaken version supersedes.
+	DeletedVersion  int64 `json:"deleted_version,omitzero"`
+	EmptyACLVersion int64 `json:"empty_acl_version,omitzero"`
 }
 
 // Repair describes the repairs that a register has had.

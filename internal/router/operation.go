@@ -60,6 +60,9 @@ type lineJSON struct {
 	Position  *string        `json:"position,omitzero"`
 	Repair    *api.Repair    `json:"repair,omitzero"`
 	ACLRepair *api.Repair    `json:"acl_repair,omitzero"`
+
+	DeletedVersion  version `json:"deleted_version,omitzero"`
+	EmptyACLVersion version `json:"empty_acl_version,omitzero"`
 }
 
 // buildACL validates an ACL whose fields are named with prefix, and turns its lists into sets.
@@ -206,6 +209,7 @@ func formatPut(operation *pb.Operation) (putJSON, error) {
 func formatLine(operation *pb.Operation) (line lineJSON, err error) {
 	line = lineJSON{Op: operationNames[operation.Kind], Org: operation.Org, ID: new(operation.Id)}
 	line.Version, line.Repair, line.ACLRepair = version(operation.Version), formatRepair(operation.Repair), formatRepair(operation.AclRepair)
+	line.DeletedVersion, line.EmptyACLVersion = version(operation.DeletedVersion), version(operation.EmptyAclVersion)
 	switch operation.Kind {
 	case kindPut:
 		line.putJSON, err = formatPut(operation)

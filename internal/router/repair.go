@@ -96,8 +96,12 @@ func (l *lineJSON) getFeedTimestamp() uint64 {
 
 // setReplayFields copies the fields that order a change of a feed among the repairs of its register.
 func (l *lineJSON) setReplayFields(operation *pb.Operation) error {
-	operation.FeedTimestamp = l.getFeedTimestamp()
+	operation.FeedTimestamp, operation.DeletedVersion, operation.EmptyAclVersion = l.getFeedTimestamp(), int64(l.DeletedVersion), int64(l.EmptyACLVersion)
 	switch {
+	case l.DeletedVersion != 0 && (operation.Kind != kindPut && operation.Kind != kindDelete || l.DeletedVersion >= l.Version):
+		return newInvalidError("deleted_version %d requires a put or delete with a higher version", l.DeletedVersion)
+	case l.EmptyACLVersion != 0 && operation.EmptyAclVersion >= operation.Acl.GetVersion():
+		return newInvalidError("empty_acl_version %d requires an ACL with a higher version", l.EmptyACLVersion)
 	case l.Repair != nil && operation.Kind == kindEraseOrg:
 		return newInvalidError("unknown field \"repair\" for op %s", l.Op)
 	case l.Repair != nil && isReset(operation.Kind) && l.Repair.Count != operation.Version:

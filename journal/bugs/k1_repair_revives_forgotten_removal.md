@@ -7,8 +7,9 @@
 **Cause** A register kept three past writes and took them for all. The midpoint guessed which were mistakes.
 
 **Fix** A repair discards only the versions from `min_stuck_version`, by default the stuck one. A register merges the writes that it forgets into ranges, but never hides a removal behind another write.
-Replayed writes and those from before the upgrade have ranges from 1. A repair that could undo a write outside its interval is a 409 that changes nothing, and names the `min_stuck_version` that would succeed.
+Replayed writes and those from before the upgrade have an unknown history, and the feed carries the highest removal below an implausible version. A repair that could undo a write outside its interval is a 409 that changes nothing, and names the `min_stuck_version` that would succeed.
 
-**Test** `TestRepairDiscardsOnlyTheNamedVersions`, `TestRepairOfUnknownHistoryNeedsMinStuckVersion`, `TestRepairAppliesARemovalBelowManyMistakes`.
+**Test** `TestRepairDiscardsOnlyTheNamedVersions`, `TestRepairOfUnknownHistoryNeedsMinStuckVersion`, `TestRepairAppliesARemovalBelowManyMistakes`, `TestRepairOfARestoredRegisterAppliesTheRemovalOfItsSource`.
 
 **Cost** Several mistakes, and restored or upgraded registers, need the new parameter. Every register stores its current write in its history too.
+Release 0.1.0 stored no trace of a superseded delete, so a confirmed repair with an outdated version still undoes one.

@@ -378,6 +378,9 @@ type Operation struct {
 	FeedTimestamp uint64  `protobuf:"fixed64,12,opt,name=feed_timestamp,json=feedTimestamp,proto3" json:"feed_timestamp,omitempty"`
 	// The lowest version that a repair may discard. 0 allows only a single write, at stuck_version.
 	MinStuckVersion int64 `protobuf:"varint,13,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
+	// In a change of the feed, the highest known delete and empty ACL below an implausible version of the content and the ACL.
+	DeletedVersion  int64 `protobuf:"varint,14,opt,name=deleted_version,json=deletedVersion,proto3" json:"deleted_version,omitempty"`
+	EmptyAclVersion int64 `protobuf:"varint,15,opt,name=empty_acl_version,json=emptyAclVersion,proto3" json:"empty_acl_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -499,6 +502,20 @@ func (x *Operation) GetFeedTimestamp() uint64 {
 func (x *Operation) GetMinStuckVersion() int64 {
 	if x != nil {
 		return x.MinStuckVersion
+	}
+	return 0
+}
+
+func (x *Operation) GetDeletedVersion() int64 {
+	if x != nil {
+		return x.DeletedVersion
+	}
+	return 0
+}
+
+func (x *Operation) GetEmptyAclVersion() int64 {
+	if x != nil {
+		return x.EmptyAclVersion
 	}
 	return 0
 }
@@ -1417,7 +1434,7 @@ const file_record_proto_rawDesc = "" +
 	"\x04deny\x18\x03 \x03(\tR\x04deny\x12!\n" +
 	"\flists_digest\x18\x04 \x01(\fR\vlistsDigest\x12\x1f\n" +
 	"\vlists_bytes\x18\x05 \x01(\rR\n" +
-	"listsBytes\"\xf5\x03\n" +
+	"listsBytes\"\xca\x04\n" +
 	"\tOperation\x12/\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1b.genswitch.v1.OperationKindR\x04kind\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x0e\n" +
@@ -1433,7 +1450,9 @@ const file_record_proto_rawDesc = "" +
 	"\n" +
 	"acl_repair\x18\v \x01(\v2\x14.genswitch.v1.RepairR\taclRepair\x12%\n" +
 	"\x0efeed_timestamp\x18\f \x01(\x06R\rfeedTimestamp\x12*\n" +
-	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\"\x98\x01\n" +
+	"\x11min_stuck_version\x18\r \x01(\x03R\x0fminStuckVersion\x12'\n" +
+	"\x0fdeleted_version\x18\x0e \x01(\x03R\x0edeletedVersion\x12*\n" +
+	"\x11empty_acl_version\x18\x0f \x01(\x03R\x0femptyAclVersion\"\x98\x01\n" +
 	"\x06Repair\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12\x1f\n" +
 	"\vmax_version\x18\x02 \x01(\x03R\n" +

@@ -141,6 +141,8 @@ func (m *Operation) CloneVT() *Operation {
 	r.AclRepair = m.AclRepair.CloneVT()
 	r.FeedTimestamp = m.FeedTimestamp
 	r.MinStuckVersion = m.MinStuckVersion
+	r.DeletedVersion = m.DeletedVersion
+	r.EmptyAclVersion = m.EmptyAclVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -590,6 +592,12 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		return false
 	}
 	if this.MinStuckVersion != that.MinStuckVersion {
+		return false
+	}
+	if this.DeletedVersion != that.DeletedVersion {
+		return false
+	}
+	if this.EmptyAclVersion != that.EmptyAclVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1272,6 +1280,16 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EmptyAclVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EmptyAclVersion))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.DeletedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeletedVersion))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.MinStuckVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinStuckVersion))
@@ -2280,6 +2298,12 @@ func (m *Operation) SizeVT() (n int) {
 	}
 	if m.MinStuckVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinStuckVersion))
+	}
+	if m.DeletedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeletedVersion))
+	}
+	if m.EmptyAclVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EmptyAclVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3527,6 +3551,44 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinStuckVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedVersion", wireType)
+			}
+			m.DeletedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyAclVersion", wireType)
+			}
+			m.EmptyAclVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyAclVersion |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6312,6 +6374,44 @@ func (m *Operation) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MinStuckVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeletedVersion", wireType)
+			}
+			m.DeletedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeletedVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EmptyAclVersion", wireType)
+			}
+			m.EmptyAclVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EmptyAclVersion |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -72,7 +72,7 @@ func (b *Batch) updateContent(operation *pb.Operation, timestamp keyspace.Timest
 	}
 	change := newChange(operation, write{version: operation.Version, isRemoval: operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE},
 		operation.Repair, &pb.RegisterValue{Version: operation.Version, Content: operation.Content})
-	change.isUpdate = operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES
+	change.isUpdate, change.removedVersion = operation.Kind == pb.OperationKind_OPERATION_KIND_SET_ATTRIBUTES, operation.DeletedVersion
 	result := b.decideChange(content, operation, change, document.getPositions())
 	var acl *registerState
 	if operation.Acl != nil && !isRefusal(result.Outcome) {
@@ -119,6 +119,7 @@ func (b *Batch) decideACL(document Document, operation *pb.Operation, repair *pb
 		return nil, nil, err
 	}
 	change := newChange(operation, newACLWrite(operation.Acl), repair, newACLValue(operation.Acl))
+	change.removedVersion = operation.EmptyAclVersion
 	return acl, b.decideChange(acl, operation, change, document.getPositions()), nil
 }
 

@@ -99,9 +99,21 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byt
 		return nil, err
 	}
 	document, err := r.readDocument(string(org), string(id))
-	switch {
-	case err != nil:
+	if err != nil {
 		return nil, err
+	}
+	change, err := r.buildDocumentChange(document, timestamp, admit)
+	if err == nil && document.ContentTimestamp == timestamp {
+		change.DeletedVersion, err = document.getContentRegister().findRemovedVersion()
+	}
+	if err == nil && change.Acl != nil {
+		change.EmptyAclVersion, err = document.getACLRegister().findRemovedVersion()
+	}
+	return change, err
+}
+
+func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit func(byteCount int) error) (*pb.Operation, error) {
+	switch {
 	case document.ContentTimestamp == timestamp && document.IsLive():
 		if err := admit(document.GetPutBytes()); err != nil {
 			return nil, err

@@ -31,6 +31,8 @@ type registerChange struct {
 	knownWrite
 	isUpdate bool
 	repair   *pb.Repair
+	// removedVersion is that of a lower removal that the feed's register has had, or 0.
+	removedVersion int64
 }
 
 func newChange(operation *pb.Operation, summary write, repair *pb.Repair, value *pb.RegisterValue) registerChange {
@@ -72,6 +74,18 @@ func loadWrites(stored register, value *pb.RegisterValue) (writes writeList, err
 		}
 	}
 	return writes, err
+}
+
+// findRemovedVersion returns that of the highest removal from which the current version is implausible, or 0. The feed
+// carries it, so that the repair of a copy can apply that removal too.
+func (r register) findRemovedVersion() (int64, error) {
+	writes, err := loadWrites(r, nil)
+	for _, known := range slices.Backward(writes) {
+		if known.isRemoval && isImplausibleVersion(r.version, known.version) {
+			return known.version, nil
+		}
+	}
+	return 0, err
 }
 
 // buildHistory keeps the payload of a direct write that a replayed one supersedes. A delete releases the text, unless

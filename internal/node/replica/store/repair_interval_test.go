@@ -124,7 +124,7 @@ func TestRepairOfTwoWritesAtTheStuckVersionNeedsMinStuckVersion(t *testing.T) {
 func TestRepairOfUnknownHistoryNeedsMinStuckVersion(t *testing.T) {
 	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
 		targets := []registerCopy{newCopy()}
-		targets[0].applyOperations(newCopy().writeVersions(hugeVersion, -9).exportLines()...)
+		targets[0].applyOperations(newCopy().writeVersions(hugeVersion, 9).exportLines()...)
 		for recordVersion := range uint32(store.RecordFormatVersion) {
 			targets[0].writer.RecordVersion = recordVersion
 			targets = append(targets, newCopy().writeVersions(hugeVersion))
@@ -200,5 +200,15 @@ func TestSupersededWriteReportsTheAttributeUpdate(t *testing.T) {
 	for _, signedVersion := range []int64{4, -3} {
 		result := target.applyOperations(target.newSignedWrite(signedVersion))
 		require.Equal(t, []any{outcomeSuperseded, update.Version, update.Timestamp}, []any{result.Outcome, result.Version, result.Timestamp})
+	}
+}
+
+func TestRepairOfARestoredRegisterAppliesTheRemovalOfItsSource(t *testing.T) {
+	for _, kind := range []int{contentKind, aclKind} {
+		newCopy := newCopyFactory(t, kind)
+		restored := newCopy()
+		restored.applyOperations(newCopy().writeVersions(7, hugeVersion, -9).exportLines()...)
+		require.Equal(t, outcomeSuperseded, restored.sendRepair(8, 8, hugeVersion).Outcome)
+		restored.requireValue(-9)
 	}
 }

@@ -55,6 +55,10 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	}
 	if !change.isUpdate && result.Outcome != pb.Outcome_OUTCOME_SUPERSEDED {
 		r.precedesRepair = len(lacked) > 0 && (r.precedesRepair || result.Outcome == pb.Outcome_OUTCOME_APPLIED)
+		if version := change.removedVersion; version != 0 && !lacked.containsVersion(version) {
+			removal := write{version: version, isRemoval: true, isReplayed: true}
+			r.writes = r.writes.addWrite(knownWrite{write: removal, minVersion: version, feedTimestamp: change.feedTimestamp, hasUnknownHistory: change.hasUnknownHistory})
+		}
 	}
 	if result.LostVersion <= r.getHighestVersion() {
 		result.LostVersion = 0
