@@ -18,7 +18,7 @@ type Replica struct {
 	Healthy bool   `json:"healthy"`
 	NodeID  string `json:"node_id"`
 	// State is "leader", "follower", "leaderless", "learner", "reconfiguring", "lagging", "indexing",
-	// "diverged", "unproven", "missing" or "unreachable".
+	// "disconnected", "diverged", "unproven", "missing" or "unreachable".
 	State        string `json:"state"`
 	AppliedIndex uint64 `json:"applied_index"`
 	// AwaitedNodes are the voters that an unproven replica waits for.

@@ -1166,6 +1166,8 @@ type GroupInfo struct {
 	ProgressingLearners []uint64 `protobuf:"fixed64,42,rep,packed,name=progressing_learners,json=progressingLearners,proto3" json:"progressing_learners,omitempty"`
 	// The voters that are behind the log. A leader judges all of them, and any other replica only itself.
 	LaggingVoters []uint64 `protobuf:"fixed64,70,rep,packed,name=lagging_voters,json=laggingVoters,proto3" json:"lagging_voters,omitempty"`
+	// The voters that fail this node's probes.
+	UnreachableVoters []uint64 `protobuf:"fixed64,71,rep,packed,name=unreachable_voters,json=unreachableVoters,proto3" json:"unreachable_voters,omitempty"`
 	// The last recovery that forced the group's membership, or 0.
 	RecoveryNumber uint64 `protobuf:"varint,45,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1303,6 +1305,13 @@ func (x *GroupInfo) GetProgressingLearners() []uint64 {
 func (x *GroupInfo) GetLaggingVoters() []uint64 {
 	if x != nil {
 		return x.LaggingVoters
+	}
+	return nil
+}
+
+func (x *GroupInfo) GetUnreachableVoters() []uint64 {
+	if x != nil {
+		return x.UnreachableVoters
 	}
 	return nil
 }
@@ -3737,7 +3746,7 @@ const file_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
-	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xb9\x04\n" +
+	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xe8\x04\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3754,7 +3763,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0fincoming_voters\x18( \x03(\x06R\x0eincomingVoters\x12'\n" +
 	"\x0foutgoing_voters\x18) \x03(\x06R\x0eoutgoingVoters\x121\n" +
 	"\x14progressing_learners\x18* \x03(\x06R\x13progressingLearners\x12%\n" +
-	"\x0elagging_voters\x18F \x03(\x06R\rlaggingVoters\x12'\n" +
+	"\x0elagging_voters\x18F \x03(\x06R\rlaggingVoters\x12-\n" +
+	"\x12unreachable_voters\x18G \x03(\x06R\x11unreachableVoters\x12'\n" +
 	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\"\xcd\x01\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +

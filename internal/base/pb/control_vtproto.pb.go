@@ -450,6 +450,11 @@ func (m *GroupInfo) CloneVT() *GroupInfo {
 		copy(tmpContainer, rhs)
 		r.LaggingVoters = tmpContainer
 	}
+	if rhs := m.UnreachableVoters; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableVoters = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2001,6 +2006,15 @@ func (this *GroupInfo) EqualVT(that *GroupInfo) bool {
 	}
 	for i, vx := range this.LaggingVoters {
 		vy := that.LaggingVoters[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if len(this.UnreachableVoters) != len(that.UnreachableVoters) {
+		return false
+	}
+	for i, vx := range this.UnreachableVoters {
+		vy := that.UnreachableVoters[i]
 		if vx != vy {
 			return false
 		}
@@ -4338,6 +4352,17 @@ func (m *GroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnreachableVoters) > 0 {
+		for iNdEx := len(m.UnreachableVoters) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.UnreachableVoters[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableVoters)*8))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xba
 	}
 	if len(m.LaggingVoters) > 0 {
 		for iNdEx := len(m.LaggingVoters) - 1; iNdEx >= 0; iNdEx-- {
@@ -7192,6 +7217,9 @@ func (m *GroupInfo) SizeVT() (n int) {
 	}
 	if len(m.LaggingVoters) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LaggingVoters)*8)) + len(m.LaggingVoters)*8
+	}
+	if len(m.UnreachableVoters) > 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.UnreachableVoters)*8)) + len(m.UnreachableVoters)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11278,6 +11306,58 @@ func (m *GroupInfo) UnmarshalVT(dAtA []byte) error {
 				}
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field LaggingVoters", wireType)
+			}
+		case 71:
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
+					return io.ErrUnexpectedEOF
+				}
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.UnreachableVoters = append(m.UnreachableVoters, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.UnreachableVoters) == 0 {
+					m.UnreachableVoters = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.UnreachableVoters = append(m.UnreachableVoters, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableVoters", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -24,7 +24,8 @@ type ReplicaState string
 // The states of a replica. A reconfiguring one is a voter of a group whose voters are not yet its
 // placement: until a replaced voter is removed, the group tolerates fewer failures than it seems to.
 // An indexing one is a healthy voter that has yet to copy or build a generation that is ready or active.
-// A lagging one is a voter that needs a snapshot, or is seconds behind the log.
+// A lagging one is a voter that needs a snapshot, or is seconds behind the log. A disconnected one cannot reach
+// another running voter, so the two could not replace the leader.
 const (
 	ReplicaLeader        ReplicaState = "leader"
 	ReplicaFollower      ReplicaState = "follower"
@@ -32,6 +33,7 @@ const (
 	ReplicaReconfiguring ReplicaState = "reconfiguring"
 	ReplicaIndexing      ReplicaState = "indexing"
 	ReplicaLagging       ReplicaState = "lagging"
+	ReplicaDisconnected  ReplicaState = "disconnected"
 	ReplicaDiverged      ReplicaState = "diverged"
 	ReplicaLearner       ReplicaState = "learner"
 	ReplicaUnproven      ReplicaState = "unproven"
@@ -39,7 +41,7 @@ const (
 	ReplicaUnreachable   ReplicaState = "unreachable"
 )
 
-// IsHealthy reports whether the replica is a proven voter of a settled group with a leader, and is neither lagging nor indexing.
+// IsHealthy reports whether the replica is a proven voter of a settled group with a leader, and is not lagging, disconnected or indexing.
 func (s ReplicaState) IsHealthy() bool { return s == ReplicaLeader || s == ReplicaFollower }
 
 // DescribeNode asks target for its identity and the requested groups.
@@ -149,6 +151,9 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		}
 		if survey.GetReplica(node.ID, group.ID).GetIsDiverged() {
 			state = ReplicaDiverged
+		}
+		if state.IsHealthy() && slices.ContainsFunc(info.UnreachableVoters, func(id uint64) bool { return descriptions[NodeID(id)] != nil }) {
+			state = ReplicaDisconnected
 		}
 		replica := api.Replica{
 			NodeID: node.ID.String(), Address: node.Address, State: string(state), Healthy: state.IsHealthy(), AppliedIndex: info.GetAppliedIndex(),

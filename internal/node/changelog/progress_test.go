@@ -92,6 +92,17 @@ func TestEquallyStalledLinksCauseOneElectionPerPenalty(t *testing.T) {
 	})
 }
 
+func TestCutVoterIsListedUntilItAnswers(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		group, _ := c.findReplica(nodeA, 1)
+		c.setPairCut(nodeA, nodeB, true)
+		c.appendValues(1, 1, 0)
+		c.waitUntil("A lists B", func() bool { return slices.Equal(group.ListUnreachableVoters(), c.collectNodeIDs(nodeB)) })
+		c.setPairCut(nodeA, nodeB, false)
+		c.waitUntil("A lists no voter", func() bool { return len(group.ListUnreachableVoters()) == 0 })
+	})
+}
+
 func TestVoterThatIsBehindIsListedAsLagging(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
 		leader, _ := c.findReplica(nodeA, 1)

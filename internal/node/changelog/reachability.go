@@ -19,11 +19,21 @@ type reachability struct {
 
 func (r *reachability) countUnreachable(members []uint64) (count uint32) {
 	for _, member := range members {
-		if hasFailed, _ := r.hasFailed.Load(memberID(member).getNodeID()); hasFailed == true {
+		if !r.isReachable(memberID(member).getNodeID()) {
 			count++
 		}
 	}
 	return count
+}
+
+func (r *reachability) isReachable(nodeID NodeID) bool {
+	hasFailed, _ := r.hasFailed.Load(nodeID)
+	return hasFailed != true
+}
+
+// ListUnreachableVoters returns the voters that this node has found silent, and that still fail its probes.
+func (g *Group) ListUnreachableVoters() []NodeID {
+	return slices.DeleteFunc(slices.Clone(g.GetStatus().Voters), g.host.reachability.isReachable)
 }
 
 // startProbing probes a node until it answers or shares no group with this one.
@@ -34,6 +44,7 @@ func (h *Host) startProbing(nodeID NodeID) {
 	h.startGoroutine(func() {
 		defer h.reachability.hasFailed.Delete(nodeID)
 		for h.probeMember(h.context, nodeID) == nil && slices.Contains(h.listOtherVoterNodes(), nodeID) {
+			h.messenger.reportFailure(nodeID) // The node may have another address.
 			if h.reachability.hasFailed.Store(nodeID, true); !h.waitForTicks(electionTicks) {
 				return
 			}
