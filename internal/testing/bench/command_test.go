@@ -14,7 +14,6 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
-	"syscall"
 	"testing"
 
 	"github.com/genswitch/genswitch/internal/base/fault"
@@ -61,8 +60,9 @@ func newRunCommand(t *testing.T, arguments string) (command *exec.Cmd, assertCle
 			t.Errorf("the run left %v, error %v", entries, err)
 		}
 		for _, match := range processIDPattern.FindAllStringSubmatch(progress, -1) {
-			if pid, _ := strconv.Atoi(match[1]); syscall.Kill(pid, 0) == nil {
-				t.Errorf("process %d is still running", pid)
+			// Another process or thread may have the ID by now. The file of an unused ID does not exist.
+			if arguments, _ := os.ReadFile("/proc/" + match[1] + "/cmdline"); strings.Contains(string(arguments), directory) {
+				t.Errorf("process %s is still running", match[1])
 			}
 		}
 	}
