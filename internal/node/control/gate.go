@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,6 +57,10 @@ type gate struct {
 	monitors  map[clustermap.NodeID]*nodeMonitor
 	// roundStart is a monotonic time from before the last round's records were appended.
 	roundStart time.Time
+	// skipped holds the replicas that counted as silent in a round, so that they do not delay the next one.
+	skipped map[replicaKey]*pb.VerifyResult
+	// nextLateSince replaces the controller's lateSince.
+	nextLateSince map[clustermap.NodeID]time.Time
 
 	// resultMutex protects the fields below during a round.
 	resultMutex sync.Mutex
@@ -138,6 +143,7 @@ func (g *gate) runChecks(ctx context.Context) error {
 		}
 	})
 	g.monitors = map[clustermap.NodeID]*nodeMonitor{}
+	g.skipped, g.nextLateSince = map[replicaKey]*pb.VerifyResult{}, map[clustermap.NodeID]time.Time{}
 	for _, node := range clusterMap.Nodes {
 		nodeContext, cancelNode := context.WithCancel(ctx)
 		monitor := &nodeMonitor{context: nodeContext}
@@ -158,6 +164,9 @@ func (g *gate) runChecks(ctx context.Context) error {
 	g.runRound(ctx, clusterMap, rand.Uint64()|1, watermarkTimeout)
 	for i := 0; i < maxLagRounds && len(g.failures) == 0 && time.Since(g.roundStart) > maxRoundAge; i++ {
 		g.runRound(ctx, clusterMap, 0, watermarkTimeout)
+	}
+	if ctx.Err() == nil {
+		g.lateSince = g.nextLateSince
 	}
 	// An earlier controller may have split a partition, and ended before it changed the map.
 	if len(g.failures) > 0 && g.recordMissingSplits(ctx, g.surveyNodes(ctx)) {
@@ -206,11 +215,17 @@ func (g *gate) runRound(ctx context.Context, clusterMap *clustermap.Map, verific
 		defer g.resultMutex.Unlock()
 		g.passedTimestamp, recorded = min(g.passedTimestamp, record.Timestamp), append(recorded, partition)
 		for _, node := range partition.GetServingNodes() {
-			batches[node] = append(batches[node], verification)
+			if g.skipped[replicaKey{node.ID, uint32(partition.ID)}] == nil {
+				batches[node] = append(batches[node], verification)
+			}
 		}
 	})
 	results := g.verifyNodes(batches)
+	maps.Copy(results, g.skipped)
 	for _, partition := range recorded {
+		if wait > 0 {
+			g.skipLateMinority(partition, results)
+		}
 		g.judgePartition(partition, verificationID, results)
 	}
 }
@@ -238,6 +253,31 @@ func (g *gate) verifyNodes(batches map[clustermap.Node][]*pb.VerifyRequest) map[
 		}
 	})
 	return results
+}
+
+// skipLateMinority makes the replicas count as silent whose nodes have been late in every gate for minorityTimeout, if a
+// majority of the voters is on time. Like unreachable ones, they refuse queries until they have passed the gate's record.
+func (g *gate) skipLateMinority(partition *clustermap.Partition, results map[replicaKey]*pb.VerifyResult) {
+	onTimeCount := 0
+	skipped := map[replicaKey]*pb.VerifyResult{}
+	for _, node := range partition.GetServingNodes() {
+		key := replicaKey{node.ID, uint32(partition.ID)}
+		switch response := results[key].Response; {
+		case response == nil:
+			skipped[key] = results[key]
+		case response.BuiltFailure != "" || response.LagFailure != "":
+			g.nextLateSince[node.ID] = cmp.Or(g.lateSince[node.ID], g.roundStart)
+			if time.Since(g.nextLateSince[node.ID]) >= minorityTimeout && !g.lateSince[node.ID].IsZero() {
+				skipped[key] = &pb.VerifyResult{Error: cmp.Or(response.BuiltFailure, response.LagFailure)}
+			}
+		case partition.HasReplica(node.ID):
+			onTimeCount++
+		}
+	}
+	if isMajority(onTimeCount, partition) {
+		maps.Copy(results, skipped)
+		maps.Copy(g.skipped, skipped)
+	}
 }
 
 // judgePartition requires every replica that answers to pass, readers included, and a majority of the
@@ -322,6 +362,9 @@ func (g *gate) buildResult() *pb.GateResult {
 			check.Detail = fmt.Sprintf("%d documents match on %d replicas", g.documentCount, g.replicaCount)
 		} else if check.Passed {
 			check.Detail = "on all reachable replicas"
+			if len(g.skipped) > 0 {
+				check.Detail = fmt.Sprintf("on all replicas but %d that are unreachable or late", len(g.skipped))
+			}
 		}
 		result.Checks = append(result.Checks, check)
 		result.Passed = result.Passed && check.Passed

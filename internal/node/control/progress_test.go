@@ -1,6 +1,7 @@
 package control
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -33,4 +34,29 @@ func TestReadinessWaitsForALateMinorityOnlyUntilItsTimeout(t *testing.T) {
 		require.Len(t, times.listReadyGenerations(s, configuration, start), test.expectedCount, name)
 		require.Len(t, times.listReadyGenerations(s, configuration, start.Add(minorityTimeout)), test.expectedLateCount, name)
 	}
+}
+
+func TestGateWaitsForALateMinorityOnlyUntilItsTimeout(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		delayNodes := func(firstNodeID uint64) {
+			f.changeWorld(func(world *fakeWorld) {
+				world.onVerify = func(_ context.Context, nodeID uint64, _ *pb.VerifyRequest, response *pb.VerifyResponse) {
+					if nodeID >= firstNodeID {
+						time.Sleep(maxGateLag)
+						response.LagFailure = "late"
+					}
+				}
+			})
+		}
+		delayNodes(3)
+		f.expectFailedChecks("g2", checkLag)
+		delayNodes(2)
+		for range 2 {
+			f.expectFailedChecks("g2", checkLag)
+			time.Sleep(minorityTimeout)
+		}
+		delayNodes(3)
+		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
+	})
 }

@@ -81,8 +81,13 @@ func (r *replica) waitForWatermarks(ctx context.Context, request *pb.VerifyReque
 		if err != nil {
 			return nil, nil, err
 		}
+		isExpired := time.Now().After(deadline)
+		if request.WaitMilliseconds > 0 && isExpired && current.clock < keyspace.Timestamp(request.Timestamp) {
+			// It passes no read barrier either, so it is as good as unreachable.
+			return nil, nil, apierror.New(apierror.ReplicaNotReady, "partition %d has not applied the verification record on this node", r.id)
+		}
 		response, mayPass := current.checkWatermarks(request)
-		if !mayPass || response.BuiltFailure == "" && response.LagFailure == "" || time.Now().After(deadline) {
+		if !mayPass || response.BuiltFailure == "" && response.LagFailure == "" || isExpired {
 			return response, current, nil
 		}
 		select {
