@@ -115,8 +115,9 @@ func splitStreams(items []*bulkItem) [][]*bulkItem {
 }
 
 // writeInOrder writes one record after another and sets the outcome of all items. The first error
-// fails the remaining items, which it returns, so an unavailable partition costs one timeout.
-func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, items []*bulkItem) (failed []*bulkItem, err error) {
+// fails the remaining items, which it returns, so an unavailable partition costs one timeout. A
+// refusal for indexing lag fails only those of the lagging organizations.
+func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionID, class pb.WriteClass, items []*bulkItem) (failed []*bulkItem, lastErr error) {
 	for len(items) > 0 {
 		var operations []*pb.Operation
 		for byteCount := 0; len(operations) < min(len(items), maxRecordOperations) && byteCount < maxRecordBytes; {
@@ -129,8 +130,11 @@ func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionI
 			item.mayBeApplied = item.mayBeApplied || outcome.hasUnknownAttempt
 		}
 		if err != nil {
-			failItems(items, err)
-			return items, err
+			var refused []*bulkItem
+			refused, items = splitFailedItems(items, err)
+			failItems(refused, err)
+			failed, lastErr = append(failed, refused...), err
+			continue
 		}
 		if items[0].mayBeApplied {
 			markRepeatedItems(items, outcome.results)
@@ -141,7 +145,23 @@ func (s *server) writeInOrder(ctx context.Context, partition keyspace.PartitionI
 		}
 		items = items[len(outcome.results):]
 	}
-	return nil, nil
+	return failed, lastErr
+}
+
+// splitFailedItems separates the items to which err applies from the others. It applies to at least one.
+func splitFailedItems(items []*bulkItem, err error) (failed, remaining []*bulkItem) {
+	laggingOrgs := apierror.Convert(err).LaggingOrgs
+	for _, item := range items {
+		if slices.Contains(laggingOrgs, item.operation.Org) {
+			failed = append(failed, item)
+		} else {
+			remaining = append(remaining, item)
+		}
+	}
+	if len(failed) == 0 {
+		return items, nil
+	}
+	return failed, remaining
 }
 
 func (s *server) writeRecordWithBackoff(

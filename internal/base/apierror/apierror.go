@@ -58,6 +58,8 @@ type Error struct {
 	Detail string
 	// LeaderNodeID is the probable leader for NotLeader, or 0.
 	LeaderNodeID uint64
+	// LaggingOrgs, if not empty, limits an Overloaded to the operations of these organizations.
+	LaggingOrgs []string
 }
 
 // New returns an Error with a formatted detail.
@@ -67,10 +69,20 @@ func New(code Code, format string, arguments ...any) *Error {
 
 func (e *Error) Error() string { return string(e.Code) + ": " + e.Detail }
 
+// EncodeFields encodes all of e but its Detail.
+func (e *Error) EncodeFields() *pb.ErrorDetail {
+	return &pb.ErrorDetail{Code: string(e.Code), LeaderNodeId: e.LeaderNodeID, LaggingOrgs: e.LaggingOrgs}
+}
+
+// DecodeFields is the inverse of EncodeFields.
+func DecodeFields(fields *pb.ErrorDetail, detail string) *Error {
+	return &Error{Code: Code(fields.Code), Detail: detail, LeaderNodeID: fields.LeaderNodeId, LaggingOrgs: fields.LaggingOrgs}
+}
+
 // GRPCStatus encodes e for the wire. gRPC would drop the code with a message that is not UTF-8.
 func (e *Error) GRPCStatus() *status.Status {
 	plain := status.New(codes.Aborted, strings.ToValidUTF8(e.Detail, "\uFFFD"))
-	detailed, err := plain.WithDetails(&pb.ErrorDetail{Code: string(e.Code), LeaderNodeId: e.LeaderNodeID})
+	detailed, err := plain.WithDetails(e.EncodeFields())
 	if err != nil {
 		return plain
 	}
@@ -86,7 +98,7 @@ func Convert(err error) *Error {
 	decoded := status.Convert(err)
 	for _, detail := range decoded.Details() {
 		if typed, ok := detail.(*pb.ErrorDetail); ok {
-			return &Error{Code: Code(typed.Code), Detail: decoded.Message(), LeaderNodeID: typed.LeaderNodeId}
+			return DecodeFields(typed, decoded.Message())
 		}
 	}
 	return &Error{Code: Unavailable, Detail: decoded.Message()}

@@ -26,6 +26,7 @@ type ErrorDetail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Code          string                 `protobuf:"bytes,1,opt,name=code,proto3" json:"code,omitempty"`
 	LeaderNodeId  uint64                 `protobuf:"fixed64,2,opt,name=leader_node_id,json=leaderNodeId,proto3" json:"leader_node_id,omitempty"`
+	LaggingOrgs   []string               `protobuf:"bytes,80,rep,name=lagging_orgs,json=laggingOrgs,proto3" json:"lagging_orgs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -74,14 +75,22 @@ func (x *ErrorDetail) GetLeaderNodeId() uint64 {
 	return 0
 }
 
+func (x *ErrorDetail) GetLaggingOrgs() []string {
+	if x != nil {
+		return x.LaggingOrgs
+	}
+	return nil
+}
+
 var File_error_proto protoreflect.FileDescriptor
 
 const file_error_proto_rawDesc = "" +
 	"\n" +
-	"\verror.proto\x12\fgenswitch.v1\"G\n" +
+	"\verror.proto\x12\fgenswitch.v1\"j\n" +
 	"\vErrorDetail\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12$\n" +
-	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeIdB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12!\n" +
+	"\flagging_orgs\x18P \x03(\tR\vlaggingOrgsB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_error_proto_rawDescOnce sync.Once

@@ -27,6 +27,11 @@ func (m *ErrorDetail) CloneVT() *ErrorDetail {
 	r := new(ErrorDetail)
 	r.Code = m.Code
 	r.LeaderNodeId = m.LeaderNodeId
+	if rhs := m.LaggingOrgs; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LaggingOrgs = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -49,6 +54,15 @@ func (this *ErrorDetail) EqualVT(that *ErrorDetail) bool {
 	}
 	if this.LeaderNodeId != that.LeaderNodeId {
 		return false
+	}
+	if len(this.LaggingOrgs) != len(that.LaggingOrgs) {
+		return false
+	}
+	for i, vx := range this.LaggingOrgs {
+		vy := that.LaggingOrgs[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -90,6 +104,17 @@ func (m *ErrorDetail) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LaggingOrgs) > 0 {
+		for iNdEx := len(m.LaggingOrgs) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.LaggingOrgs[iNdEx])
+			copy(dAtA[i:], m.LaggingOrgs[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LaggingOrgs[iNdEx])))
+			i--
+			dAtA[i] = 0x5
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.LeaderNodeId != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.LeaderNodeId))
@@ -118,6 +143,12 @@ func (m *ErrorDetail) SizeVT() (n int) {
 	}
 	if m.LeaderNodeId != 0 {
 		n += 9
+	}
+	if len(m.LaggingOrgs) > 0 {
+		for _, s := range m.LaggingOrgs {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -194,6 +225,38 @@ func (m *ErrorDetail) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderNodeId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 80:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LaggingOrgs", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LaggingOrgs = append(m.LaggingOrgs, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

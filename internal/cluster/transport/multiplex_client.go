@@ -75,7 +75,7 @@ func (c *multiplexedConnection) sendCall(ctx context.Context, call *pb.Multiplex
 		case !isOpen:
 			return c.describeFailure(link)
 		case reply.Error != nil:
-			return &apierror.Error{Code: apierror.Code(reply.Error.Code), Detail: reply.ErrorMessage, LeaderNodeID: reply.Error.LeaderNodeId}
+			return apierror.DecodeFields(reply.Error, reply.ErrorMessage)
 		}
 		return response.UnmarshalVT(reply.Response)
 	case <-ctx.Done():

@@ -130,7 +130,7 @@ func (e *exchange) answerCall(call runningCall) {
 	var err error
 	if reply.Response, err = e.runHandler(call); err != nil {
 		converted := apierror.Convert(err)
-		reply.Error, reply.ErrorMessage = &pb.ErrorDetail{Code: string(converted.Code), LeaderNodeId: converted.LeaderNodeID}, converted.Detail
+		reply.Error, reply.ErrorMessage = converted.EncodeFields(), converted.Detail
 	}
 	if !e.sendReply(call.ctx, reply) {
 		e.link.Close() // The client does not read, and must not wait for this reply.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"reflect"
 	"strings"
 	"sync"
 	"testing"
@@ -73,7 +74,7 @@ func TestMultiplexedCallsGetTheirOwnReplies(t *testing.T) {
 		})
 	}
 	_, err := client.Search(t.Context(), &pb.SearchRequest{Query: "refuse"})
-	if expected := (apierror.Error{Code: apierror.NotLeader, Detail: "refused", LeaderNodeID: 7}); err == nil || *apierror.Convert(err) != expected {
+	if expected := (apierror.Error{Code: apierror.NotLeader, Detail: "refused", LeaderNodeID: 7}); err == nil || !reflect.DeepEqual(*apierror.Convert(err), expected) {
 		t.Errorf("error is %v, expected %v", err, expected)
 	}
 	if _, err := client.Search(t.Context(), &pb.SearchRequest{}); !apierror.HasCode(err, apierror.Unavailable) {

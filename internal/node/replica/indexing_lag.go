@@ -54,18 +54,22 @@ func (s *Service) checkIndexingLag(current *state, operations []*pb.Operation, m
 		return apierror.New(apierror.Overloaded, "indexing on the node lags by %s, limit %s", delay.Round(time.Millisecond), maxLag)
 	}
 	var checkedOrg string
+	var laggingOrgs []string
 	for _, operation := range operations {
 		if !isPut(operation) || operation.Org == checkedOrg {
 			continue
 		}
 		checkedOrg = operation.Org
-		if org := current.catalog.GetOrg(operation.Org); org != nil {
-			if lag := current.getIndexingLag(org); lag > maxLag {
-				return apierror.New(apierror.Overloaded, "indexing of organization %q lags by %s, limit %s", org.Name, lag.Round(time.Millisecond), maxLag)
-			}
+		if org := current.catalog.GetOrg(checkedOrg); org != nil && !slices.Contains(laggingOrgs, checkedOrg) && current.getIndexingLag(org) > maxLag {
+			laggingOrgs = append(laggingOrgs, checkedOrg)
 		}
 	}
-	return nil
+	if len(laggingOrgs) == 0 {
+		return nil
+	}
+	refusal := apierror.New(apierror.Overloaded, "indexing of the organization lags by more than %s", maxLag)
+	refusal.LaggingOrgs = laggingOrgs
+	return refusal
 }
 
 // getIndexingLag returns the largest lag of org among the ready generations, since a switch can make any of them answer.
