@@ -117,6 +117,9 @@ type ChangesResponse struct {
 	// HistoryID differs between clusters, and changes with each recovery. A position that is followed
 	// by "." and another history's ID is refused.
 	HistoryID string `json:"history_id"`
+	// Snapshot names the snapshot in which the next page can continue, if one was requested and still exists.
+	// In a snapshot, CaughtUp and Latest refer to the request that opened it.
+	Snapshot string `json:"snapshot,omitzero"`
 }
 
 // RepairRequest applies Write, whose version must be lower, if its register has StuckVersion.

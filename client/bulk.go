@@ -131,7 +131,12 @@ type ChangesRequest struct {
 	Org   string
 	// Shard is "I/N" for part I, from 0, of N disjoint parts of the organizations. It excludes Org.
 	Shard string
+	// Snapshot is empty for the present state, NewSnapshot, or the Snapshot of the previous page.
+	Snapshot string
 }
+
+// NewSnapshot as ChangesRequest.Snapshot opens a snapshot, whose end further writes do not move.
+const NewSnapshot = "new"
 
 // ReadChanges returns a page of the change feed.
 func (c *Client) ReadChanges(ctx context.Context, page ChangesRequest) (*ChangesResponse, error) {
@@ -155,6 +160,9 @@ func (page ChangesRequest) formatPath() string {
 	}
 	if page.Shard != "" {
 		parameters.Set("shard", page.Shard)
+	}
+	if page.Snapshot != "" {
+		parameters.Set("snapshot", page.Snapshot)
 	}
 	return "/v1/changes?" + parameters.Encode()
 }

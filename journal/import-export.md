@@ -23,7 +23,7 @@ cluster's backlog, so the end depends on the serial rate. Shorter intervals with
 With shards, each catches up by itself against its share of the writes. They are cut by organization hash and not by partition, so that a split does not move
 a register between cursors, and an erasure stays in order with its organization's writes. The costs: no single last request, so rounds repeat while they get
 shorter; and a bulk load into one organization can still outrun its shard. The fix for that is a scan in key order from a pinned snapshot, which needs a new
-RPC that follows splits. It is not built.
+RPC that follows splits. A [later fix](bugs/k17_export_fails_under_writes.md) pins one only for the end of the feed.
 
 ### When it cannot catch up
 

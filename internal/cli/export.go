@@ -49,7 +49,7 @@ func newExportCommand() *cobra.Command {
 	command.Flags().StringVar(&compression, "compression", "", compressionUsage)
 	command.Flags().IntVar(&options.Concurrency, "concurrency", 16, "shards of the change feed that are read at once, at most one for each partition")
 	command.Flags().DurationVar(&options.CatchUpTimeout, "catch-up-timeout", transfer.DefaultCatchUpTimeout,
-		"time to catch up with the writes made during the export; at least 4 times the time to read the earlier ones")
+		"time to catch up with new writes if the nodes keep losing their snapshots; at least 4 times the time to read the earlier ones")
 	return configureClientCommand(command, func(ctx context.Context, call clientCall) (err error) {
 		path := call.arguments[0]
 		if format, _ := transfer.ParseExtensions(path); format != transfer.FormatNDJSON {

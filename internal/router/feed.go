@@ -37,6 +37,7 @@ type changesResponseJSON struct {
 	CaughtUp  bool       `json:"caught_up"`
 	Latest    string     `json:"latest"`
 	HistoryID string     `json:"history_id"`
+	Snapshot  string     `json:"snapshot,omitzero"`
 }
 
 func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, err error) {
@@ -52,6 +53,9 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 		if request.next, err = keyspace.ParsePosition(after); err != nil {
 			return response{}, newInvalidError("after: %v", err)
 		}
+	}
+	if err := request.parseSnapshot(x.query.Get("snapshot")); err != nil {
+		return response{}, err
 	}
 	switch hasShard := x.query.Has("shard"); {
 	case hasShard && request.org != "":
@@ -72,6 +76,7 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 		caughtUp, err := page.fill(ctx, current)
 		body := &changesResponseJSON{Changes: page.changes, Next: formatResumePosition(page.next, historyID), CaughtUp: caughtUp, HistoryID: historyID}
 		if body.Latest = body.Next; !caughtUp {
+			body.Snapshot = page.formatSnapshot()
 			body.Latest = max(body.Next, formatResumePosition(keyspace.Position{Timestamp: keyspace.Timestamp(page.horizon), Partition: math.MaxUint32}, historyID))
 		}
 		return response{body: body, isStreamed: true}, err
@@ -135,6 +140,9 @@ type feedPage struct {
 	limit  int
 	// keys holds whole organizations. A partition may also have others, which the page skips.
 	keys keyspace.Range
+	// snapshotAction is that of the page's next reads. With readSnapshot, they read the state at snapshotInstant.
+	snapshotAction  pb.SnapshotAction
+	snapshotInstant uint64
 
 	sources []*feedSource
 	// horizon is the latest clock that a read of an incomplete source returned. No source is read
@@ -148,21 +156,22 @@ type feedPage struct {
 	hasPassedChange bool
 }
 
-// fill reports whether the page ends with each organization's state at an instant during the call.
+// fill reports whether the page ends with each organization's state at an instant during the call, or at that of its snapshot.
 // No later change has a position up to next or, if the page is not caught up, up to horizon.
 func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp bool, err error) {
 	partitions, after := current.FindPartitions(p.keys), p.next
 	if err := p.server.checkFeedPosition(ctx, current, partitions, after); err != nil {
 		return false, err
 	}
-	for _, partition := range partitions {
-		source := &feedSource{partition: partition, scanned: uint64(p.next.Timestamp),
-			limit: max(p.limit/len(partitions), minReadLimit), maxBytes: max(maxPageBytes/2/len(partitions), minReadBytes)}
-		// An ancestor's ID is below the partition's own, so readSource may drop one change.
-		if partition.ID > p.next.Partition && source.scanned > 0 {
-			source.scanned--
+	if p.snapshotAction == keepSnapshot {
+		if err := p.openSnapshot(ctx, partitions); err != nil {
+			return false, err
 		}
-		p.sources = append(p.sources, source)
+	}
+	p.addSources(partitions)
+	if p.snapshotAction == readSnapshot {
+		// Every partition is closed up to the snapshot's instant.
+		return p.mergeSnapshot(ctx)
 	}
 	if caughtUp, err = p.mergeSources(ctx); caughtUp {
 		caughtUp, err = p.endAtInstant(ctx)
@@ -180,6 +189,18 @@ func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp 
 		}
 		return p.server.closePartition(ctx, source.partition.ID, closedTimestamp)
 	})
+}
+
+func (p *feedPage) addSources(partitions []*clustermap.Partition) {
+	for _, partition := range partitions {
+		source := &feedSource{partition: partition, scanned: uint64(p.next.Timestamp),
+			limit: max(p.limit/len(partitions), minReadLimit), maxBytes: max(maxPageBytes/2/len(partitions), minReadBytes)}
+		// An ancestor's ID is below the partition's own, so readSource may drop one change.
+		if partition.ID > p.next.Partition && source.scanned > 0 {
+			source.scanned--
+		}
+		p.sources = append(p.sources, source)
+	}
 }
 
 // mergeSources reports whether the page reaches every write that was acknowledged before the call.
@@ -300,12 +321,20 @@ func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error
 // present state if instant is math.MaxUint64.
 func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant uint64, defersLargeChange bool) error {
 	startTime := time.Now()
-	reply, err := p.server.readChanges(ctx, source.partition, &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes),
-		FirstTimestamp: source.scanned + 1, LastTimestamp: instant, WaitsForLastTimestamp: instant != math.MaxUint64, DefersLargeChange: defersLargeChange})
+	request := &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes), SnapshotAction: p.snapshotAction,
+		FirstTimestamp: source.scanned + 1, LastTimestamp: instant, WaitsForLastTimestamp: instant != math.MaxUint64, DefersLargeChange: defersLargeChange}
+	readChanges := p.server.readChanges
+	if p.snapshotAction == readSnapshot {
+		readChanges = p.readKeptChanges
+	}
+	if p.snapshotAction == keepSnapshot {
+		request.Limit = 0
+	}
+	reply, err := readChanges(ctx, source.partition, request)
 	if err := cmp.Or(err, p.ticket.ReserveBytes(int64(reply.SizeVT()))); err != nil {
 		return err
 	}
-	if reply.ScannedTimestamp <= source.scanned && source.scanned < min(reply.Clock, instant) && !reply.HasDeferredChange {
+	if request.Limit > 0 && reply.ScannedTimestamp <= source.scanned && source.scanned < min(reply.Clock, instant) && !reply.HasDeferredChange {
 		return apierror.New(apierror.Unavailable, "partition %d scanned no changes after timestamp %d", source.partition.ID, source.scanned)
 	}
 	source.buffer, source.clock, source.scanned = append(source.buffer, reply.Changes...), reply.Clock, max(source.scanned, reply.ScannedTimestamp)

@@ -44,6 +44,16 @@ func (p *feedPage) endAtInstant(ctx context.Context) (bool, error) {
 			return err == nil, err
 		}
 	}
+	return p.findInstant(ctx, homes, hasUndeliveredChanges)
+}
+
+// hasPassedHorizon reports whether a source's last read came too late for the horizon.
+func (p *feedPage) hasPassedHorizon() bool {
+	return slices.ContainsFunc(p.sources, func(source *feedSource) bool { return source.clock > p.horizon })
+}
+
+// findInstant repeats readInstant, and reports whether an attempt ended with unchanged memberships and without hasFailed.
+func (p *feedPage) findInstant(ctx context.Context, homes []*feedSource, hasFailed func() bool) (bool, error) {
 	margin, deadline := minInstantMargin, time.Now().Add(pageTimeout)
 	for _, source := range p.sources {
 		margin = min(max(margin, source.readDuration*3/2), maxInstantMargin)
@@ -57,11 +67,11 @@ func (p *feedPage) endAtInstant(ctx context.Context) (bool, error) {
 		if err == nil {
 			err = p.moveChanges()
 		}
-		if err != nil || !hasMembershipChanged && !hasUndeliveredChanges() {
+		if err != nil || !hasMembershipChanged && !hasFailed() {
 			return err == nil, err
 		}
 		holdsMemberships = holdsMemberships || hasMembershipChanged
-		if slices.ContainsFunc(p.sources, func(source *feedSource) bool { return source.clock > p.horizon }) {
+		if p.hasPassedHorizon() {
 			margin = min(instantMarginFactor*margin, maxInstantMargin)
 		}
 	}

@@ -143,6 +143,62 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_data_proto_rawDescGZIP(), []int{1}
 }
 
+// SnapshotAction applies to the replica's snapshot of the instant last_timestamp.
+type SnapshotAction int32
+
+const (
+	SnapshotAction_SNAPSHOT_ACTION_NONE SnapshotAction = 0
+	// Keep the state that waits_for_last_timestamp reads, unless the clock has passed the instant.
+	SnapshotAction_SNAPSHOT_ACTION_KEEP SnapshotAction = 1
+	// Read the kept state. The error is not_found if this replica has none.
+	SnapshotAction_SNAPSHOT_ACTION_READ SnapshotAction = 2
+	// Like READ, and then discard it.
+	SnapshotAction_SNAPSHOT_ACTION_RELEASE SnapshotAction = 3
+)
+
+// Enum value maps for SnapshotAction.
+var (
+	SnapshotAction_name = map[int32]string{
+		0: "SNAPSHOT_ACTION_NONE",
+		1: "SNAPSHOT_ACTION_KEEP",
+		2: "SNAPSHOT_ACTION_READ",
+		3: "SNAPSHOT_ACTION_RELEASE",
+	}
+	SnapshotAction_value = map[string]int32{
+		"SNAPSHOT_ACTION_NONE":    0,
+		"SNAPSHOT_ACTION_KEEP":    1,
+		"SNAPSHOT_ACTION_READ":    2,
+		"SNAPSHOT_ACTION_RELEASE": 3,
+	}
+)
+
+func (x SnapshotAction) Enum() *SnapshotAction {
+	p := new(SnapshotAction)
+	*p = x
+	return p
+}
+
+func (x SnapshotAction) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (SnapshotAction) Descriptor() protoreflect.EnumDescriptor {
+	return file_data_proto_enumTypes[2].Descriptor()
+}
+
+func (SnapshotAction) Type() protoreflect.EnumType {
+	return &file_data_proto_enumTypes[2]
+}
+
+func (x SnapshotAction) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use SnapshotAction.Descriptor instead.
+func (SnapshotAction) EnumDescriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{2}
+}
+
 type WriteRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -822,7 +878,8 @@ type ReadChangesRequest struct {
 	// has passed it already, the reply's clock is greater.
 	WaitsForLastTimestamp bool `protobuf:"varint,7,opt,name=waits_for_last_timestamp,json=waitsForLastTimestamp,proto3" json:"waits_for_last_timestamp,omitempty"`
 	// End the reply before a change that alone exceeds max_bytes.
-	DefersLargeChange bool `protobuf:"varint,8,opt,name=defers_large_change,json=defersLargeChange,proto3" json:"defers_large_change,omitempty"`
+	DefersLargeChange bool           `protobuf:"varint,8,opt,name=defers_large_change,json=defersLargeChange,proto3" json:"defers_large_change,omitempty"`
+	SnapshotAction    SnapshotAction `protobuf:"varint,9,opt,name=snapshot_action,json=snapshotAction,proto3,enum=genswitch.v1.SnapshotAction" json:"snapshot_action,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -911,6 +968,13 @@ func (x *ReadChangesRequest) GetDefersLargeChange() bool {
 		return x.DefersLargeChange
 	}
 	return false
+}
+
+func (x *ReadChangesRequest) GetSnapshotAction() SnapshotAction {
+	if x != nil {
+		return x.SnapshotAction
+	}
+	return SnapshotAction_SNAPSHOT_ACTION_NONE
 }
 
 type Change struct {
@@ -1904,7 +1968,7 @@ const file_data_proto_rawDesc = "" +
 	"\x13ResolveUserResponse\x128\n" +
 	"\n" +
 	"principals\x18\x01 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\xb5\x02\n" +
+	"principals\"\xfc\x02\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
@@ -1913,7 +1977,8 @@ const file_data_proto_rawDesc = "" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x127\n" +
 	"\x18waits_for_last_timestamp\x18\a \x01(\bR\x15waitsForLastTimestamp\x12.\n" +
-	"\x13defers_large_change\x18\b \x01(\bR\x11defersLargeChange\"~\n" +
+	"\x13defers_large_change\x18\b \x01(\bR\x11defersLargeChange\x12E\n" +
+	"\x0fsnapshot_action\x18\t \x01(\x0e2\x1c.genswitch.v1.SnapshotActionR\x0esnapshotAction\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
@@ -2005,7 +2070,12 @@ const file_data_proto_rawDesc = "" +
 	"\x12OUTCOME_ORG_ERASED\x10\x05\x12\x1b\n" +
 	"\x17OUTCOME_REPAIR_OUTDATED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_REPAIR_REQUIRED\x10\a\x12\x12\n" +
-	"\x0eOUTCOME_FENCED\x10\b2\xf2\a\n" +
+	"\x0eOUTCOME_FENCED\x10\b*{\n" +
+	"\x0eSnapshotAction\x12\x18\n" +
+	"\x14SNAPSHOT_ACTION_NONE\x10\x00\x12\x18\n" +
+	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +
+	"\x14SNAPSHOT_ACTION_READ\x10\x02\x12\x1b\n" +
+	"\x17SNAPSHOT_ACTION_RELEASE\x10\x032\xf2\a\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
@@ -2035,100 +2105,102 @@ func file_data_proto_rawDescGZIP() []byte {
 	return file_data_proto_rawDescData
 }
 
-var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_data_proto_goTypes = []any{
 	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
 	(Outcome)(0),                  // 1: genswitch.v1.Outcome
-	(*WriteRequest)(nil),          // 2: genswitch.v1.WriteRequest
-	(*WriteResult)(nil),           // 3: genswitch.v1.WriteResult
-	(*WriteResponse)(nil),         // 4: genswitch.v1.WriteResponse
-	(*AppendRequest)(nil),         // 5: genswitch.v1.AppendRequest
-	(*AppendResponse)(nil),        // 6: genswitch.v1.AppendResponse
-	(*Principals)(nil),            // 7: genswitch.v1.Principals
-	(*GetDocumentRequest)(nil),    // 8: genswitch.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),   // 9: genswitch.v1.GetDocumentResponse
-	(*ResolveUserRequest)(nil),    // 10: genswitch.v1.ResolveUserRequest
-	(*ResolveUserResponse)(nil),   // 11: genswitch.v1.ResolveUserResponse
-	(*ReadChangesRequest)(nil),    // 12: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                // 13: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),   // 14: genswitch.v1.ReadChangesResponse
-	(*SplitPartitionRequest)(nil), // 15: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),     // 16: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),             // 17: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),         // 18: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 19: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),      // 20: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),      // 21: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),         // 22: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),     // 23: genswitch.v1.GetStatusResponse
-	(*GetErasureRequest)(nil),     // 24: genswitch.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),    // 25: genswitch.v1.GetErasureResponse
-	(*Operation)(nil),             // 26: genswitch.v1.Operation
-	(*Configuration)(nil),         // 27: genswitch.v1.Configuration
-	(*KeyRange)(nil),              // 28: genswitch.v1.KeyRange
-	(*Key)(nil),                   // 29: genswitch.v1.Key
-	(*Split)(nil),                 // 30: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),    // 31: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),         // 32: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),    // 33: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),   // 34: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),        // 35: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),   // 36: genswitch.v1.ListMembersResponse
+	(SnapshotAction)(0),           // 2: genswitch.v1.SnapshotAction
+	(*WriteRequest)(nil),          // 3: genswitch.v1.WriteRequest
+	(*WriteResult)(nil),           // 4: genswitch.v1.WriteResult
+	(*WriteResponse)(nil),         // 5: genswitch.v1.WriteResponse
+	(*AppendRequest)(nil),         // 6: genswitch.v1.AppendRequest
+	(*AppendResponse)(nil),        // 7: genswitch.v1.AppendResponse
+	(*Principals)(nil),            // 8: genswitch.v1.Principals
+	(*GetDocumentRequest)(nil),    // 9: genswitch.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),   // 10: genswitch.v1.GetDocumentResponse
+	(*ResolveUserRequest)(nil),    // 11: genswitch.v1.ResolveUserRequest
+	(*ResolveUserResponse)(nil),   // 12: genswitch.v1.ResolveUserResponse
+	(*ReadChangesRequest)(nil),    // 13: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                // 14: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),   // 15: genswitch.v1.ReadChangesResponse
+	(*SplitPartitionRequest)(nil), // 16: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),     // 17: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),             // 18: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),         // 19: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),        // 20: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),      // 21: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),      // 22: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),         // 23: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),     // 24: genswitch.v1.GetStatusResponse
+	(*GetErasureRequest)(nil),     // 25: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),    // 26: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),             // 27: genswitch.v1.Operation
+	(*Configuration)(nil),         // 28: genswitch.v1.Configuration
+	(*KeyRange)(nil),              // 29: genswitch.v1.KeyRange
+	(*Key)(nil),                   // 30: genswitch.v1.Key
+	(*Split)(nil),                 // 31: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),    // 32: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),         // 33: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),    // 34: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),   // 35: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),        // 36: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),   // 37: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	26, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	27, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
-	3,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	27, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	28, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	28, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
-	7,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	26, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	7,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	26, // 11: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	28, // 12: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	13, // 13: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	28, // 14: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	29, // 15: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	30, // 16: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	28, // 17: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	28, // 18: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	21, // 19: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	22, // 20: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	2,  // 21: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	5,  // 22: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	8,  // 23: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	10, // 24: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	12, // 25: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	15, // 26: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	16, // 27: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	31, // 28: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	24, // 29: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	32, // 30: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	33, // 31: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	18, // 32: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	20, // 33: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	4,  // 34: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	6,  // 35: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	9,  // 36: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	11, // 37: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	14, // 38: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	17, // 39: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	17, // 40: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	34, // 41: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	25, // 42: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	35, // 43: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	36, // 44: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	19, // 45: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	23, // 46: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	34, // [34:47] is the sub-list for method output_type
-	21, // [21:34] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	4,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
+	28, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	29, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	29, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	8,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
+	27, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	8,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
+	2,  // 11: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	27, // 12: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	29, // 13: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 14: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	29, // 15: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	30, // 16: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	31, // 17: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	29, // 18: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	29, // 19: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	22, // 20: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	23, // 21: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	3,  // 22: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	6,  // 23: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	9,  // 24: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	11, // 25: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	13, // 26: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	16, // 27: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	17, // 28: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	32, // 29: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	25, // 30: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	33, // 31: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	34, // 32: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	19, // 33: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	21, // 34: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	5,  // 35: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	7,  // 36: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	10, // 37: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	12, // 38: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	15, // 39: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	18, // 40: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	18, // 41: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	35, // 42: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	26, // 43: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	36, // 44: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	37, // 45: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	20, // 46: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	24, // 47: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	35, // [35:48] is the sub-list for method output_type
+	22, // [22:35] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2145,7 +2217,7 @@ func file_data_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,

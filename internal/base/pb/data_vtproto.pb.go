@@ -252,6 +252,7 @@ func (m *ReadChangesRequest) CloneVT() *ReadChangesRequest {
 	r.MaxBytes = m.MaxBytes
 	r.WaitsForLastTimestamp = m.WaitsForLastTimestamp
 	r.DefersLargeChange = m.DefersLargeChange
+	r.SnapshotAction = m.SnapshotAction
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -883,6 +884,9 @@ func (this *ReadChangesRequest) EqualVT(that *ReadChangesRequest) bool {
 		return false
 	}
 	if this.DefersLargeChange != that.DefersLargeChange {
+		return false
+	}
+	if this.SnapshotAction != that.SnapshotAction {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1941,6 +1945,11 @@ func (m *ReadChangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SnapshotAction != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SnapshotAction))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.DefersLargeChange {
 		i--
@@ -3089,6 +3098,9 @@ func (m *ReadChangesRequest) SizeVT() (n int) {
 	}
 	if m.DefersLargeChange {
 		n += 2
+	}
+	if m.SnapshotAction != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SnapshotAction))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4970,6 +4982,25 @@ func (m *ReadChangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DefersLargeChange = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SnapshotAction", wireType)
+			}
+			m.SnapshotAction = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SnapshotAction |= SnapshotAction(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

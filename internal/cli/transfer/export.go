@@ -33,7 +33,7 @@ type ExportOptions struct {
 	Compression Compression
 	// Concurrency limits the shards of the feed that are read at once. One organization is one shard.
 	Concurrency int
-	// CatchUpTimeout is the least time that a shard gets for the writes that arrive during the export.
+	// CatchUpTimeout is the least time that a shard gets for the writes that arrive during the export, if its snapshots are lost.
 	CatchUpTimeout time.Duration
 	// OnProgress, if not nil, is called after each page.
 	OnProgress func(ExportSummary)

@@ -19,6 +19,9 @@ import (
 // catchUpFactor times the duration of its first pass lets a cursor catch up with writes at up to 80% of its rate.
 const catchUpFactor = 4
 
+// maxStalledPageCount is how many pages may lack a snapshot, or leave the cursor unchanged, before the catch-up timeout applies.
+const maxStalledPageCount = 10
+
 // feedPage keeps changes as the router wrote them, so a backup has every operation and field of the feed.
 type feedPage struct {
 	Changes   []jsontext.Value `json:"changes"`
@@ -26,6 +29,7 @@ type feedPage struct {
 	CaughtUp  bool             `json:"caught_up"`
 	Latest    string           `json:"latest"`
 	HistoryID string           `json:"history_id"`
+	Snapshot  string           `json:"snapshot"`
 }
 
 // formatNext returns a position that only the page's cluster accepts, and only until a recovery.
@@ -95,11 +99,12 @@ func getLeastPosition(cursors []client.ChangesRequest) string {
 }
 
 // readUntilCaughtUp ends in bounded time. Its first pass reads up to the end that the feed had at the
-// start, a stretch that writes only shorten. The rest has a timeout.
+// start, a stretch that writes only shorten. The rest is read from a snapshot, whose end is fixed.
+// A lost snapshot is replaced by a later one, and only that has a timeout.
 func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.ChangesRequest, minCatchUpTimeout time.Duration, output chan<- *feedPage, pageCount *atomic.Int64) error {
 	var firstPassEnd string
 	var firstPassDuration time.Duration
-	for start := time.Now(); ; {
+	for start, stalledPageCount := time.Now(), 0; ; {
 		page, err := readPage(ctx, api, *cursor)
 		if err != nil {
 			return err
@@ -113,11 +118,20 @@ func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.C
 		if firstPassEnd = cmp.Or(firstPassEnd, page.Latest); cursor.After < min(firstPassEnd, page.formatNext()) {
 			firstPassDuration = time.Since(start)
 		}
-		if cursor.After = page.formatNext(); page.CaughtUp {
+		isStalled := cursor.After == page.formatNext() || cursor.After >= firstPassEnd && page.Snapshot == ""
+		if cursor.After, cursor.Snapshot = page.formatNext(), page.Snapshot; page.CaughtUp {
 			return nil
 		}
-		if timeout := max(catchUpFactor*firstPassDuration, minCatchUpTimeout); time.Since(start)-firstPassDuration > timeout {
-			return fmt.Errorf("the export did not catch up with new writes%s within %s: repeat it when they are slower, or raise --catch-up-timeout",
+		// A router that reports no history_id has no snapshots either.
+		if cursor.Snapshot == "" && page.Next >= firstPassEnd && page.HistoryID != "" {
+			cursor.Snapshot = client.NewSnapshot
+		}
+		if !isStalled {
+			continue
+		}
+		stalledPageCount++
+		if timeout := max(catchUpFactor*firstPassDuration, minCatchUpTimeout); stalledPageCount > maxStalledPageCount && time.Since(start)-firstPassDuration > timeout {
+			return fmt.Errorf("the export did not catch up with new writes%s within %s, and the nodes kept no snapshot for it: check their health and free disk space, or raise --catch-up-timeout",
 				describeMostWrittenOrg(page), timeout.Round(time.Second))
 		}
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -74,6 +75,9 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	}
 	if refusal := r.checkRecord(previous, record); refusal != nil {
 		return &applyResult{refusal: refusal}, batch.Commit(r.stored)
+	}
+	if record.Split != nil || slices.ContainsFunc(record.Operations, isErasure) {
+		r.feedSnapshots.discardAll()
 	}
 	if record.Split != nil {
 		return r.applySplit(batch, previous, record.Split)

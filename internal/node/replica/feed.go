@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -16,8 +15,9 @@ import (
 // feedState lets a page of the feed read several partitions at one instant.
 type feedState struct {
 	// feedMutex follows applyMutex in the lock order.
-	feedMutex   sync.Mutex
-	feedWaiters []*feedWaiter
+	feedMutex     sync.Mutex
+	feedWaiters   []*feedWaiter
+	feedSnapshots feedSnapshotSet
 	// membershipHold is nil, or ends when the split organization's membership writes may proceed.
 	membershipHold       context.Context
 	cancelMembershipHold context.CancelFunc
@@ -36,19 +36,24 @@ func (s *Service) ReadChanges(ctx context.Context, request *pb.ReadChangesReques
 		if request.WaitsForLastTimestamp {
 			instant = request.LastTimestamp
 		}
-		snapshot, err := r.waitForSnapshot(ctx, keyspace.Timestamp(instant))
+		shared, err := r.acquireFeedSnapshot(ctx, instant, request.SnapshotAction)
 		if err != nil {
 			return nil, err
 		}
+		defer shared.releaseReference()
 		reply := s.readLimiter.NewReply(request.Org)
 		defer reply.ReleaseAfter(ctx)
+		snapshot := *shared.snapshot
 		snapshot.ReserveBytes = func(byteCount int) error { return reply.GrowTo(ctx, int64(byteCount)) }
 		response, err := snapshot.ReadChanges(request)
-		if err = errors.Join(err, snapshot.Close()); err != nil {
+		if err != nil {
 			return nil, err
 		}
-		if response.Clock < uint64(current.clock) {
+		if response.Clock < uint64(current.clock) && !readsKeptSnapshot(request.SnapshotAction) {
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d is being replaced on this node", r.id)
+		}
+		if request.SnapshotAction == pb.SnapshotAction_SNAPSHOT_ACTION_KEEP && response.Clock <= instant {
+			r.feedSnapshots.keepSnapshot(shared)
 		}
 		if response.ScannedTimestamp == response.Clock {
 			response.ScannedTimestamp = max(response.Clock, instant)

@@ -111,6 +111,7 @@ func (r *replica) unloadState() {
 	}
 	r.drops.Wait()
 	r.checkpoints.discardAll()
+	r.feedSnapshots.discardAll()
 }
 
 // reloadState rebuilds a catalog that differs from the store.

@@ -22,7 +22,7 @@ import (
 
 // Each writer gives one version to a text, its ACL and a membership, in this order.
 func TestBackupUnderWritesHoldsStateThatExisted(t *testing.T) {
-	const writerCount, exportCount = 6, 25
+	const writerCount, exportCount, snapshotCount = 6, 25, 5
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 4, SplitOrgs: map[string]int{"acme": 4}})
 	f.setFaults(f.Nodes[:1], fault.Plan{ClockOffset: 300 * time.Millisecond})
 	ctx, stopWriters := context.WithCancel(f.ctx)
@@ -45,10 +45,16 @@ func TestBackupUnderWritesHoldsStateThatExisted(t *testing.T) {
 			return nil
 		})
 	}
-	for range exportCount {
+	for exportIndex := range exportCount + snapshotCount {
 		var backup bytes.Buffer
-		_, err := transfer.Export(f.ctx, f.api, &backup, transfer.ExportOptions{})
-		require.NoError(t, err)
+		if exportIndex < exportCount {
+			_, err := transfer.Export(f.ctx, f.api, &backup, transfer.ExportOptions{})
+			require.NoError(t, err)
+		} else {
+			for _, change := range f.readSnapshotPages(client.ChangesRequest{Limit: 2}) {
+				require.NoError(t, json.NewEncoder(&backup).Encode(change))
+			}
+		}
 		versions := map[string]int64{}
 		for line := range bytes.Lines(backup.Bytes()) {
 			var change client.Operation

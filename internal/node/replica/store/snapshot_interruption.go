@@ -31,8 +31,13 @@ func (s *Store) watchSnapshots(timeout time.Duration) (areClosed func() bool) {
 	}
 }
 
+// IsBlockingScrub reports whether a scrub has waited for the snapshot for snapshotTimeout.
+func (s *Snapshot) IsBlockingScrub() bool {
+	return s.number <= s.store.transfers.lastInterruptedNumber.Load()
+}
+
 func (s *Snapshot) checkInterruption() error {
-	if s.isRepetition || s.number > s.store.transfers.lastInterruptedNumber.Load() {
+	if s.isRepetition || !s.IsBlockingScrub() {
 		return nil
 	}
 	s.store.transfers.interruptedPartitions.Store(s.partition, true)
