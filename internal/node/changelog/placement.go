@@ -28,6 +28,8 @@ type placementTarget struct {
 	nodes   []NodeID
 	// learners are the nodes whose replicas are never promoted.
 	learners []NodeID
+	// changeTick is when this replica learned of the placement.
+	changeTick int64
 	// creatingNodes have a CreateReplica call in progress.
 	creatingNodes []NodeID
 }
@@ -43,7 +45,7 @@ func (g *Group) SetPlacement(version uint64, nodes []NodeID, learners ...NodeID)
 		isKnown := version == p.version && slices.Equal(nodes, p.nodes) && slices.Equal(learners, p.learners)
 		if version >= p.version && len(nodes) > 0 && !isKnown {
 			p.version, p.nodes, p.learners = version, slices.Clone(nodes), slices.Clone(learners)
-			g.transfers.lastReturnTime = time.Time{}
+			p.changeTick, g.transfers.lastReturnTime = g.tick, time.Time{}
 			g.wakeAllReplicas()
 		}
 	})
@@ -100,10 +102,13 @@ func (g *Group) countBlockedQuery(sender memberID, query *pb.RaftStateQuery) {
 	}
 }
 
+// isMemberLost waits for a replaced identity to be silent under this leader and this placement. A voter that failed
+// with it then no longer counts as healthy, and a disk that returned with the majority has time to register.
 func (g *Group) isMemberLost(member memberID) bool {
-	isReplaced, nodeID := g.host.config.IsNodeReplaced, member.getNodeID()
-	return g.getPeer(member).blockedQueryCount >= blockedQueryLimit || g.grantsRecreation(g.getPeer(member)) ||
-		isReplaced != nil && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
+	isReplaced, nodeID, peer := g.host.config.IsNodeReplaced, member.getNodeID(), g.getPeer(member)
+	isSilent := g.tick-max(peer.contactTick, g.proposals.roleChangeTick, g.placement.changeTick) >= leaderlessTicks
+	return peer.blockedQueryCount >= blockedQueryLimit || g.grantsRecreation(peer) ||
+		isSilent && isReplaced != nil && !g.placement.mayContainNode(nodeID) && isReplaced(nodeID)
 }
 
 func (g *Group) listProgressingLearners() []NodeID {

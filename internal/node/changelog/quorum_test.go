@@ -133,6 +133,37 @@ func TestReplacedVoterIsRemovedBeforeItsSuccessorExists(t *testing.T) {
 	c.requireValues(1, acknowledged, nodeA, nodeB)
 }
 
+func TestReplacedVotersThatReturnKeepTheirReplicas(t *testing.T) {
+	for _, replacedCount := range []int{1, 2} {
+		t.Run(fmt.Sprint(replacedCount, " of two silent voters"), func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 5, 3, 1, func(config *Config) { config.IsNodeReplaced = func(NodeID) bool { return true } })
+			c.stopNode(nodeD, nodeE)
+			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+			leaderIndex := c.waitForLeader(1)
+			c.network.setFilter(c.newIsolatingFilter(nodeA, nodeB, nodeC))
+			c.setPlacement(leaderIndex, nodeD, []int{(leaderIndex + 1) % 3, nodeE}[replacedCount-1])
+			c.waitUntil("the leader steps down", func() bool { return !c.getStatus(leaderIndex, 1).IsLeader })
+			c.setPlacement(nodeA, nodeB, nodeC)
+			// The former leader must win the election, so that its log survives.
+			c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+				return path.from == c.nodes[leaderIndex].address || raftpb.MessageType(message.GetProtocol().GetType()) != raftpb.MsgPreVote
+			})
+			acknowledged = append(acknowledged, c.appendValues(1, 1, 0)...)
+			c.network.filterMessage.Store(nil)
+			c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
+			group, _ := c.findReplica(leaderIndex, 1)
+			group.update(func() {
+				for _, node := range c.nodes[:3] {
+					if !slices.Contains(listIncomingVoters(group.state.Membership), uint64(newMemberID(node.id, 0))) {
+						t.Errorf("the membership is %v, expected the first member of node %d as a voter", group.state.Membership, node.id)
+					}
+				}
+			})
+		})
+	}
+}
+
 // No leader proposes its own removal, but a voter that holds it can be elected.
 func TestLeaderWhoseLogHoldsItsRemovalRefusesProposals(t *testing.T) {
 	t.Parallel()
