@@ -13,22 +13,11 @@ import (
 func TestTwoOldDisksServeNothingUntilRecovery(t *testing.T) {
 	c := startCluster(t, 3)
 	c.checkReplicas()
-	backups := t.TempDir()
-	for _, node := range c.nodes[:2] {
-		node.restartWith(func(directory string) error {
-			return os.CopyFS(filepath.Join(backups, node.Listen), os.DirFS(directory))
-		})
-	}
+	restoreDisks := c.copyDisks(c.nodes[:2]...)
 	c.nodes[2].stopNode()
 	c.writeMembership()
-	for _, node := range c.nodes[:2] {
-		node.stopNode()
-		require.NoError(t, os.RemoveAll(node.DataDirectory))
-		require.NoError(t, os.Rename(filepath.Join(backups, node.Listen), node.DataDirectory))
-	}
-	for _, node := range c.nodes {
-		node.startNode()
-	}
+	restoreDisks()
+	c.nodes[2].startNode()
 	c.waitUntil(func() error {
 		if c.readMemberships(c.addresses[2]) == nil {
 			t.Fatal("a majority of old disks serves a read")

@@ -17,3 +17,6 @@ down, which must serve. They then lose the write, with one old disk. The majorit
 **Failed attempts.** All on paper. Having A invalidate the token fails because A is down when C redeems it. A refused connection does not show that C
 has stopped, since firewalls and proxies refuse too. An expiring token would make safety depend on clocks, and limit how long a planned reboot may
 take.
+
+`node.TestTwoOldDisksServeNothingUntilRecovery` sometimes reached this state in its setup, since it stopped each node while the previous one was still starting.
+It now waits for a healthy cluster between restarts. A holder that waited for running nodes before it stopped would not have helped: B was not serving yet.
