@@ -21,17 +21,18 @@ func (c *testCluster) findNodeID(node *testNode) clustermap.NodeID {
 	return members[slices.IndexFunc(members, func(member clustermap.Node) bool { return member.Address == node.Listen })].ID
 }
 
-func TestOnlyReplicaReturnsAfterStartWithoutItsVolume(t *testing.T) {
+// startWithOnlyReplicaReplaced returns the node of the home partition, which has registered with an empty disk.
+func startWithOnlyReplicaReplaced(t *testing.T) (c *testCluster, node *testNode, originalID clustermap.NodeID, restoreOriginal func(string) error) {
 	t.Parallel()
-	c := startNodes(t, 3)
+	c = startNodes(t, 3)
 	_, err := InitializeCluster(c.newContext(), InitializeConfig{Join: c.addresses, Credentials: c.credentials, PartitionCount: 3, ReplicaCount: 1})
 	require.NoError(t, err)
 	c.waitUntilHealthy(0)
 	c.writeMembership()
 	original := c.getHomePartition().Replicas[0]
-	node := c.nodes[slices.Index(c.addresses, original.Address)]
+	node = c.nodes[slices.Index(c.addresses, original.Address)]
 	node.stopNode()
-	restoreOriginal := node.copyData()
+	restoreOriginal = node.copyData()
 	node.restartWith(os.RemoveAll)
 	c.waitUntil(func() error {
 		if c.findNodeID(node) == original.ID {
@@ -39,10 +40,24 @@ func TestOnlyReplicaReturnsAfterStartWithoutItsVolume(t *testing.T) {
 		}
 		return nil
 	})
+	return c, node, original.ID, restoreOriginal
+}
+
+func TestOnlyReplicaReturnsAfterStartWithoutItsVolume(t *testing.T) {
+	c, node, originalID, restoreOriginal := startWithOnlyReplicaReplaced(t)
 	node.restartWith(restoreOriginal)
 	c.checkReplicas()
 	c.waitUntilHealthy(1)
-	require.Equal(t, original.ID, c.findNodeID(node))
+	require.Equal(t, originalID, c.findNodeID(node))
+}
+
+func TestOnlyReplicaReturnsAtNewAddressAfterItsReplacement(t *testing.T) {
+	c, node, originalID, restoreOriginal := startWithOnlyReplicaReplaced(t)
+	node.stopNode()
+	c.moveNodes(node)
+	node.restartWith(restoreOriginal)
+	require.Eventually(t, func() bool { return c.getHomePartition().HasReplica(originalID) }, testTimeout, commandRetryDelay)
+	c.checkReplicas()
 }
 
 func TestDiscardedDataIsKeptUntilItsIdentityIsRetired(t *testing.T) {

@@ -43,6 +43,8 @@ type groupObservation struct {
 	// placementVersion names the placement that the other fields describe.
 	placementVersion uint64
 	hasLeader        bool
+	// voters are the nodes that the leader counts as voters.
+	voters []uint64
 	// isSettled means that the leader's voters are those of the placement.
 	isSettled bool
 	// isTargetReady means that the target of the move can answer requests.
@@ -144,7 +146,7 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		sample := sampleReads(group, descriptions, previous, now.Sub(o.sampleTime))
 		sample.commitIndex = leader.GetCommitIndex()
 		observed := groupObservation{
-			placementVersion: group.PlacementVersion, hasLeader: leader != nil, readRate: sample.readRate,
+			placementVersion: group.PlacementVersion, hasLeader: leader != nil, voters: leader.GetVoters(), readRate: sample.readRate,
 			isSettled: leader != nil && group.ClassifyReplica(clustermap.NodeID(leader.LeaderNodeId), leader).IsHealthy(),
 		}
 		sample.move = previous.move

@@ -2,6 +2,7 @@ package control
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -37,6 +38,33 @@ func TestReplacedIdentityIsRetiredOnceNoGroupCountsIt(t *testing.T) {
 	registerNode(model.m, &pb.NodeInfo{Id: 2, Address: "node2"})
 	require.Empty(t, model.m.ReplacedNodes)
 	require.EqualValues(t, 9, model.m.Nodes[1].Id)
+}
+
+func TestVoterAtNewAddressReplacesItsFailedSuccessor(t *testing.T) {
+	for name, scenario := range map[string]struct {
+		voters       []uint64
+		downDuration time.Duration
+		expected     []uint64
+	}{
+		"the successor has failed":         {[]uint64{1, 2, 3}, learnerTimeout, []uint64{1, 2, 3}},
+		"the successor may be restarting":  {[]uint64{1, 2, 3}, time.Second, []uint64{1, 9, 3}},
+		"the successor has become a voter": {[]uint64{1, 2, 3, 9}, learnerTimeout, []uint64{1, 9, 3}},
+		"the voter has been removed":       {[]uint64{1, 3}, learnerTimeout, []uint64{1, 9, 3}},
+	} {
+		model := newPlannerModel(t, 3, 0, Layout{})
+		registerNode(model.m, &pb.NodeInfo{Id: 9, Address: "node2"})
+		registerNode(model.m, &pb.NodeInfo{Id: 2, Address: "node4"})
+		model.downDurations[9] = scenario.downDuration
+		observed := model.buildObservation()
+		for id, group := range observed.groups {
+			group.voters, group.isSettled = scenario.voters, false
+			observed.groups[id] = group
+		}
+		planPlacement(model.m, observed)
+		for _, placement := range getPlacements(model.m) {
+			require.ElementsMatch(t, scenario.expected, placement.NodeIds, name)
+		}
+	}
 }
 
 func TestDrainStaysWithReplacedIdentity(t *testing.T) {

@@ -35,7 +35,7 @@ func (p *planner) findLeavingVoter(group *plannedGroup) (leaving *plannedNode) {
 
 // repairGroup takes one step toward the right number of voters, on nodes that stay, in distinct zones.
 func (p *planner) repairGroup(group *plannedGroup) {
-	if !group.hasLeader || group.Move != nil {
+	if !group.hasLeader || group.Move != nil || p.tryRestoreVoter(group) {
 		return
 	}
 	leaving := p.findLeavingVoter(group)
@@ -57,6 +57,26 @@ func (p *planner) repairGroup(group *plannedGroup) {
 	default:
 		p.separateZones(group)
 	}
+}
+
+// tryRestoreVoter places a running voter again if its successor has failed before it could vote. That copies
+// nothing, so it does not wait for the dead node timeout. Routers use only the placed replicas.
+func (p *planner) tryRestoreVoter(group *plannedGroup) bool {
+	successorIndex := slices.IndexFunc(group.NodeIds, func(id uint64) bool {
+		return p.nodesByID[id].downDuration >= learnerTimeout && !slices.Contains(group.voters, id)
+	})
+	if successorIndex < 0 {
+		return false
+	}
+	for _, id := range group.voters {
+		if node := p.nodesByID[id]; node != nil && node.isUp && !group.hasNode(node) {
+			successorID := group.NodeIds[successorIndex]
+			group.NodeIds[successorIndex] = id
+			p.recordChange(group, "restored a voter whose successor is down", id, successorID)
+			return true
+		}
+	}
+	return false
 }
 
 func (p *planner) isDiskFull(nodeID uint64) bool { return p.nodesByID[nodeID].isDiskFull }
