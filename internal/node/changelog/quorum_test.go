@@ -144,22 +144,17 @@ func TestReplacedVotersThatReturnKeepTheirReplicas(t *testing.T) {
 			c.network.setFilter(c.newIsolatingFilter(nodeA, nodeB, nodeC))
 			c.setPlacement(leaderIndex, nodeD, []int{(leaderIndex + 1) % 3, nodeE}[replacedCount-1])
 			c.waitUntil("the leader steps down", func() bool { return !c.getStatus(leaderIndex, 1).IsLeader })
-			c.setPlacement(nodeA, nodeB, nodeC)
-			// The former leader must win the election, so that its log survives.
-			c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
-				return path.from == c.nodes[leaderIndex].address || raftpb.MessageType(message.GetProtocol().GetType()) != raftpb.MsgPreVote
-			})
-			acknowledged = append(acknowledged, c.appendValues(1, 1, 0)...)
-			c.network.filterMessage.Store(nil)
-			c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
 			group, _ := c.findReplica(leaderIndex, 1)
 			group.update(func() {
-				for _, node := range c.nodes[:3] {
-					if !slices.Contains(listIncomingVoters(group.state.Membership), uint64(newMemberID(node.id, 0))) {
-						t.Errorf("the membership is %v, expected the first member of node %d as a voter", group.state.Membership, node.id)
-					}
+				if last := group.findMembershipAt(group.state.LastIndex); isJoint(last) {
+					t.Errorf("the log holds the membership %v, expected no removal", last)
 				}
 			})
+			c.setPlacement(nodeA, nodeB, nodeC)
+			c.network.filterMessage.Store(nil)
+			acknowledged = append(acknowledged, c.appendValues(1, 1, 0)...)
+			c.stopNode(leaderIndex)
+			c.requireValues(1, acknowledged, (leaderIndex+1)%3, (leaderIndex+2)%3)
 		})
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -89,8 +87,7 @@ func TestPlannedRebootDuringMoveNeedsNoDeadVoter(t *testing.T) {
 					hasMissed.Store(true)
 					return false
 				}
-				messageType := raftpb.MessageType(message.GetProtocol().GetType())
-				return path.from == c.nodes[nodeC].address || messageType != raftpb.MsgPreVote && messageType != raftpb.MsgVote
+				return true
 			})
 			c.setPlacement(nodeC, nodeA, nodeB)
 			c.waitUntil("C leads", func() bool { return c.getStatus(nodeC, 1).IsLeader })
