@@ -2,7 +2,6 @@ package node
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -34,21 +33,8 @@ func (g *groupPlan) checkLeader() error {
 
 // planRecovery fails if no survivor has some keys, which no command can repair.
 func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) {
-	reports := map[keyspace.PartitionID][]*pb.RaftReplicaReport{}
-	for _, id := range slices.Sorted(maps.Keys(survey.nodes)) {
-		for _, report := range survey.nodes[id].Replicas {
-			reports[keyspace.PartitionID(report.GroupId)] = append(reports[keyspace.PartitionID(report.GroupId)], report)
-		}
-	}
-	// The survivors can have splits that the map lacks. A child's ID is greater than its parent's.
-	encoded, plans := survey.clusterMap.Encoded.CloneVT(), map[keyspace.PartitionID]*changelog.RecoveryPlan{}
-	for _, id := range slices.Sorted(maps.Keys(reports)) {
-		if plans[id] = changelog.PlanRecovery(reports[id], number, encoded.FinishedRecoveryNumber); plans[id] != nil {
-			if splits := survey.findLatestState(plans[id]).GetSplits(); len(splits) > 0 {
-				clustermap.ApplySplits(encoded, id, splits)
-			}
-		}
-	}
+	encoded := survey.clusterMap.Encoded.CloneVT()
+	plans := survey.planGroups(encoded, number)
 	expected, err := clustermap.Decode(encoded)
 	if err != nil {
 		return nil, err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
@@ -36,10 +38,7 @@ func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, 
 	for addresses := seeds; len(addresses) > 0; {
 		// The lost nodes are expected to fail.
 		responses, err := callEachAddress(addresses, func(address string) (*pb.InspectNodeResponse, error) {
-			return transport.Call(ctx, pool, transport.Target{Address: address}, inspectionTimeout, pb.NewNodeClient,
-				func(ctx context.Context, client pb.NodeClient) (*pb.InspectNodeResponse, error) {
-					return client.InspectNode(ctx, &pb.InspectNodeRequest{})
-				})
+			return inspectNode(ctx, pool, transport.Target{Address: address})
 		})
 		var mapAddresses []string
 		for i, response := range responses {
@@ -70,7 +69,29 @@ func surveySurvivors(ctx context.Context, pool *transport.Pool, seeds []string, 
 			s.nodes[id] = answer
 		}
 	}
-	return s, nil
+	return s, s.repeatInspections(ctx, pool)
+}
+
+func inspectNode(ctx context.Context, pool *transport.Pool, target transport.Target) (*pb.InspectNodeResponse, error) {
+	return transport.Call(ctx, pool, target, inspectionTimeout, pb.NewNodeClient,
+		func(ctx context.Context, client pb.NodeClient) (*pb.InspectNodeResponse, error) {
+			return client.InspectNode(ctx, &pb.InspectNodeRequest{})
+		})
+}
+
+// repeatInspections makes the inspections more recent than the map. Only then is a split that the map has,
+// and that they lack, known to be lost.
+func (s *recoverySurvey) repeatInspections(ctx context.Context, pool *transport.Pool) error {
+	var inspections errgroup.Group
+	for _, node := range s.nodes {
+		inspections.Go(func() (err error) {
+			if node.InspectNodeResponse, err = inspectNode(ctx, pool, node.Target); err != nil {
+				return fmt.Errorf("inspect node %s: %w: %w", node.Address, ErrNoAnswer, err)
+			}
+			return nil
+		})
+	}
+	return inspections.Wait()
 }
 
 // fetchClusterMap returns the newest map at addresses, and binds pool to its cluster.

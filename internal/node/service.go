@@ -52,7 +52,7 @@ func (m *member) Bootstrap(_ context.Context, request *pb.BootstrapRequest) (*pb
 func (m *member) InspectNode(context.Context, *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
 	return &pb.InspectNodeResponse{
 		Node: m.getNodeInfo(), MapVersion: m.getMapVersion(), UptimeMilliseconds: uint64(time.Since(m.startTime).Milliseconds()),
-		Replicas: m.host.Load().InspectReplicas(), Partitions: m.replicas.InspectPartitions(),
+		Replicas: m.host.Load().InspectReplicas(), Partitions: m.replicas.InspectPartitions(), InactiveGroupIds: m.host.Load().ListInactiveGroups(),
 	}, nil
 }
 

@@ -1170,8 +1170,10 @@ type GroupInfo struct {
 	UnreachableVoters []uint64 `protobuf:"fixed64,71,rep,packed,name=unreachable_voters,json=unreachableVoters,proto3" json:"unreachable_voters,omitempty"`
 	// The last recovery that forced the group's membership, or 0.
 	RecoveryNumber uint64 `protobuf:"varint,45,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// From the leader of the control group: its log lacks a map that was committed.
+	HasLostMaps   bool `protobuf:"varint,46,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupInfo) Reset() {
@@ -1321,6 +1323,13 @@ func (x *GroupInfo) GetRecoveryNumber() uint64 {
 		return x.RecoveryNumber
 	}
 	return 0
+}
+
+func (x *GroupInfo) GetHasLostMaps() bool {
+	if x != nil {
+		return x.HasLostMaps
+	}
+	return false
 }
 
 type DescribeNodeResponse struct {
@@ -1526,7 +1535,11 @@ type InspectNodeResponse struct {
 	UptimeMilliseconds uint64               `protobuf:"varint,3,opt,name=uptime_milliseconds,json=uptimeMilliseconds,proto3" json:"uptime_milliseconds,omitempty"`
 	Replicas           []*RaftReplicaReport `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The partitions that are loaded, by ID. They are at least as recent as replicas.
-	Partitions    map[uint32]*InspectedPartition `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Partitions map[uint32]*InspectedPartition `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The groups of which the node has a removed or uninitialized replica, and therefore creates no fork.
+	InactiveGroupIds []uint32 `protobuf:"varint,6,rep,packed,name=inactive_group_ids,json=inactiveGroupIds,proto3" json:"inactive_group_ids,omitempty"`
+	// See GroupInfo.
+	HasLostMaps   bool `protobuf:"varint,7,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1594,6 +1607,20 @@ func (x *InspectNodeResponse) GetPartitions() map[uint32]*InspectedPartition {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *InspectNodeResponse) GetInactiveGroupIds() []uint32 {
+	if x != nil {
+		return x.InactiveGroupIds
+	}
+	return nil
+}
+
+func (x *InspectNodeResponse) GetHasLostMaps() bool {
+	if x != nil {
+		return x.HasLostMaps
+	}
+	return false
 }
 
 type InspectedPartition struct {
@@ -3746,7 +3773,7 @@ const file_control_proto_rawDesc = "" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
-	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\xe8\x04\n" +
+	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\x8c\x05\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3765,7 +3792,8 @@ const file_control_proto_rawDesc = "" +
 	"\x14progressing_learners\x18* \x03(\x06R\x13progressingLearners\x12%\n" +
 	"\x0elagging_voters\x18F \x03(\x06R\rlaggingVoters\x12-\n" +
 	"\x12unreachable_voters\x18G \x03(\x06R\x11unreachableVoters\x12'\n" +
-	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\"\xcd\x01\n" +
+	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\x12\"\n" +
+	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\"\xcd\x01\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
@@ -3777,7 +3805,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"\x13\n" +
 	"\x11BootstrapResponse\"\x14\n" +
-	"\x12InspectNodeRequest\"\x84\x03\n" +
+	"\x12InspectNodeRequest\"\xd6\x03\n" +
 	"\x13InspectNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -3786,7 +3814,9 @@ const file_control_proto_rawDesc = "" +
 	"\breplicas\x18\x04 \x03(\v2\x1f.genswitch.v1.RaftReplicaReportR\breplicas\x12Q\n" +
 	"\n" +
 	"partitions\x18\x05 \x03(\v21.genswitch.v1.InspectNodeResponse.PartitionsEntryR\n" +
-	"partitions\x1a_\n" +
+	"partitions\x12,\n" +
+	"\x12inactive_group_ids\x18\x06 \x03(\rR\x10inactiveGroupIds\x12\"\n" +
+	"\rhas_lost_maps\x18\a \x01(\bR\vhasLostMaps\x1a_\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .genswitch.v1.InspectedPartitionR\x05value:\x028\x01\"\xa6\x01\n" +

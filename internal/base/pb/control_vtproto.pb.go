@@ -415,6 +415,7 @@ func (m *GroupInfo) CloneVT() *GroupInfo {
 	r.ReadCount = m.ReadCount
 	r.HasStaleMajority = m.HasStaleMajority
 	r.RecoveryNumber = m.RecoveryNumber
+	r.HasLostMaps = m.HasLostMaps
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -554,6 +555,7 @@ func (m *InspectNodeResponse) CloneVT() *InspectNodeResponse {
 	r.Node = m.Node.CloneVT()
 	r.MapVersion = m.MapVersion
 	r.UptimeMilliseconds = m.UptimeMilliseconds
+	r.HasLostMaps = m.HasLostMaps
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*RaftReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -567,6 +569,11 @@ func (m *InspectNodeResponse) CloneVT() *InspectNodeResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Partitions = tmpContainer
+	}
+	if rhs := m.InactiveGroupIds; rhs != nil {
+		tmpContainer := make([]uint32, len(rhs))
+		copy(tmpContainer, rhs)
+		r.InactiveGroupIds = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -2001,6 +2008,9 @@ func (this *GroupInfo) EqualVT(that *GroupInfo) bool {
 	if this.RecoveryNumber != that.RecoveryNumber {
 		return false
 	}
+	if this.HasLostMaps != that.HasLostMaps {
+		return false
+	}
 	if len(this.LaggingVoters) != len(that.LaggingVoters) {
 		return false
 	}
@@ -2182,6 +2192,18 @@ func (this *InspectNodeResponse) EqualVT(that *InspectNodeResponse) bool {
 				return false
 			}
 		}
+	}
+	if len(this.InactiveGroupIds) != len(that.InactiveGroupIds) {
+		return false
+	}
+	for i, vx := range this.InactiveGroupIds {
+		vy := that.InactiveGroupIds[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.HasLostMaps != that.HasLostMaps {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -4375,6 +4397,18 @@ func (m *GroupInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb2
 	}
+	if m.HasLostMaps {
+		i--
+		if m.HasLostMaps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RecoveryNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveryNumber))
 		i--
@@ -4719,6 +4753,36 @@ func (m *InspectNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasLostMaps {
+		i--
+		if m.HasLostMaps {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if len(m.InactiveGroupIds) > 0 {
+		var pksize2 int
+		for _, num := range m.InactiveGroupIds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.InactiveGroupIds {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.Partitions) > 0 {
 		for k := range m.Partitions {
@@ -7215,6 +7279,9 @@ func (m *GroupInfo) SizeVT() (n int) {
 	if m.RecoveryNumber != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RecoveryNumber))
 	}
+	if m.HasLostMaps {
+		n += 3
+	}
 	if len(m.LaggingVoters) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.LaggingVoters)*8)) + len(m.LaggingVoters)*8
 	}
@@ -7325,6 +7392,16 @@ func (m *InspectNodeResponse) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + l
 			n += mapEntrySize + 1 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if len(m.InactiveGroupIds) > 0 {
+		l = 0
+		for _, e := range m.InactiveGroupIds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.HasLostMaps {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11255,6 +11332,26 @@ func (m *GroupInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 46:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostMaps = bool(v != 0)
 		case 70:
 			if wireType == 1 {
 				var v uint64
@@ -12014,6 +12111,102 @@ func (m *InspectNodeResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Partitions[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 6:
+			if wireType == 0 {
+				var v uint32
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint32(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.InactiveGroupIds = append(m.InactiveGroupIds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.InactiveGroupIds) == 0 {
+					m.InactiveGroupIds = make([]uint32, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint32
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint32(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.InactiveGroupIds = append(m.InactiveGroupIds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field InactiveGroupIds", wireType)
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostMaps", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostMaps = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -33,6 +33,23 @@ func (h *Host) InspectReplicas() (reports []*pb.RaftReplicaReport) {
 	return reports
 }
 
+// ListInactiveGroups returns the groups that have a tombstone or an uninitialized replica on this node.
+func (h *Host) ListInactiveGroups() (ids []uint32) {
+	for _, g := range h.GetGroups() {
+		g.mutex.Lock()
+		if !g.isInitialized() {
+			ids = append(ids, uint32(g.id))
+		}
+		g.mutex.Unlock()
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for id := range h.tombstones {
+		ids = append(ids, uint32(id))
+	}
+	return ids
+}
+
 func (g *Group) hasRecentLeader() bool {
 	return g.isLeader() || g.leader != 0 && g.tick-g.leaderContactTick < electionTicks
 }

@@ -19,6 +19,8 @@ type RecoveryPlan struct {
 	// HasObsoleteLeader means that a replica still knows a leader, although a majority is missing. That ends
 	// after an election timeout, unless the missing nodes are running.
 	HasObsoleteLeader bool
+	// IsIntact means that a proven majority survives, so that Membership is not forced.
+	IsIntact bool
 	// Leader is 0 until a proven majority has a leader that has applied all entries of earlier terms.
 	Leader NodeID
 }
@@ -42,26 +44,37 @@ func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64
 		return nil
 	}
 	plan := &RecoveryPlan{Membership: membership, HasObsoleteLeader: hasLeader && !hasMajority(membership, survivors.hasMember)}
-	isIntact := hasMajority(membership, survivors.isProven) && survivors.findGreatestLog(membership.Voters) != nil
-	if !isIntact {
+	plan.IsIntact = hasMajority(membership, survivors.isProven) && survivors.findGreatestLog(membership.Voters) != nil
+	if !plan.IsIntact {
 		plan.Membership = survivors.forceMembership(membership, number, finishedNumber)
 	}
 	// Under a leader, unproven voters catch up by themselves, or wait for a lost one until it steps down. Diverged ones do neither.
-	isBlocked := !isIntact && (!hasLeader || slices.ContainsFunc(reports, (*pb.RaftReplicaReport).GetIsDiverged))
+	isBlocked := !plan.IsIntact && (!hasLeader || slices.ContainsFunc(reports, (*pb.RaftReplicaReport).GetIsDiverged))
 	plan.Source = survivors.findGreatestLog(plan.Membership.Voters)
 	for _, report := range reports {
 		nodeID := memberID(report.MemberId).getNodeID()
-		if isBlocked || isIntact && report.Membership.Recovery.GetNumber() < membership.Recovery.GetNumber() {
+		if isBlocked || plan.IsIntact && report.Membership.Recovery.GetNumber() < membership.Recovery.GetNumber() {
 			plan.Recipients = append(plan.Recipients, nodeID)
 		}
 		if slices.Contains(plan.Membership.Voters, report.MemberId) {
-			if plan.Voters = append(plan.Voters, nodeID); isIntact && report.IsEstablishedLeader {
+			if plan.Voters = append(plan.Voters, nodeID); plan.IsIntact && report.IsEstablishedLeader {
 				plan.Leader = nodeID
 			}
 		}
 	}
 	return plan
 }
+
+// PredictForkReport returns the first report of the replica that ancestor creates once it has applied a fork's entry.
+func PredictForkReport(ancestor *pb.RaftReplicaReport, forkID uint32, founders []uint64) *pb.RaftReplicaReport {
+	return &pb.RaftReplicaReport{
+		GroupId: forkID, MemberId: ancestor.MemberId, Membership: &pb.RaftMembership{Index: bootstrapIndex, Voters: founders},
+		LastTerm: 1, LastIndex: bootstrapIndex, CommitIndex: bootstrapIndex, IsProven: ancestor.IsProven, IsDiverged: ancestor.IsDiverged,
+	}
+}
+
+// GetMemberNodeID returns the node of the MemberId in a report.
+func GetMemberNodeID(member uint64) NodeID { return memberID(member).getNodeID() }
 
 // survivorSet holds the reports of a group's members, by member ID.
 type survivorSet map[uint64]*pb.RaftReplicaReport

@@ -1,0 +1,83 @@
+package node
+
+import (
+	"net"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/node/control"
+)
+
+func TestSplitDuringSurveyIsNotLost(t *testing.T) {
+	c := startCluster(t, 3)
+	// This seed delays the end of the first inspections until the split has finished.
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", c.reserveUnlistedAddress())
+	require.NoError(t, err)
+	var survey *recoverySurvey
+	var surveying errgroup.Group
+	surveying.Go(func() (err error) {
+		survey, err = surveySurvivors(t.Context(), c.pool, append([]string{listener.Addr().String()}, c.addresses...), nil)
+		return err
+	})
+	connection, err := listener.Accept()
+	require.NoError(t, err)
+	c.requestSplit()
+	require.NoError(t, listener.Close())
+	require.NoError(t, connection.Close())
+	require.NoError(t, surveying.Wait())
+	plan, err := planRecovery(survey, 1)
+	require.NoError(t, err)
+	require.False(t, slices.ContainsFunc(plan.groups, plan.isAtRisk))
+}
+
+// newSurveyOfSplit has three voters, of which only the first has applied the split of partition 1, and created partition 2.
+func newSurveyOfSplit(t *testing.T) *recoverySurvey {
+	encoded, err := control.BuildFirstMap([]*pb.NodeInfo{{Id: 1}}, control.Layout{PartitionCount: 1})
+	require.NoError(t, err)
+	current, err := clustermap.Decode(encoded)
+	require.NoError(t, err)
+	survey := &recoverySurvey{clusterMap: current, nodes: map[clustermap.NodeID]*survivor{}}
+	voters, keys := []uint64{1 << 24, 2 << 24, 3 << 24}, current.Partitions[0].Range
+	childKeys := keyspace.Range{First: keyspace.Key{OrgHash: 1 << 63}, Last: keys.Last}
+	for i, member := range voters {
+		state, groupCount := &pb.InspectedPartition{Range: keys.Encode()}, uint32(2)
+		if i == 0 {
+			remainder, _ := keys.CutSuffix(childKeys)
+			state.Range, state.Splits, groupCount = remainder.Encode(), []*pb.Split{{ChildId: 2, ChildRange: childKeys.Encode(), Voters: voters}}, 3
+		}
+		node := &pb.InspectNodeResponse{Partitions: map[uint32]*pb.InspectedPartition{1: state}}
+		for id := range groupCount {
+			node.Replicas = append(node.Replicas, &pb.RaftReplicaReport{
+				GroupId: id, MemberId: member, Membership: &pb.RaftMembership{Voters: voters}, LastIndex: 1, IsProven: true,
+			})
+		}
+		survey.nodes[clustermap.NodeID(i+1)] = &survivor{InspectNodeResponse: node}
+	}
+	return survey
+}
+
+func TestRecoveryWaitsForFoundersThatCompleteAMajority(t *testing.T) {
+	for name, test := range map[string]struct {
+		modify   func(first, second *survivor)
+		isAtRisk bool
+	}{
+		"pending founder":  {func(_, _ *survivor) {}, false},
+		"no replica yet":   {func(first, _ *survivor) { first.Replicas = first.Replicas[:2] }, false},
+		"removed founder":  {func(_, second *survivor) { second.InactiveGroupIds = []uint32{2} }, true},
+		"unproven founder": {func(_, second *survivor) { second.Replicas[1].IsProven = false }, true},
+	} {
+		survey := newSurveyOfSplit(t)
+		delete(survey.nodes, 3)
+		test.modify(survey.nodes[1], survey.nodes[2])
+		plan, err := planRecovery(survey, 1)
+		require.NoError(t, err, name)
+		require.Equal(t, test.isAtRisk, plan.isAtRisk(plan.groups[2]), name)
+		require.Equal(t, test.isAtRisk, len(plan.groups[2].Recipients) > 0, name)
+	}
+}
