@@ -51,7 +51,9 @@ type groupObservation struct {
 	isTargetReady bool
 	// isMoveStalled means that the leader has reported no progress of the target for learnerTimeout.
 	isMoveStalled bool
-	// stalledTargets are the targets of the moves that stalled recently.
+	// stalledReaders have been behind the log, without progress, for learnerTimeout.
+	stalledReaders []uint64
+	// stalledTargets are the readers and the targets of moves that stalled recently.
 	stalledTargets []uint64
 	textBytes      uint64
 	// readRate is in reads per second, over all replicas. It is negative while it is unknown.
@@ -65,6 +67,8 @@ type groupSample struct {
 	reporterCount int
 	readRate      float64
 	move          moveSample
+	// readerProgressTimes holds when each reader was last found current or catching up.
+	readerProgressTimes map[clustermap.NodeID]time.Time
 }
 
 // moveSample follows the progress of a group's moves.
@@ -86,11 +90,34 @@ func (s *moveSample) recordProgress(group *clustermap.Partition, leader *pb.Grou
 	if now.Sub(s.progressTime) < learnerTimeout {
 		return false
 	}
+	s.recordStall(target.ID, now)
+	return true
+}
+
+func (s *moveSample) recordStall(nodeID clustermap.NodeID, now time.Time) {
 	if s.stallTimes == nil {
 		s.stallTimes = map[uint64]time.Time{}
 	}
-	s.stallTimes[uint64(target.ID)] = now
-	return true
+	s.stallTimes[uint64(nodeID)] = now
+}
+
+// recordReaderProgress returns the stalled readers, such as one that the controller reaches but the leader does not.
+func (s *groupSample) recordReaderProgress(group *clustermap.Partition, leader *pb.GroupInfo, descriptions clustermap.Descriptions,
+	previous groupSample, now time.Time,
+) (stalled []uint64) {
+	s.readerProgressTimes = map[clustermap.NodeID]time.Time{}
+	for _, reader := range group.Readers {
+		progressTime, found := previous.readerProgressTimes[reader.ID]
+		if !found || leader == nil || slices.Contains(leader.ProgressingLearners, uint64(reader.ID)) ||
+			descriptions[reader.ID][group.ID].GetAppliedIndex() >= previous.commitIndex {
+			progressTime = now
+		}
+		if s.readerProgressTimes[reader.ID] = progressTime; now.Sub(progressTime) >= learnerTimeout {
+			stalled = append(stalled, uint64(reader.ID))
+			s.move.recordStall(reader.ID, now)
+		}
+	}
+	return stalled
 }
 
 // observer turns the answers of successive rounds into observations.
@@ -151,6 +178,7 @@ func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions c
 		}
 		sample.move = previous.move
 		observed.isMoveStalled = sample.move.recordProgress(group, leader, now)
+		observed.stalledReaders = sample.recordReaderProgress(group, leader, descriptions, previous, now)
 		observed.stalledTargets = slices.Collect(maps.Keys(sample.move.stallTimes))
 		for _, replica := range s.getReplicas(group) {
 			observed.textBytes = max(observed.textBytes, replica.TextBytes)

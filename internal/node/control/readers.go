@@ -17,7 +17,8 @@ func (p *planner) adjustReaders() {
 	for _, group := range p.groups[1:] {
 		readers := group.ReaderNodeIds
 		servingCount := float64(len(p.listUpNodes(slices.Concat(group.NodeIds, readers))))
-		if i := slices.IndexFunc(readers, p.isLearnerLost); i >= 0 {
+		isLost := func(id uint64) bool { return p.isLearnerLost(id) || slices.Contains(group.stalledReaders, id) }
+		if i := slices.IndexFunc(readers, isLost); i >= 0 {
 			p.removeReader(group, readers[i])
 		} else if len(readers) > 0 && group.readRate >= 0 && group.readRate < (servingCount-1)*threshold/2 {
 			p.removeReader(group, readers[len(readers)-1])
