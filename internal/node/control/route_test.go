@@ -153,11 +153,15 @@ func TestChangeDuringGateInvalidatesIt(t *testing.T) {
 				f.createReadyGeneration("g2")
 				f.createReadyGeneration("g3")
 				f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
-				started, done := make(chan struct{}, 6), make(chan error)
+				started, done := make(chan struct{}, 1), make(chan error)
 				f.changeWorld(func(world *fakeWorld) {
 					world.onVerify = func(ctx context.Context, _ uint64, request *pb.VerifyRequest, _ *pb.VerifyResponse) {
 						if request.VerificationId != 0 {
-							started <- struct{}{}
+							// A second gate can start before the cutover notices its conflict.
+							select {
+							case started <- struct{}{}:
+							default:
+							}
 							<-ctx.Done()
 						}
 					}
