@@ -44,6 +44,8 @@ type Host struct {
 	delay        delayMeter
 	spaceLevel   atomic.Int32
 	reachability reachability
+	// markedCommits holds the mark's entries as Open found them, also for groups that the disk lacks.
+	markedCommits map[GroupID]*pb.RaftCommittedEntry
 	// isDiskStale means that Open found evidence that the disk is old.
 	isDiskStale  bool
 	incarnations incarnationTable

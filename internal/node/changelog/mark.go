@@ -154,7 +154,7 @@ func (h *Host) establishIncarnation(log *replayedLog) error {
 	if err != nil {
 		return fmt.Errorf("read the high-water mark: %w", err)
 	}
-	h.isDiskStale = age == diskStale
+	h.isDiskStale, h.markedCommits = age == diskStale, commits
 	h.incarnations.wal, h.incarnations.own = h.wal, log.ownIncarnation
 	h.incarnations.known.Store(&log.knownIncarnations)
 	if age != diskCurrent || log.ownIncarnation == 0 {

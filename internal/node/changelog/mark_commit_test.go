@@ -29,3 +29,21 @@ func TestOldDiskWithMarkExposesOldDiskAfterReboot(t *testing.T) {
 		})
 	}
 }
+
+func TestMarkExposesLostCommitOfForkThatTheOldDiskLacks(t *testing.T) {
+	c, inherited := startParent(t, 1, 3)
+	oldDiskA, oldDiskB := c.copyDisk(nodeA), c.copyDisk(nodeB)
+	c.waitUntil("the fork is acknowledged", c.proposeFork)
+	c.requireValues(forkID, inherited, nodeA, nodeB, nodeC)
+	// C gets every entry of the parent that the mark of A names.
+	c.stopReplica(nodeA, parentID)
+	c.requireValues(parentID, inherited, nodeC)
+	c.stopNode(nodeC)
+	c.requireValues(forkID, c.appendValues(forkID, 1, 0), nodeA)
+	c.stopNode(nodeA, nodeB)
+	c.nodes[nodeA].disk, c.nodes[nodeB].disk = oldDiskA, oldDiskB
+	c.rebootNode(nodeB)
+	c.startNode(nodeA, nodeC)
+	c.waitUntil("the fork reports the loss", func() bool { return c.getStatus(nodeB, forkID).HasStaleMajority })
+	c.requireNoService(forkID, nodeA, nodeB, nodeC)
+}

@@ -159,6 +159,9 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
 	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
+	if h.isDiskStale {
+		reply.MarkedCommit = h.markedCommits[GroupID(query.GroupId)]
+	}
 	asker, holder := memberID(query.FromMemberId), memberID(query.GetQuery().TokenHolderMemberId)
 	isHolderAwaited := holder == 0
 	if group != nil && !group.update(func() {
@@ -203,7 +206,7 @@ func (g *Group) receiveStateReply(sender memberID, reply *pb.RaftStateReply) {
 			// A node has one member at a time, and the reply's membership has dropped those that it removed.
 			// So any other voter on it has done nothing yet, or is forgotten, and answers as an old disk does.
 			if member := memberID(voter); member != sender && member.getNodeID() == sender.getNodeID() {
-				g.proof.replies[member] = &pb.RaftStateReply{IsStale: true}
+				g.proof.replies[member] = &pb.RaftStateReply{IsStale: true, MarkedCommit: reply.MarkedCommit}
 			}
 		}
 		if g.settleToken(sender, reply); !g.isStopped && g.proof != nil {
