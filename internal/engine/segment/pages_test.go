@@ -37,11 +37,15 @@ func TestWriteDuringReadIsDetected(t *testing.T) {
 }
 
 // A store through another mapping causes neither a page fault in this one nor a file event.
-func TestDamageOfResidentPageIsDetected(t *testing.T) {
-	s, file := openVerifiedSegment(t)
+func corruptThroughMapping(t *testing.T, s *Segment, file *os.File) {
 	writable, err := unix.Mmap(int(file.Fd()), 0, s.file.GetSize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
 	writable[getLastPositionOffset(s)] ^= 1
 	require.NoError(t, unix.Munmap(writable))
+}
+
+func TestDamageOfResidentPageIsDetected(t *testing.T) {
+	s, file := openVerifiedSegment(t)
+	corruptThroughMapping(t, s, file)
 	requireCorruption(t, decodeSegment(s), s, "checksum")
 }
