@@ -2,6 +2,7 @@ package analysis
 
 import (
 	"bytes"
+	"regexp"
 
 	"golang.org/x/net/html/atom"
 )
@@ -11,6 +12,9 @@ const (
 	// maxElementNameCount bounds markupScanner.lastEndTags.
 	maxElementNameCount = 4096
 )
+
+// directiveName matches the start of a template language's attribute, such as matInput or #field.
+var directiveName = regexp.MustCompile(`^([a-z]+[A-Z]|[#*@:][a-z])`)
 
 type markupKind int
 
@@ -40,8 +44,12 @@ type tagAttributes struct {
 	isTerminated, isSelfClosing bool
 	// A plain word is an attribute that has no value and a name that HTML does not define.
 	plainWordCount, quotedValueCount int
-	// startsWithValue means that a quoted value precedes every plain word.
+	// startsWithValue means that a quoted value precedes every plain word other than a directive.
 	startsWithValue bool
+	// endsWithValue means that the tag has a quoted value directly before its '>', or anywhere before its "/>".
+	endsWithValue bool
+	// hasKnownValue means that an attribute that HTML defines has a quoted value.
+	hasKnownValue bool
 }
 
 // scanMarkup classifies the bytes from the '<' at start to end. Its time is linear in end-start, amortized.
@@ -62,7 +70,7 @@ func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Ato
 	nameEnd := nameStart + len(name)
 	attributes, end := s.scanAttributes(nameEnd)
 	switch {
-	case !attributes.isTerminated || attributes.plainWordCount > 0 && s.isProse(attributes, nameStart, nameEnd):
+	case !attributes.isTerminated || attributes.plainWordCount > 0 && s.isProse(element, attributes, nameStart, nameEnd):
 		return markupNone, 0, end
 	case kind == markupEndTag || attributes.isSelfClosing || attributes.quotedValueCount > 0 && attributes.plainWordCount == 0,
 		mayLackEndTag(element) && hasUniformCase(s.source[nameStart:nameEnd]), s.hasEndTag(nameStart):
@@ -73,10 +81,13 @@ func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Ato
 }
 
 // isProse reports whether a tag with plain words is likelier a comparison and the text after it, as in "a<b and c='d' or e>f".
-// Unless it starts with a value, a tag needs two of: a name of several letters, a value for each plain word, and an end tag.
-func (s *markupScanner) isProse(attributes tagAttributes, nameStart, nameEnd int) bool {
-	hasLongName, hasEnoughValues := nameEnd-nameStart > 1, attributes.quotedValueCount >= attributes.plainWordCount
-	if attributes.startsWithValue || hasLongName && hasEnoughValues {
+// Unless it starts or ends with a value, a tag needs two of: a name of several letters, a value for each plain word, and an end tag.
+// One known value is enough for a link, and for an element of several letters that may lack its end tag.
+func (s *markupScanner) isProse(element atom.Atom, attributes tagAttributes, nameStart, nameEnd int) bool {
+	hasLongName := nameEnd-nameStart > 1
+	hasEnoughValues := attributes.quotedValueCount >= attributes.plainWordCount ||
+		attributes.hasKnownValue && (element == atom.A || hasLongName && mayLackEndTag(element))
+	if attributes.startsWithValue || attributes.endsWithValue || hasLongName && hasEnoughValues {
 		return false
 	}
 	return !hasLongName && !hasEnoughValues || !s.hasEndTag(nameStart)
@@ -133,6 +144,7 @@ func (s *markupScanner) readName(offset int) []byte {
 // scanAttributes stops after the tag's '>', or before a '<' that is not in a quoted value.
 func (s *markupScanner) scanAttributes(offset int) (attributes tagAttributes, end int) {
 	source := s.source
+	directiveCount, lastValueEnd := 0, 0
 	skipSpaces := func() {
 		for isHTMLSpace(s.getByte(offset)) {
 			offset++
@@ -142,6 +154,7 @@ func (s *markupScanner) scanAttributes(offset int) (attributes tagAttributes, en
 	for skipSpaces(); offset < len(source) && source[offset] != '<'; skipSpaces() {
 		if source[offset] == '>' {
 			attributes.isTerminated, attributes.isSelfClosing = true, source[offset-1] == '/'
+			attributes.endsWithValue = lastValueEnd == offset || lastValueEnd > 0 && attributes.isSelfClosing
 			return attributes, offset + 1
 		}
 		nameStart := offset
@@ -152,6 +165,9 @@ func (s *markupScanner) scanAttributes(offset int) (attributes tagAttributes, en
 		if skipSpaces(); s.getByte(offset) != '=' {
 			if !isAttributeName(name) {
 				attributes.plainWordCount++
+				if directiveName.Match(name) {
+					directiveCount++
+				}
 			}
 			continue
 		}
@@ -159,8 +175,10 @@ func (s *markupScanner) scanAttributes(offset int) (attributes tagAttributes, en
 		skipSpaces()
 		if quote := s.getByte(offset); quote == '"' || quote == '\'' {
 			if index := bytes.IndexByte(source[offset+1:], quote); index >= 0 {
-				attributes.startsWithValue = attributes.startsWithValue || attributes.plainWordCount == 0
+				attributes.startsWithValue = attributes.startsWithValue || attributes.plainWordCount == directiveCount
+				attributes.hasKnownValue = attributes.hasKnownValue || atom.Lookup(name) != 0
 				attributes.quotedValueCount, offset = attributes.quotedValueCount+1, offset+index+2
+				lastValueEnd = offset
 				continue
 			}
 			s.isInconclusive = true

@@ -11,6 +11,7 @@ func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
 		"stops when retries<max and prints ERR-7731",
 		"if a<b and c>d", "x<y and z=1 or w>2", "see <https://example.com/a?b=1> or <www.example.com>", "List<String>, Map<K, V>, Vec<Option>",
 		"if a<b and mode='fast'. Please refund the invoice. > Earlier", `when i<p or state="open" the job ends -> retry`,
+		"if retries<max and the mode='fast' > Earlier", `when i<p or type="open" the job ends -> retry`, "convert <input fileName> <link to page>",
 		"ssh <username>@<host-name>", "#include <stdio.h> <sys/types.h>",
 		"paste the <script> tag, a <title> or a <textarea> here",
 		"an open <!-- comment", "<?php echo 1;", "cat <<EOF", "I <3 it </3", "run it </dev/null >log", "<no subject>", "<not set>", "<null>",
@@ -31,6 +32,8 @@ func TestUnusualMarkupIsStripped(t *testing.T) {
 		`<TD NOWRAP WIDTH=10>text`, `<ac:image ac:width='3'/>text`, "<input\n disabled data-x>text", `<div itemscope foo title="a<b">text`,
 		`<script setup>a</script>text`, `<style jsx global>a</style>text`, `<template lang #footer>a</template>text`, `<button primary>text</button>`,
 		`<input matInput placeholder="a">text`, `<a routerLinkActive href="a">text</a>`,
+		`<a pButton pRipple href="a">text</a>`, `<input matInput ngModel name="a">text`, "<input\n matInput\n #field\n [a]='b'\n ngModel\n>text",
+		`<p one two three="a">text`, `<x one two three="a" />text`, `<img lazy fluid src="a" rounded>text`, `<a primary large href="a" block>text</a>`,
 		`<SCRIPT>a</b>c</SCRIPT >text`, `<script src="a"/>text`, `<a href=/kb/17>text</a>`, `<!--[if mso]><p>a</p><![endif]-->text`,
 	} {
 		var visible VisibleText

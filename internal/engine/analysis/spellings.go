@@ -1,6 +1,9 @@
 package analysis
 
-import "slices"
+import (
+	"slices"
+	"strings"
+)
 
 // QueryPart is a word of a query, or a part of an identifier in it. In a text, it is either at the position after the
 // previous part, or in one token with it.
@@ -24,6 +27,10 @@ func (a *queryAnalysis) addIdentifierSpellings(text string) {
 		if i > 0 {
 			previous := tokens[i-1]
 			pair = a.analyzeSequence(text[previous.start:previous.end]+getPairSeparator(previous, t)+text[t.start:t.end], isPrefix)
+			// The stem of the pair in user_s is that of user, and so does not prove the last part.
+			if isPrefix && len(pair.Terms) == 1 && a.isStemWithin(pair.Terms[0].Text, text[previous.start:previous.end]) {
+				pair.Terms[0].Text = ""
+			}
 		}
 		if isPrefix {
 			if a.addAlternative(prependParts(parts, word, 1)); len(pair.Terms) == 1 {
@@ -41,6 +48,12 @@ func (a *queryAnalysis) addIdentifierSpellings(text string) {
 		}
 	}
 	a.addAlternative(prependParts(parts, Sequence{}, 0))
+}
+
+// isStemWithin reports whether stem is the term of part, or a prefix of its unstemmed term.
+func (a *queryAnalysis) isStemWithin(stem, part string) bool {
+	sequence := a.analyzeSequence(part, true)
+	return strings.HasPrefix(sequence.Prefix, stem) || slices.Contains(sequence.Terms, QueryTerm{Text: stem})
 }
 
 // prependParts returns the sequence of parts and then rest. distance is the number of positions from one part to the

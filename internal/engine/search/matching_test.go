@@ -92,6 +92,16 @@ func TestSequenceSkipsNoPartOfAnIdentifier(t *testing.T) {
 	}
 }
 
+func TestPrefixDoesNotMatchItsFirstPartAlone(t *testing.T) {
+	for _, test := range []struct{ query, matchingBody, otherBody string }{
+		{"user_s*", "userStatus", "the user left"}, {"Model-S*", "Model-S5", "the model is wrong"}, {"policy_s*", "policySet", "policy"},
+		{"settings_e*", "settingsEditor", "settings"}, {"get_user_s*", "getUserStatus", "getUser"}, {"user_names*", "userName", "user"},
+	} {
+		checkMatch(t, getPreset(t, "technical"), test.query, test.matchingBody, true)
+		checkMatch(t, getPreset(t, "technical"), test.query, test.otherBody, false)
+	}
+}
+
 func TestPresetsFindWhatSimpleFinds(t *testing.T) {
 	for _, preset := range analysis.Presets {
 		for query, body := range map[string]string{
