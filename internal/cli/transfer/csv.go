@@ -26,6 +26,9 @@ var (
 	columnName = regexp.MustCompile(`^\s*([\pL_][\pL_.:-]*( [\pL_.:-]+)?)?\s*$`)
 	// rowCountLine matches the last line of psql's output.
 	rowCountLine = regexp.MustCompile(`^\(\d+ rows?\)$`)
+	// footerLine matches the usual first lines of a report's footer.
+	footerLine = regexp.MustCompile(`(?i)^\W*(©|copyright\b|confidential\b|end of (report|export|file)|page \d|\d+ \pL+( \pL+ed)?\W*$|` +
+		`(\pL+ )?(exported|generated|printed|downloaded)(:| (on|at|by|from|with)\b| \d)|(\pL+ )?(total|count|rows|records|source)(:| \d))`)
 )
 
 type csvSource struct {
@@ -37,6 +40,8 @@ type csvSource struct {
 	misplaced []record
 	// previous is the last row that was returned, until a header follows it.
 	previous row
+	// hasRows and hasIDWithoutDigit describe the valid rows so far.
+	hasRows, hasIDWithoutDigit bool
 }
 
 // newCSVSource reads up to the header: the first line with an id column.
@@ -107,11 +112,21 @@ func (s *csvSource) setHeader(header []string, options *SourceOptions) (err erro
 // isHeader reports whether cells are the header of a further export, whose names may be unknown.
 func (s *csvSource) isHeader(cells []string) bool {
 	idIndex := slices.IndexFunc(cells, s.layout.options.isIDColumn)
-	isValue := func(cell string) bool { return !columnName.MatchString(cell) || principalList.MatchString(cell) }
-	if idIndex < 0 {
-		return !slices.ContainsFunc(cells, isValue) && !areBlank(cells[1:]) && s.layout.options.areMostlyColumnNames(cells)
+	hasOnlyNames := !slices.ContainsFunc(cells, func(cell string) bool { return !columnName.MatchString(cell) })
+	if idIndex < 0 && !hasOnlyNames {
+		return false
 	}
-	return idIndex == s.rows.idIndex || s.layout.options.areMostlyColumnNames(cells) || !slices.ContainsFunc(cells, isValue)
+	switch knownCount, unknownCount := s.layout.options.countColumnNames(cells); {
+	case idIndex >= 0 && knownCount > unknownCount:
+		return true
+	case slices.ContainsFunc(cells, principalList.MatchString):
+		return false
+	case idIndex < 0:
+		return knownCount > max(unknownCount, 1)
+	default:
+		// In another column, "ID" alone can be a value.
+		return idIndex == s.rows.idIndex || hasOnlyNames && (knownCount > 1 || s.hasRows && !s.hasIDWithoutDigit)
+	}
 }
 
 // checkPreviousRow examines the row before a header, or before a title other than the first.
@@ -170,10 +185,16 @@ func (s *csvSource) isFragment(candidate row) bool {
 		!rowCountLine.Match(candidate.text) && !totalLabel.MatchString(candidate.cells[0])
 }
 
+// isFooter tells a report's footer from a further paragraph of the last field of previous.
+func isFooter(candidate, previous row) bool {
+	followsBlankLine := candidate.lineNumber > previous.lineNumber+countLines(previous.text)+1
+	return followsBlankLine && footerLine.Match(candidate.text)
+}
+
 func (s *csvSource) convertRow(next row, result *record) {
 	previous, isQuoted := s.previous, s.rows.quoted != nil
 	s.previous, result.lineNumber, result.text = next, next.lineNumber, next.text
-	if s.isFragment(next) && len(previous.cells) == s.layout.columnCount && s.layout.mayHoldLineBreak(s.layout.columnCount-1) &&
+	if s.isFragment(next) && !isFooter(next, previous) && len(previous.cells) == s.layout.columnCount && s.layout.mayHoldLineBreak(s.layout.columnCount-1) &&
 		(!isQuoted || !bytes.HasSuffix(previous.text, []byte(`"`))) {
 		result.previousErr = newFragmentError("last", next)
 	}
@@ -189,7 +210,10 @@ func (s *csvSource) convertRow(next row, result *record) {
 	}
 	if err != nil {
 		result.setInvalid(err)
+		return
 	}
+	s.hasRows = true
+	s.hasIDWithoutDigit = s.hasIDWithoutDigit || !strings.ContainsFunc(next.cells[s.rows.idIndex], unicode.IsDigit)
 }
 
 func newFragmentError(fieldPosition string, fragment row) error {

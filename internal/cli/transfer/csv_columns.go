@@ -72,18 +72,23 @@ func (o *SourceOptions) isIDColumn(name string) bool {
 	return strings.EqualFold(o.renameColumn(name), columnID)
 }
 
-// areMostlyColumnNames reports whether over half of the non-blank cells name a column.
-func (o *SourceOptions) areMostlyColumnNames(cells []string) bool {
-	balance := 0
+// countColumnNames returns the number of distinct columns that cells name, and that of the non-blank cells that name none.
+func (o *SourceOptions) countColumnNames(cells []string) (knownCount, unknownCount int) {
+	knownFields := map[string]bool{}
 	for _, cell := range cells {
 		switch field := strings.ToLower(o.renameColumn(cell)); {
 		case slices.Contains(fieldColumns, field) || strings.HasPrefix(field, attributePrefix):
-			balance++
+			knownFields[field] = true
 		case field != "" && field != ignoredColumn:
-			balance--
+			unknownCount++
 		}
 	}
-	return balance > 0
+	return len(knownFields), unknownCount
+}
+
+func (o *SourceOptions) areMostlyColumnNames(cells []string) bool {
+	knownCount, unknownCount := o.countColumnNames(cells)
+	return knownCount > unknownCount
 }
 
 func newRowLayout(header []string, delimiter rune, options *SourceOptions) (*rowLayout, error) {

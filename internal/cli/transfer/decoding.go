@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"regexp"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding"
@@ -13,7 +14,11 @@ import (
 	"golang.org/x/text/transform"
 )
 
-var replacementCharacter = []byte("\ufffd")
+var (
+	replacementCharacter = []byte("\ufffd")
+	// nonASCIIWord matches two adjacent non-ASCII characters, or an accented Latin letter within a word.
+	nonASCIIWord = regexp.MustCompile(`[[:^ascii:]]{2}|[a-z][\x{C0}-\x{36F}]|[\x{C0}-\x{23F}][A-Za-z]`)
+)
 
 // decodeText converts input to UTF-8. Undecodable bytes stay invalid, so that their record is refused instead of altered.
 func (o *SourceOptions) decodeText(input *bufio.Reader) io.Reader {
@@ -59,14 +64,27 @@ func (o *SourceOptions) validateText(text []byte) error {
 	if !o.hasOtherEncoding() {
 		return nil
 	}
-	// A character of a multibyte encoding is often also one of two bytes in UTF-8.
-	minRuneBytes := 3
-	if _, isSingleByte := o.Encoding.(*charmap.Charmap); isSingleByte {
-		minRuneBytes = 2
-	}
 	original, err := o.Encoding.NewEncoder().Bytes(text)
-	if err == nil && utf8.Valid(original) && bytes.ContainsFunc(original, func(character rune) bool { return utf8.RuneLen(character) >= minRuneBytes }) {
+	if err == nil && utf8.Valid(original) && o.isLikelyUTF8(original) {
 		return errors.New("the text is UTF-8, but --encoding names another encoding; save the whole file as UTF-8, and omit --encoding")
 	}
 	return nil
+}
+
+// isLikelyUTF8 reports whether original, which is valid in both UTF-8 and o.Encoding, is not UTF-8 by accident.
+// Any character of a multibyte encoding can be a two-byte sequence, and so can a pair such as "ß…" in windows-1252.
+func (o *SourceOptions) isLikelyUTF8(original []byte) bool {
+	characterMap, isSingleByte := o.Encoding.(*charmap.Charmap)
+	hasUnmappedCharacter := false
+	for _, character := range string(original) {
+		if byteCount := utf8.RuneLen(character); byteCount > 2 {
+			return true
+		} else if byteCount == 2 && isSingleByte {
+			if _, isMapped := characterMap.EncodeRune(character); isMapped {
+				return true
+			}
+			hasUnmappedCharacter = true
+		}
+	}
+	return hasUnmappedCharacter && nonASCIIWord.Match(original)
 }

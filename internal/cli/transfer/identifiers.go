@@ -8,8 +8,8 @@ import (
 
 var (
 	// joinedPrincipals matches two principals with an unsupported separator, such as a comma or semicolon outside ASCII.
-	// Read as one, they would deny nobody.
-	joinedPrincipals = regexp.MustCompile(`(?i).(user|group)\s*[:：]|[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
+	// Read as one, they would deny nobody. The name of a group may have a word such as "Workgroup:".
+	joinedPrincipals = regexp.MustCompile(`(?i)(^user:.*|[^a-z_-]|\\[a-z])(user|group)\s*[:：]|[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
 	// escapedPrincipal matches an escaped backslash, and the spaces that look like U+0020. Japanese names have U+3000.
 	escapedPrincipal = regexp.MustCompile(`\\\\|[^\PZ \x{3000}]|\p{Cf}`)
 	// escapedID matches control characters, Excel's escapes of them, and spaces without width.
