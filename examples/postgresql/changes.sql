@@ -7,12 +7,13 @@ END || CASE
     WHEN key[1] = 'member' AND (is_revocation OR NOT EXISTS (SELECT FROM team_members WHERE (org, team, agent) = (key[2], key[3], key[4])))
         THEN '{"op": "remove_member"}'
     WHEN is_revocation THEN '{"op": "set_acl", "allow": []}'
-    -- A new member waits for the revocations of the team's documents, and a document for those of the team's members.
+    -- A new member waits for the earlier revocations of the team's documents, and a document for those of the team's members.
     WHEN EXISTS (
         SELECT FROM search_outbox AS pending
         WHERE pending.is_revocation AND pending.key[2] = entry.key[2]
             AND pending.revoked_team = CASE WHEN entry.key[1] = 'member' THEN entry.key[3] ELSE tickets.team END
             AND (pending.key[1] = 'member') = (entry.key[1] <> 'member')
+            AND (entry.waiting_version IS DISTINCT FROM coalesce(version, 1) OR pending.id <= entry.max_awaited_id)
     ) THEN NULL
     WHEN key[1] = 'member' THEN '{"op": "add_member"}'
     ELSE coalesce((

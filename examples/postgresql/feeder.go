@@ -32,6 +32,8 @@ type feeder struct {
 	queue
 	outbox outbox
 	search *client.Client
+	// printError receives the failures of statements and requests, but not those of single lines.
+	printError func(format string, arguments ...any)
 }
 
 func sleepUnlessCanceled(ctx context.Context, duration time.Duration) (hasElapsed bool) {
@@ -43,9 +45,9 @@ func sleepUnlessCanceled(ctx context.Context, duration time.Duration) (hasElapse
 	}
 }
 
-func logError(ctx context.Context, action string, err error) {
+func (f feeder) logError(ctx context.Context, action string, err error) {
 	if err != nil && ctx.Err() == nil {
-		log.Printf("%s: %v", action, err)
+		f.printError("%s: %v", action, err)
 	}
 }
 
@@ -66,7 +68,7 @@ func (f feeder) feedQueue(ctx context.Context) {
 		}
 		releaseReader()
 		slots.Release(1)
-		if logError(ctx, "claim outbox entries", err); err != nil {
+		if f.logError(ctx, "claim outbox entries", err); err != nil {
 			sleepUnlessCanceled(ctx, retryDelay)
 		}
 		sleepUnlessCanceled(ctx, pollInterval)
@@ -79,7 +81,7 @@ func (f feeder) renewLease(ctx context.Context, entryIDs []int64) (stop func()) 
 	var renewal sync.WaitGroup
 	renewal.Go(func() {
 		for sleepUnlessCanceled(renewalContext, leaseDuration/2) {
-			logError(ctx, "renew the lease of outbox entries", f.outbox.postponeEntries(ctx, entryIDs, leaseDuration))
+			f.logError(ctx, "renew the lease of outbox entries", f.outbox.postponeEntries(ctx, entryIDs, leaseDuration))
 		}
 	})
 	return func() {
@@ -102,25 +104,28 @@ func (f feeder) feedBatch(ctx context.Context, batch [][]int64, beforeSend func(
 		next, err := f.outbox.readChange(ctx, entryIDs)
 		switch {
 		case err != nil:
-			logError(ctx, fmt.Sprint("read outbox entry ", entryIDs[0]), err)
+			f.logError(ctx, fmt.Sprint("read outbox entry ", entryIDs[0]), err)
 			if f.isRevocation && isEncodingError(err) {
-				logError(ctx, "delete the revocation of a key that cannot be sent", f.completeChanges(ctx, []change{next}))
+				f.logError(ctx, "delete the revocation of a key that cannot be sent", f.completeChanges(ctx, []change{next}))
+			} else if isEncodingError(err) {
+				f.logError(ctx, "hide a document whose edit cannot be sent", f.outbox.scheduleEditRevocations(ctx, entryIDs[:1]))
 			}
 		case next.line == nil:
 			waitingIDs = append(waitingIDs, entryIDs...)
 		default:
 			if byteCount += len(next.line); byteCount > maxRequestBytes {
 				beforeSend()
-				logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
+				f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
 				changes, byteCount = nil, len(next.line)
 			}
 			changes = append(changes, next)
 		}
 	}
 	beforeSend()
-	logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
+	f.logError(ctx, "send outbox entries", f.sendChanges(ctx, changes))
 	if stopRenewal(); len(waitingIDs) > 0 {
-		logError(ctx, "postpone outbox entries", f.outbox.postponeEntries(ctx, waitingIDs, retryDelay))
+		f.logError(ctx, "limit the awaited revocations", f.outbox.limitAwaitedRevocations(ctx, waitingIDs))
+		f.logError(ctx, "postpone outbox entries", f.outbox.postponeEntries(ctx, waitingIDs, retryDelay))
 	}
 }
 
@@ -154,6 +159,7 @@ func (f feeder) sendChanges(ctx context.Context, changes []change) error {
 		return err
 	}
 	var acknowledged, deletes []change
+	var refusedIDs []int64
 	for i, item := range items {
 		sent := changes[i]
 		switch isInvalid := item.Code == client.CodeInvalidRequest || item.Code == client.CodeTooLarge; {
@@ -173,9 +179,12 @@ func (f feeder) sendChanges(ctx context.Context, changes []change) error {
 			acknowledged = append(acknowledged, sent)
 		default:
 			log.Printf("outbox entry %d will be retried: %v", sent.EntryIDs[0], item.GetError())
+			if item.Status < http.StatusInternalServerError && item.Status != http.StatusTooManyRequests {
+				refusedIDs = append(refusedIDs, sent.EntryIDs[0])
+			}
 		}
 	}
-	return errors.Join(f.completeChanges(ctx, acknowledged), f.sendChanges(ctx, deletes))
+	return errors.Join(f.completeChanges(ctx, acknowledged), f.outbox.scheduleEditRevocations(ctx, refusedIDs), f.sendChanges(ctx, deletes))
 }
 
 func (f feeder) completeChanges(ctx context.Context, acknowledged []change) error {
@@ -183,5 +192,5 @@ func (f feeder) completeChanges(ctx context.Context, acknowledged []change) erro
 	for _, id := range supersededIDs {
 		log.Printf("outbox entry %d will be retried: it is superseded, although its version is the database's latest; repair the register", id)
 	}
-	return err
+	return errors.Join(err, f.outbox.scheduleEditRevocations(ctx, supersededIDs))
 }

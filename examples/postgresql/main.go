@@ -34,11 +34,11 @@ func main() {
 	if urls == "" || token == "" {
 		log.Fatal("set GENSWITCH_URL, GENSWITCH_TOKEN, and DATABASE_URL or the PG variables of psql")
 	}
-	log.Fatal(runFeeders(context.Background(), os.Getenv("DATABASE_URL"), client.New(strings.Split(urls, ","), token)))
+	log.Fatal(runFeeders(context.Background(), os.Getenv("DATABASE_URL"), client.New(strings.Split(urls, ","), token), log.Printf))
 }
 
 // runFeeders feeds every queue until ctx ends.
-func runFeeders(ctx context.Context, databaseURL string, search *client.Client) error {
+func runFeeders(ctx context.Context, databaseURL string, search *client.Client, printError func(format string, arguments ...any)) error {
 	feeders, ctx := errgroup.WithContext(ctx)
 	for _, source := range queues {
 		feeders.Go(func() error {
@@ -47,7 +47,7 @@ func runFeeders(ctx context.Context, databaseURL string, search *client.Client) 
 				return err
 			}
 			defer database.Close()
-			feeder{source, database, search}.feedQueue(ctx)
+			feeder{source, database, search, printError}.feedQueue(ctx)
 			return nil
 		})
 	}

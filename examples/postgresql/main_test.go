@@ -111,11 +111,15 @@ func queryRows[Row any](f *fixture, query string) []Row {
 	return collected
 }
 
-// runFeeders feeds through search until stop is called.
+// runFeeders feeds through search until stop is called. It tolerates errors, for tests that cause them.
 func (f *fixture) runFeeders(search *client.Client) (stop func()) {
+	return f.startFeederLoops(search, f.Logf)
+}
+
+func (f *fixture) startFeederLoops(search *client.Client, printError func(string, ...any)) (stop func()) {
 	ctx, cancel := context.WithCancel(f.Context())
 	result := make(chan error, 1)
-	go func() { result <- runFeeders(ctx, f.database.Config().ConnString(), search) }()
+	go func() { result <- runFeeders(ctx, f.database.Config().ConnString(), search, printError) }()
 	return func() {
 		cancel()
 		f.requireNoError(<-result)
@@ -142,7 +146,7 @@ func (f *fixture) waitUntilSent(condition string) {
 
 func (f *fixture) drainOutbox() {
 	f.Helper()
-	defer f.runFeeders(f.search)()
+	defer f.startFeederLoops(f.search, f.Errorf)()
 	f.waitUntilSent("true")
 }
 

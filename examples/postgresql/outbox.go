@@ -83,6 +83,31 @@ func (o outbox) postponeEntries(ctx context.Context, entryIDs []int64, delay tim
 	return err
 }
 
+// limitAwaitedRevocations exempts entries from waiting for revocations that are enqueued from now on. Every pending
+// one that committed no later than the key's version is in the same snapshot as that version, whatever its ID.
+func (o outbox) limitAwaitedRevocations(ctx context.Context, entryIDs []int64) error {
+	_, err := o.Exec(ctx, `
+		UPDATE search_outbox AS entry SET (waiting_version, max_awaited_id) = (
+			SELECT version, CASE WHEN version = entry.waiting_version THEN entry.max_awaited_id ELSE (SELECT max(id) FROM search_outbox) END
+			FROM coalesce((SELECT version FROM search_versions WHERE key = entry.key), 1) AS version)
+		WHERE id = ANY(ARRAY(SELECT id FROM search_outbox WHERE id = ANY($1) FOR UPDATE SKIP LOCKED))`, entryIDs)
+	return err
+}
+
+// scheduleEditRevocations makes the revocations of edited text due for the keys of entryIDs.
+func (o outbox) scheduleEditRevocations(ctx context.Context, entryIDs []int64) error {
+	if len(entryIDs) == 0 {
+		return nil
+	}
+	_, err := o.Exec(ctx, `
+		UPDATE search_outbox SET due_time = now() WHERE id = ANY(ARRAY(
+			SELECT revocations.id FROM search_outbox AS entry, LATERAL (
+				SELECT id FROM search_outbox WHERE key = entry.key AND (due_time = 'infinity') IS TRUE FOR UPDATE SKIP LOCKED
+			) AS revocations
+			WHERE entry.id = ANY($1)))`, entryIDs)
+	return err
+}
+
 // readChange returns a change without a line if it must wait for a revocation, or has been sent meanwhile.
 func (o outbox) readChange(ctx context.Context, entryIDs []int64) (change, error) {
 	result := change{EntryIDs: entryIDs}

@@ -17,6 +17,9 @@ CREATE TABLE search_outbox (
     due_time        timestamptz NOT NULL DEFAULT '-infinity',
     revoked_version bigint,
     revoked_team    text,
+    -- While the key has waiting_version, the entry waits for no revocation with an ID above max_awaited_id.
+    waiting_version bigint,
+    max_awaited_id  bigint,
     is_revocation   boolean GENERATED ALWAYS AS (revoked_version IS NOT NULL) STORED
 );
 CREATE INDEX ON search_outbox (is_revocation, is_retry, is_backfill, due_time, id);
@@ -26,9 +29,13 @@ CREATE INDEX ON search_outbox ((key[2]), revoked_team, (key[1] = 'member')) WHER
 -- The upsert locks the key until the commit, so its versions rise in commit order. The clock only
 -- keeps them above those already sent, after the database is restored to an earlier point.
 -- The version below each new one is reserved for its revocation.
-CREATE OR REPLACE FUNCTION enqueue_key(changed_key text[]) RETURNS void LANGUAGE sql AS $$
+CREATE OR REPLACE FUNCTION raise_version(changed_key text[]) RETURNS void LANGUAGE sql AS $$
     INSERT INTO search_versions VALUES (changed_key, extract(epoch FROM clock_timestamp()) * 1e6)
     ON CONFLICT (key) DO UPDATE SET version = greatest(search_versions.version + 2, excluded.version);
+$$;
+
+CREATE OR REPLACE FUNCTION enqueue_key(changed_key text[]) RETURNS void LANGUAGE sql AS $$
+    SELECT raise_version(changed_key);
     INSERT INTO search_outbox (key) VALUES (changed_key);
 $$;
 
@@ -56,7 +63,7 @@ CREATE OR REPLACE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON tickets FOR
 CREATE OR REPLACE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON comments FOR EACH ROW EXECUTE FUNCTION enqueue_row();
 CREATE OR REPLACE TRIGGER search AFTER INSERT OR UPDATE OR DELETE ON team_members FOR EACH ROW EXECUTE FUNCTION enqueue_row();
 
--- Requires that enqueue_key has just raised the version. A team is cut to the longest valid identifier, which fits the index.
+-- Requires that the version has just been raised. A team is cut to the longest valid identifier, which fits the index.
 CREATE OR REPLACE FUNCTION enqueue_revocation(revoked_key text[], team text, send_time timestamptz) RETURNS void LANGUAGE sql AS $$
     INSERT INTO search_outbox (key, revoked_version, revoked_team, due_time)
     SELECT key, version - 1, left(team, 256), send_time FROM search_versions WHERE key = revoked_key;
@@ -70,7 +77,7 @@ END
 $$;
 
 -- A document's revocation hides it from all readers, so its put has a second to make that unnecessary.
--- The revocation of edited text is never sent: it only delays the team's new members until the put.
+-- The revocation of edited text is sent only if the put is refused. Otherwise it only delays the team's new members until the put.
 CREATE OR REPLACE FUNCTION get_revocation_time(is_access_reduced boolean) RETURNS timestamptz LANGUAGE sql AS $$
     SELECT CASE WHEN is_access_reduced THEN clock_timestamp() + interval '1 s' ELSE 'infinity' END;
 $$;
