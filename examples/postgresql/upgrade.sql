@@ -6,11 +6,14 @@ DROP TABLE search_outbox;
 \ir outbox.sql
 \ir backfill.sql
 
--- At the current versions, the cluster may have other content or a tombstone.
-SELECT count(raise_version(key)) AS key_count FROM search_outbox;
+DO $$
+BEGIN
+    -- At the current versions, the cluster may have other content or a tombstone.
+    PERFORM raise_version(key) FROM search_outbox;
 
--- An ACL whose names were not converted to UTF-8 escapes the removal of members, so its document is hidden until its put.
-SELECT count(enqueue_revocation(key, team, '-infinity')) AS hidden_key_count
-FROM tickets, list_keys(tickets) AS key
-WHERE current_setting('server_encoding') <> 'UTF8' AND team || requester ~ '[^[:ascii:]]';
+    -- An ACL whose names were not converted to UTF-8 escapes the removal of members, so its document is hidden until its put.
+    PERFORM enqueue_revocation(key, team, '-infinity') FROM tickets, list_keys(tickets) AS key
+    WHERE current_setting('server_encoding') <> 'UTF8' AND team || requester ~ '[^[:ascii:]]';
+END
+$$;
 COMMIT;

@@ -11,4 +11,4 @@ so it replaced neither those ACLs, nor altered text, nor the tombstones of wrong
 
 **Test.** `TestUpgradeReplacesAlteredAndDeletedDocuments`.
 
-**Cost.** Writes to the source tables wait for the script, and every document is indexed again. Organizations and memberships under altered names stay until an operator removes them.
+**Cost.** Writes to the source tables wait for the script (4 s for 100,000 tickets, in one run on a busy machine), and every document is indexed again. Organizations and memberships under altered names stay until an operator removes them.
