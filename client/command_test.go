@@ -3,6 +3,7 @@ package client
 import (
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -43,6 +44,25 @@ func TestAttemptsOfACommandShareItsIdentity(t *testing.T) {
 	checkAttempts(nil, c.DropGeneration(ctx, "g2", true))
 	checkAttempts(c.StartDrain(ctx, "0a"))
 	checkAttempts(c.CancelDrain(ctx, "0a"))
+}
+
+func TestRollbackKeepsItsSequenceAcrossEpochs(t *testing.T) {
+	var readCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		response := "{}"
+		if request.Method == http.MethodGet {
+			epoch := strconv.FormatInt(min(readCount.Add(1), 2), 10)
+			writer.Header().Set(api.SequenceHeader, epoch)
+			response = `{"epoch":` + epoch + "}"
+		} else if request.Header.Get(api.SequenceHeader) == "1" {
+			writer.WriteHeader(http.StatusConflict)
+			response = `{"code":"epoch_conflict"}`
+		}
+		_, _ = writer.Write([]byte(response))
+	}))
+	defer server.Close()
+	_, err := New([]string{server.URL}, "token").RollBack(t.Context(), RollbackRequest{From: "g2"})
+	require.True(t, HasCode(err, CodeEpochConflict), err)
 }
 
 func TestWaitEndsWithACanceledDrain(t *testing.T) {

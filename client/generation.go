@@ -52,16 +52,23 @@ func (c *Client) CutOver(ctx context.Context, name string, options CutoverReques
 	return sendCommand[Route](ctx, c, outgoing, &options, &options.IfEpoch)
 }
 
-// RollBack switches to the generation that was active before rollback.From. See also
-// Route.PendingPartitions.
+// RollBack switches to the generation that was active before rollback.From. It fails with CodeEpochConflict if it could
+// undo a rollback that succeeds during the call. See also Route.PendingPartitions.
 func (c *Client) RollBack(ctx context.Context, rollback RollbackRequest) (*Route, error) {
-	for {
-		resolved := rollback
-		route, err := sendCommand[Route](ctx, c, request{method: http.MethodPost, path: "/v1/rollback"}, &resolved, &resolved.IfEpoch)
+	outgoing := request{method: http.MethodPost, path: "/v1/rollback"}
+	isConditional := rollback.IfEpoch != nil || ctx.Value(sequenceKey{}) != nil
+	for refusedEpoch := uint64(0); ; refusedEpoch, rollback.IfEpoch = *rollback.IfEpoch, nil {
+		var err error
+		if outgoing.command, err = c.newCommand(ctx, &rollback.IfEpoch); err != nil {
+			return nil, err
+		}
+		route, err := sendJSON[Route](ctx, c, outgoing, &rollback)
 		// An error has this code only if no attempt can have been applied.
-		if rollback.IfEpoch != nil || ctx.Value(sequenceKey{}) != nil || !HasCode(err, CodeEpochConflict) {
+		if isConditional || *rollback.IfEpoch == refusedEpoch || !HasCode(err, CodeEpochConflict) {
 			return route, err
 		}
+		// The request with the next epoch counts as issued with the first.
+		ctx = context.WithValue(ctx, sequenceKey{}, outgoing.command.sequence)
 	}
 }
 

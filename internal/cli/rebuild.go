@@ -78,7 +78,7 @@ has this scheme, so the command is safe to repeat.`,
 		var request *client.CutoverRequest
 		if cutsOver {
 			request, cutover.IfEpoch, cutover.IfID = &cutover, &initialRoute.Epoch, result.Generation.ID
-			// A rollback from this generation cancels the cutover even between two gates, and even if it keeps the epoch.
+			// From here on, a rollback from this generation that succeeds cancels the cutover, even if it keeps the epoch.
 			if ctx, err = call.client.PinSequence(ctx); err != nil {
 				return err
 			}

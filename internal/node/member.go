@@ -30,6 +30,7 @@ type member struct {
 	id       clustermap.NodeID
 	pressure *pressure.Controller
 	replicas *replica.Service
+	control  *control.Service
 	// startTime is when the member began to serve.
 	startTime time.Time
 	// host is nil while the log is being opened, when state machines can already run.
@@ -105,12 +106,12 @@ func (p *process) runMember(parent context.Context) (err error) {
 	m.replicas, m.startTime = replicas, time.Now()
 	m.host.Store(host)
 
-	controlService := control.NewService(control.Config{
+	m.control = control.NewService(control.Config{
 		GetLog: m.getControlLog, State: controlState,
 		Watcher: p.watcher, Pool: p.pool, Dispatcher: p.dispatcher, Logger: p.Logger,
 	})
 	if p.Metrics != nil {
-		collector := &stateCollector{member: m, replicas: replicas, control: controlService}
+		collector := &stateCollector{member: m, replicas: replicas, control: m.control}
 		defer collector.registerCollector(p.Metrics)()
 	}
 	var requests requestTracker
@@ -128,12 +129,12 @@ func (p *process) runMember(parent context.Context) (err error) {
 	pb.RegisterSegmentsServer(server, replicas)
 	server.RegisterDownloadService(replica.SegmentProtocol, replicas.SendSegments)
 	pb.RegisterPeerStoreServer(server, replicas)
-	pb.RegisterControlServer(server, controlService)
+	pb.RegisterControlServer(server, m.control)
 	pb.RegisterNodeServer(server, m)
 
 	var tasks sync.WaitGroup
 	tasks.Go(func() { stop(server.Serve(listener)) })
-	tasks.Go(func() { controlService.Run(ctx) })
+	tasks.Go(func() { m.control.Run(ctx) })
 	tasks.Go(func() { replicas.FollowRemovalsWhileFull(ctx) })
 	tasks.Go(func() { p.finishRecovery(ctx, host, replicas) })
 	tasks.Go(func() { stop(m.followMap(ctx, identity)) })

@@ -77,6 +77,13 @@ func (p *recoveryPlan) isAtRisk(group *groupPlan) bool {
 	return group.isRecreated || p.hasNewID(group) || group.Membership.Recovery.GetNumber() > p.clusterMap.Encoded.FinishedRecoveryNumber
 }
 
+// hasLostMaps reports whether the control group has lost entries although it has a proven majority. Other groups on
+// the same disks have no evidence of such a loss.
+func (p *recoveryPlan) hasLostMaps() bool {
+	leader := p.nodes[clustermap.NodeID(p.groups[0].Leader)]
+	return leader != nil && leader.HasLostMaps && !p.isAtRisk(p.groups[0])
+}
+
 func (p *recoveryPlan) hasNewID(group *groupPlan) bool {
 	return slices.Contains(p.clusterMap.Encoded.RecreatedPartitionIds, uint32(group.ID))
 }

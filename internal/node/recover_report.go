@@ -20,13 +20,15 @@ type RecoveryReport struct {
 	AtRisk []GroupAtRisk
 }
 
-// GroupAtRisk is a group whose surviving, proven replicas were no majority.
+// GroupAtRisk is a group whose surviving, proven replicas were no majority, or whose proofs are unreliable.
 type GroupAtRisk struct {
 	ID keyspace.PartitionID
 	// Range is zero for the control group.
 	Range keyspace.Range
+	// MayHaveOldDisks means that the group has a proven majority, but so has a control group whose disks are known to be old.
+	MayHaveOldDisks bool
 	// IsRecreated means that no replica survived, and that the keys return to a state from before the partition was
-	// split off. The next three fields are then 0.
+	// split off. In both cases, the next three fields are 0.
 	IsRecreated             bool
 	ProvenCount, VoterCount int
 	// CommitIndex is the last log index that a survivor knew to be committed.
@@ -42,11 +44,11 @@ func (r *RecoveryReport) addGroupsAtRisk(ctx context.Context, pool *transport.Po
 		isListed[group.Range] = true
 	}
 	for _, group := range plan.groups {
-		if isListed[group.Range] || !plan.isAtRisk(group) {
+		if isListed[group.Range] || !plan.isAtRisk(group) && !plan.hasLostMaps() {
 			continue
 		}
-		risk := GroupAtRisk{ID: group.ID, Range: group.Range, IsRecreated: group.isRecreated || plan.hasNewID(group)}
-		if loss := group.Membership.Recovery; !risk.IsRecreated {
+		risk := GroupAtRisk{ID: group.ID, Range: group.Range, MayHaveOldDisks: !plan.isAtRisk(group), IsRecreated: group.isRecreated || plan.hasNewID(group)}
+		if loss := group.Membership.Recovery; !risk.IsRecreated && !risk.MayHaveOldDisks {
 			risk.ProvenCount, risk.VoterCount, risk.CommitIndex = int(loss.ProvenCount), int(loss.VoterCount), loss.CommitIndex
 		}
 		if group.ID != clustermap.ControlGroupID {
@@ -74,6 +76,9 @@ func (g GroupAtRisk) String() string {
 	if g.ID == clustermap.ControlGroupID {
 		subject, scope = "The control group", "This concerns all organizations"
 		changes = "token revocations, new tokens, generations, cutovers and rollbacks"
+	}
+	if g.MayHaveOldDisks {
+		return fmt.Sprintf("%s: disks in this cluster were restored from old copies.\n  Acknowledged %s after those copies may be undone.\n  %s.", subject, changes, scope)
 	}
 	if g.IsRecreated {
 		return fmt.Sprintf("%s: only a copy from before its split survived.\n  Acknowledged %s after that copy may be undone.\n  %s.", subject, changes, scope)

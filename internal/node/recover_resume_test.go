@@ -157,7 +157,18 @@ func TestControlGroupBehindPublishedMapRefusesChangesUntilRecovery(t *testing.T)
 	})
 	c.waitUntil(func() error { return checkFirstToken(fetchClusterMap(t.Context(), c.pool, c.addresses)) })
 	c.waitUntilRecoveryIsDemanded(func() error { return createToken("second") })
+	c.waitUntil(func() error {
+		if status := c.watcher.GetMap().CollectStatus(t.Context(), c.pool); status.Healthy || status.Control.Healthy || status.RecoveryCommand == "" {
+			return fmt.Errorf("status is %+v", status)
+		}
+		report, err := PreviewRecovery(t.Context(), c.newRecoverConfig())
+		if err == nil && len(report.AtRisk) != 3 {
+			return fmt.Errorf("report is %v", report)
+		}
+		return err
+	})
 	c.recoverWithout()
+	c.waitUntilHealthy(0)
 	c.waitUntil(func() error { return createToken("second") })
 }
 

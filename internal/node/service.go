@@ -6,6 +6,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 )
 
@@ -15,7 +16,7 @@ func (m *member) WatchMap(ctx context.Context, request *pb.WatchMapRequest) (*pb
 }
 
 // DescribeNode implements pb.NodeServer.
-func (m *member) DescribeNode(_ context.Context, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
+func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeRequest) (*pb.DescribeNodeResponse, error) {
 	var groups []*changelog.Group
 	if request.AllGroups {
 		groups = m.host.Load().GetGroups()
@@ -28,7 +29,10 @@ func (m *member) DescribeNode(_ context.Context, request *pb.DescribeNodeRequest
 	}
 	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering(), MapVersion: m.getMapVersion()}
 	for _, group := range groups {
-		response.Groups = append(response.Groups, describeGroup(group))
+		info := describeGroup(group)
+		// Lookups of a leader name their groups, and must not wait for a read barrier.
+		info.HasLostMaps = request.AllGroups && info.Id == uint32(clustermap.ControlGroupID) && m.control.HasLostMaps(ctx)
+		response.Groups = append(response.Groups, info)
 	}
 	for _, id := range request.OrgPartitionIds {
 		names, err := m.replicas.ListOrgNames(id)
@@ -49,10 +53,11 @@ func (m *member) Bootstrap(_ context.Context, request *pb.BootstrapRequest) (*pb
 }
 
 // InspectNode implements pb.NodeServer.
-func (m *member) InspectNode(context.Context, *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
+func (m *member) InspectNode(ctx context.Context, _ *pb.InspectNodeRequest) (*pb.InspectNodeResponse, error) {
 	return &pb.InspectNodeResponse{
 		Node: m.getNodeInfo(), MapVersion: m.getMapVersion(), UptimeMilliseconds: uint64(time.Since(m.startTime).Milliseconds()),
 		Replicas: m.host.Load().InspectReplicas(), Partitions: m.replicas.InspectPartitions(), InactiveGroupIds: m.host.Load().ListInactiveGroups(),
+		HasLostMaps: m.control.HasLostMaps(ctx),
 	}, nil
 }
 

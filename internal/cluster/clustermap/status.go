@@ -96,8 +96,8 @@ func (m *Map) InspectNodes(ctx context.Context, pool *transport.Pool) (descripti
 func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *api.Cluster {
 	descriptions, survey := m.InspectNodes(ctx, pool)
 	status := &api.Cluster{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions, survey)}
-	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy
 	status.RecoveryCommand = m.suggestRecovery(descriptions)
+	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy && status.RecoveryCommand == ""
 	replicaCounts, leaderCounts := map[NodeID]int{}, map[string]int{}
 	for _, partition := range m.Partitions {
 		group := m.summarizeGroup(partition, descriptions, survey)
@@ -164,7 +164,7 @@ func (m *Map) summarizeGroup(group *Partition, descriptions Descriptions, survey
 		if NodeID(info.GetLeaderNodeId()) == node.ID && info.Term >= leaderTerm {
 			status.Leader, leaderTerm = node.Address, info.Term
 		}
-		status.Healthy = status.Healthy && replica.Healthy
+		status.Healthy = status.Healthy && replica.Healthy && !info.GetHasLostMaps()
 		status.Replicas = append(status.Replicas, replica)
 	}
 	for _, node := range group.Readers {

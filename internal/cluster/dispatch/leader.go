@@ -118,7 +118,10 @@ func runLeaderCall[Reply any](ctx context.Context, d *Dispatcher, id keyspace.Pa
 			}
 			d.leaders.CompareAndDelete(id, result.node.ID)
 			d.recordReport(id, result.node, clustermap.NodeID(result.err.LeaderNodeID))
-			lastErr, c.failed = result.err, append(c.failed, result.path)
+			// A follower's redirection must not replace the leader's error.
+			if c.failed = append(c.failed, result.path); lastErr == nil || result.err.LeaderNodeID == 0 {
+				lastErr = result.err
+			}
 		case <-lookupDone:
 			lookupDone = nil
 		case <-timer.C:

@@ -40,9 +40,10 @@ func conflictsWithRemoval(record, later *pb.CommandRecord) bool {
 	return hasSameTarget(record, later) || later.HasChangedEpoch
 }
 
-// conflictsWithRollback ignores cutovers, since a rollback must win a race with one.
-func conflictsWithRollback(record, later *pb.CommandRecord) bool {
-	return hasSameTarget(record, later) && later.IsWithdrawal
+// conflictsWithRollback ignores cutovers, since a rollback must win a race with one. activatedID is the generation
+// that the rollback makes active, or 0 if it only ends a rollout.
+func conflictsWithRollback(record, later *pb.CommandRecord, activatedID uint64) bool {
+	return later.IsWithdrawal && (hasSameTarget(record, later) || later.GenerationId == activatedID)
 }
 
 // conflictsWithCutover ignores other cutovers to the same generation, since stages commute.
@@ -66,10 +67,12 @@ func (s *Service) GetSequence(ctx context.Context, request *pb.GetSequenceReques
 		for _, record := range slices.Backward(current.Commands.GetRecords()) {
 			// A timestamp in the future is from another clock. A lower sequence is always safe, but refuses more.
 			if record.Timestamp <= now-request.AgeNanoseconds || record.Timestamp > fault.GetWallTime().UnixNano() {
-				break
+				return response, nil
 			}
 			response.Sequence--
 		}
+		// If any record was discarded, the request may precede it, and gets an expired sequence.
+		response.Sequence = max(response.Sequence, 1) - 1
 		return response, nil
 	})
 }

@@ -42,7 +42,7 @@ func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.
 	})
 }
 
-// isCuttingOver reports whether a cutover to the named generation is in its gate or waits for it.
+// isCuttingOver reports whether a cutover or verification of the named generation is in its gate or waits for it.
 func (s *Service) isCuttingOver(name string) bool {
 	for _, candidateName := range s.cutovers.Range {
 		if candidateName == name {

@@ -87,6 +87,9 @@ type nodeMonitor struct {
 // VerifyGeneration runs the gate and changes nothing.
 func (s *Service) VerifyGeneration(ctx context.Context, request *pb.VerifyGenerationRequest) (*pb.GateResult, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (result *pb.GateResult, err error) {
+		// A client can cut over as soon as this gate has passed, under a sequence from before it.
+		s.cutovers.Store(request, request.Name)
+		defer s.cutovers.Delete(request)
 		err = c.runInGateSlot(ctx, request.Name, func(g *gate) error {
 			err := g.runChecks(ctx)
 			result = g.buildResult()

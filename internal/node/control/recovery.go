@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -16,6 +17,8 @@ const (
 	RecoveryGap = 1 << 16
 
 	recoveryDeliveryTimeout = time.Second
+	// historyCheckTimeout is well below the timeout of a node's description.
+	historyCheckTimeout = 500 * time.Millisecond
 )
 
 // checkHistory refuses next if the control group may have lost committed maps, until RemoveNodes has skipped their
@@ -24,16 +27,32 @@ func (c *controller) checkHistory(ctx context.Context, next *pb.ClusterMap) erro
 	if c.log.GetStatus().RecoveryNumber > next.Configuration.RecoveryNumber {
 		return apierror.New(apierror.Unavailable, "the recovery of the control group is unfinished: run `genswitch recover` again")
 	}
-	publishedVersion := c.Watcher.GetMap().Version
-	if publishedVersion < next.Version {
-		return nil
-	}
-	current, err := c.readMap(ctx)
-	if err == nil && current.Version < publishedVersion {
-		err = apierror.New(apierror.Unavailable, "the control group has map version %d, but version %d was committed, so its disks are old: run `genswitch recover`",
-			current.Version, publishedVersion)
+	hasLostMaps, err := c.hasLostMaps(ctx, next.Version)
+	if hasLostMaps {
+		return apierror.New(apierror.Unavailable, "the control group lacks the committed map version %d, so its disks are old: run `genswitch recover`", next.Version)
 	}
 	return err
+}
+
+// hasLostMaps reports whether a map of minVersion or later was published that the control group lacks.
+func (c *controller) hasLostMaps(ctx context.Context, minVersion uint64) (bool, error) {
+	publishedVersion := c.Watcher.GetMap().Version
+	if publishedVersion < minVersion {
+		return false, nil
+	}
+	current, err := c.readMap(ctx)
+	return err == nil && current.Version < publishedVersion, err
+}
+
+// HasLostMaps reports whether this node leads a control group that refuses changes because its disks are old.
+// It is false if no majority confirms that within historyCheckTimeout.
+func (s *Service) HasLostMaps(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, historyCheckTimeout)
+	defer cancel()
+	hasLostMaps, _ := runOnLeader(ctx, s, func(ctx context.Context, c *controller) (bool, error) {
+		return c.hasLostMaps(ctx, c.State.getMap().GetVersion()+1)
+	})
+	return hasLostMaps
 }
 
 // RemoveNodes commits the map with which a recovered cluster continues.
@@ -67,7 +86,8 @@ func applyRecovery(next *pb.ClusterMap, request *pb.RemoveNodesRequest) error {
 // the same values to two recoveries from the same disks.
 func skipLostCounters(next *pb.ClusterMap, recoveryNumber uint64) {
 	configuration := next.Configuration
-	next.Commands = &pb.CommandHistory{Sequence: next.Commands.GetSequence()}
+	// The record without a target separates new requests from those that preceded the discarded records. See GetSequence.
+	next.Commands = &pb.CommandHistory{Sequence: next.Commands.GetSequence(), Records: []*pb.CommandRecord{{Timestamp: fault.GetWallTime().UnixNano()}}}
 	for _, counter := range []*uint64{&next.Version, &next.Commands.Sequence, &configuration.Revision, &configuration.LastGenerationId, &configuration.Route.Epoch} {
 		*counter = max(*counter+RecoveryGap, recoveryNumber)
 	}

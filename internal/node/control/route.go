@@ -93,10 +93,17 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 		if fault.IsPlanted(fault.DelayRollback) {
 			ctxtime.TrySleep(ctx, 31*time.Second)
 		}
+		var activatedID uint64
 		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
-			return applyRollback(next, record, request, s.isCuttingOver(request.From))
+			formerID := next.Configuration.Route.ActiveGenerationId
+			err := applyRollback(next, record, request, s.isCuttingOver(request.From))
+			if activatedID = next.Configuration.Route.ActiveGenerationId; activatedID == formerID {
+				activatedID = 0
+			}
+			return err
 		}
-		updated, _, err := c.commitCommand(ctx, command{request.Identity, apply, conflictsWithRollback})
+		conflicts := func(record, later *pb.CommandRecord) bool { return conflictsWithRollback(record, later, activatedID) }
+		updated, _, err := c.commitCommand(ctx, command{request.Identity, apply, conflicts})
 		if err != nil {
 			return nil, err
 		}
