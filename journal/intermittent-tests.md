@@ -32,5 +32,6 @@ The other tests of `changelog`, `TestRandomFaults` among them, still use the rea
 | The planted defect `score-indexed-view`, on 32 cores | The checker reported 5 older versions but no leak. Each edit's round renews the view that the defect uses, so a leak was left to chance. | The trigger sends 600 permission changes and no edit, and still requires `no_leak`. |
 | `TestConsoleNeverMisleads` | By reading: the click had no effect, at the moment when the growing warning moves the button. | It clicks the element instead of its coordinates. |
 | `TestPurgeRemovesAppliedEntriesFromAllFiles` | A follower was receiving a snapshot, and refused the purge as designed. | It retries, as the store does, and checks the files after the first success. |
+| `TestSlowLinkCarriesEachLargeEntryOnce` | Its setup gave each append of 1 MiB 0.8 s, and then appended another value. With `-race` on a shared core, most took longer. It failed 4 of 4 times with resignations disabled: the new terms came from leaders whose disks counted as stalled. | Each append waits for its outcome. The assertions and the total timeout are the same. |
 
 After these changes the whole suite ran four times on 32 cores, and passed each time. Ten consecutive passes have not been shown.

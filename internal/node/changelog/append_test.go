@@ -38,6 +38,8 @@ func TestSmallAppendsShareControlLaneAndReachIdleFollowers(t *testing.T) {
 func TestSlowLinkCarriesEachLargeEntryOnce(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, 1, 3, 3, 1, func(config *Config) { config.SegmentBytes = 32 << 20 })
+	// On a busy machine, every append of maxAppendBytes can take longer than observationPeriod.
+	c.proposalTimeout = testTimeout
 	c.stopNode(nodeC)
 	acknowledged := c.appendValues(1, 6, maxAppendBytes)
 	c.stopNode(nodeA, nodeB)

@@ -39,6 +39,8 @@ type testCluster struct {
 	nodes         []*testNode
 	configure     func(*Config)
 	lastValue     atomic.Uint64
+	// proposalTimeout ends one attempt of proposeValue. The default is observationPeriod.
+	proposalTimeout time.Duration
 	// reopensFencedNodes makes waitUntil restart a node after ErrFenced, as package node does.
 	reopensFencedNodes atomic.Bool
 
@@ -325,7 +327,7 @@ func (c *testCluster) proposeValue(nodeIndex int, groupID GroupID, size int) (va
 	if group == nil {
 		return value, 0, apierror.New(apierror.NotLeader, "no replica")
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), observationPeriod)
+	ctx, cancel := context.WithTimeout(context.Background(), cmp.Or(c.proposalTimeout, observationPeriod))
 	defer cancel()
 	result, err := group.Propose(ctx, encodeValue(value, size), ClassEdit)
 	length, _ = result.(int)
