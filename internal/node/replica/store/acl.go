@@ -161,17 +161,34 @@ func (s *Store) MeasureACLWork(operations []*pb.Operation, maxBytes int64) (oper
 	if err != nil {
 		return 0, 0, err
 	}
+	// An operation may be superseded, so these are upper bounds: every change of kind counts, with the largest ACL so far.
+	type documentEstimate struct {
+		isLive     bool
+		listsBytes int64
+	}
+	estimates := map[[2]string]documentEstimate{}
 	for ; operationCount < len(operations) && byteCount < maxBytes && err == nil; operationCount++ {
 		operation := operations[operationCount]
-		isDelete := operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
-		if !isDelete && operation.Kind != pb.OperationKind_OPERATION_KIND_PUT {
+		isPut, incomingBytes := operation.Kind == pb.OperationKind_OPERATION_KIND_PUT, int64(operation.Acl.SizeVT())
+		setsLiveness := isPut || operation.Kind == pb.OperationKind_OPERATION_KIND_DELETE
+		if !setsLiveness && incomingBytes <= maxEmbeddedACLBytes {
 			continue
 		}
-		document := Document{keyspace.GetOperationKey(operation), operation.Org, operation.Id, &pb.StoredDocument{}}
-		if err = seekMessage(iterator, document.encodeKey(), inPlaceDocument{document.StoredDocument}); document.IsLive() == isDelete {
-			listsBytes := int64(document.Acl.GetListsBytes())
-			byteCount += min(listsBytes*maxNameWorkFactor, max(listsBytes, maxNameWorkBytes))
+		key := [2]string{operation.Org, operation.Id}
+		estimate, isKnown := estimates[key]
+		if !isKnown {
+			document := Document{keyspace.GetOperationKey(operation), operation.Org, operation.Id, &pb.StoredDocument{}}
+			err = seekMessage(iterator, document.encodeKey(), inPlaceDocument{document.StoredDocument})
+			estimate = documentEstimate{document.IsLive(), int64(document.Acl.GetListsBytes())}
 		}
+		if setsLiveness && estimate.isLive != isPut {
+			estimate.isLive = isPut
+			byteCount += min(estimate.listsBytes*maxNameWorkFactor, max(estimate.listsBytes, maxNameWorkBytes))
+		}
+		if incomingBytes > maxEmbeddedACLBytes {
+			estimate.listsBytes = max(estimate.listsBytes, incomingBytes)
+		}
+		estimates[key] = estimate
 	}
 	return operationCount, byteCount, errors.Join(err, iterator.Close())
 }

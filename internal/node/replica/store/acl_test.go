@@ -155,3 +155,31 @@ func TestFeedDefersOnlyALargeChange(t *testing.T) {
 	require.Len(t, s.readFeed(&pb.ReadChangesRequest{MaxBytes: 1 << 20, DefersLargeChange: true}).Changes, 1)
 	require.Len(t, s.readFeed(&pb.ReadChangesRequest{MaxBytes: 1000}).Changes, 1)
 }
+
+func TestACLWorkIncludesACLsOfEarlierOperations(t *testing.T) {
+	s := openACLStore(t)
+	newOperation := func(kind pb.OperationKind, id string, acl *pb.ACL) *pb.Operation {
+		return &pb.Operation{Kind: kind, Org: "acme", Id: id, Acl: acl}
+	}
+	const put, remove, setACL = pb.OperationKind_OPERATION_KIND_PUT, pb.OperationKind_OPERATION_KIND_DELETE, pb.OperationKind_OPERATION_KIND_SET_ACL
+	wide := &pb.ACL{Allow: []string{aclPadding}}
+	changeBytes := int64(wide.SizeVT() * maxNameWorkFactor)
+	for name, test := range map[string]struct {
+		first                       *pb.Operation
+		operationCount, changeCount int
+	}{
+		"put":            {newOperation(put, "a", wide), 4, 3},
+		"set_acl":        {newOperation(setACL, "a", wide), 5, 3},
+		"other document": {newOperation(put, "b", wide), 11, 0},
+		"embedded ACL":   {newOperation(put, "a", &pb.ACL{Allow: []string{"user:1"}}), 11, 0},
+	} {
+		operations := []*pb.Operation{test.first}
+		for range 5 {
+			operations = append(operations, newOperation(remove, "a", nil), newOperation(put, "a", nil))
+		}
+		operationCount, byteCount, err := s.MeasureACLWork(operations, 3*changeBytes)
+		require.NoError(t, err)
+		require.Equal(t, test.operationCount, operationCount, name)
+		require.Equal(t, int64(test.changeCount)*changeBytes, byteCount, name)
+	}
+}
