@@ -66,6 +66,8 @@ type Group struct {
 	isSuspended bool
 	// needsRecreation is set by RequestRecreation.
 	needsRecreation bool
+	// refusedSnapshotIndex is the index of the last snapshot for which the disk had no space.
+	refusedSnapshotIndex uint64
 
 	appliedIndex uint64
 	applyQueue   []applyTask
@@ -193,6 +195,7 @@ func (g *Group) advanceTick() {
 	}
 	g.updateQuiescence()
 	g.measureProgress()
+	g.needsRecreation = g.needsRecreation && g.lacksSpace()
 	g.queryPeers()
 	g.seekMajority()
 	if g.isAwaitingPeers() {

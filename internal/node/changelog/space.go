@@ -82,9 +82,23 @@ func (g *Group) isReplicationSuspended(peer *peerState) bool {
 	return peer.space >= spaceExhausted && g.isLeader() && g.id != ControlGroupID && g.hasMajorityWithSpace()
 }
 
-// IsSuspended reports whether the leader withholds its entries from this replica, whose disk is full.
+func (g *Group) needsRefusedSnapshot() bool { return g.state.CommitIndex < g.refusedSnapshotIndex }
+
+func (g *Group) lacksSpace() bool {
+	return g.host.getSpaceLevel() == spaceExhausted || g.needsRefusedSnapshot()
+}
+
+// LacksSpace reports whether the disk is too full for replication, or for the snapshot that this replica needs.
+func (g *Group) LacksSpace() bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.lacksSpace()
+}
+
+// IsSuspended reports whether this replica receives no entries for lack of disk space: its leader withholds them, or
+// they follow a snapshot that does not fit.
 func (g *Group) IsSuspended() (isSuspended bool) {
-	g.update(func() { isSuspended = g.isSuspended && !g.isLeader() })
+	g.update(func() { isSuspended = (g.isSuspended || g.needsRefusedSnapshot()) && !g.isLeader() })
 	return isSuspended
 }
 
@@ -93,7 +107,7 @@ func (g *Group) IsSuspended() (isSuspended bool) {
 // ends when the disk has space.
 func (g *Group) RequestRecreation() {
 	g.update(func() {
-		if g.host.getSpaceLevel() != spaceExhausted {
+		if !g.lacksSpace() {
 			return
 		}
 		if !g.needsRecreation {
@@ -123,7 +137,12 @@ type SizedStateMachine interface {
 
 // claimRestoreSpace is called as the file of snapshot grows. The restore needs fileBytes again, less what it frees.
 // It must be called without mutex, and releaseRestoreSpace must follow.
-func (g *Group) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes int64) error {
+func (g *Group) claimRestoreSpace(snapshot *incomingSnapshot, fileBytes int64) (err error) {
+	defer func() {
+		if apierror.HasCode(err, apierror.Overloaded) {
+			g.update(func() { g.refusedSnapshotIndex = snapshot.header.LastIndex })
+		}
+	}()
 	if !g.host.getSpaceLevel().allowsClass(ClassEdit) {
 		return apierror.New(apierror.Overloaded, "the snapshot would use the disk space that is reserved for ClassUrgent")
 	}

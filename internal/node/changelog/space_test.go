@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -103,6 +104,37 @@ func TestFullReplicaIsRecreatedOnlyIfNoMajorityNeedsIt(t *testing.T) {
 		group := c.getHost(nodeC).GetGroup(1)
 		return group != nil && group != full && group.GetStatus().AppliedIndex == 0
 	})
+	availableBytes[nodeC].Store(5 << 30)
+	c.waitUntilPlaced(nodeA, nodeB, nodeC)
+	c.requireValues(1, values, nodeA, nodeB, nodeC)
+}
+
+func TestReplicaWithoutSpaceForItsSnapshotIsRecreated(t *testing.T) {
+	c, availableBytes := startSizedCluster(t)
+	values := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+	host := c.getHost(nodeC)
+	full := host.GetGroup(1)
+	availableBytes[nodeC].Store(200 << 20)
+	c.waitUntil("the node is under its reserve", func() bool { return host.getSpaceLevel() == spaceForUrgent })
+	refuseSnapshot := func(lastIndex uint64) {
+		header := &pb.RaftSnapshotHeader{LeaderTerm: math.MaxUint64, LastIndex: lastIndex}
+		err := full.receiveSnapshot(header, func() ([]byte, error) { return make([]byte, snapshotChunkBytes), nil })
+		require.True(t, apierror.HasCode(err, apierror.Overloaded), err)
+	}
+	refuseSnapshot(full.GetStatus().CommitIndex + 1)
+	c.requireValues(1, c.appendValues(1, 1, 0), nodeC)
+	require.False(t, full.LacksSpace(), "the log has passed the index of the refused snapshot")
+
+	c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
+		return path.to == c.nodes[nodeC].address && body.GetType() == int32(raftpb.MsgApp)
+	})
+	values = append(values, c.appendValues(1, 1, 0)...)
+	refuseSnapshot(math.MaxUint64)
+	require.True(t, full.LacksSpace())
+	c.waitUntil("the replica is suspended", full.IsSuspended)
+	full.RequestRecreation()
+	c.waitUntil("the replica is deleted", func() bool { return host.GetGroup(1) != full })
+	c.network.filterMessage.Store(nil)
 	availableBytes[nodeC].Store(5 << 30)
 	c.waitUntilPlaced(nodeA, nodeB, nodeC)
 	c.requireValues(1, values, nodeA, nodeB, nodeC)

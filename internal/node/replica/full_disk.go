@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -11,12 +12,12 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
-	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
 )
 
-// A node under half of its disk reserve receives no records, so neither those that would free its disk.
+// A replica under half of its disk reserve, or without space for the snapshot that it needs, receives no records, so
+// neither those that would free its disk.
 const (
 	fullDiskInterval = 2 * time.Second
 	// A disk that is full for a shorter time than minFullDiskDuration costs no replica.
@@ -28,20 +29,21 @@ var errNoMissedErasure = errors.New("the peer has no further erasure")
 // FollowRemovalsWhileFull frees the files of dropped generations and erased organizations while the disk is too full for
 // replication, until ctx ends. It must return before Close is called.
 func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
-	for lastSpaceTime := time.Now(); ctxtime.TrySleep(ctx, fullDiskInterval); {
-		usage, err := diskspace.Measure(s.config.FS, s.config.Directory)
-		current := s.config.GetMap()
-		if err != nil || usage.AllowsReplication() || current == nil {
-			lastSpaceTime = time.Now()
-			continue
-		}
+	var fullSinceTimes map[*replica]time.Time
+	for ctxtime.TrySleep(ctx, fullDiskInterval) {
+		current, previousTimes := s.config.GetMap(), fullSinceTimes
+		fullSinceTimes = map[*replica]time.Time{}
 		for _, r := range s.getReplicas() {
 			group := s.config.GetGroup(changelog.GroupID(r.id))
-			if group == nil || !group.IsSuspended() {
+			if group == nil || current == nil || !group.LacksSpace() {
+				continue
+			}
+			fullSinceTimes[r] = cmp.Or(previousTimes[r], time.Now())
+			if !group.IsSuspended() {
 				continue
 			}
 			r.dropGenerationsEarly(current.Encoded.Configuration)
-			if time.Since(lastSpaceTime) >= minFullDiskDuration && r.hasMissedErasure(ctx, current) {
+			if time.Since(fullSinceTimes[r]) >= minFullDiskDuration && r.hasMissedErasure(ctx, current) {
 				group.RequestRecreation()
 			}
 		}
