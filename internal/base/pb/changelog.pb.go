@@ -850,8 +850,10 @@ type RaftProtocolMessage struct {
 	DelayMilliseconds     uint32 `protobuf:"varint,21,opt,name=delay_milliseconds,json=delayMilliseconds,proto3" json:"delay_milliseconds,omitempty"`
 	UnreachableVoterCount uint32 `protobuf:"varint,22,opt,name=unreachable_voter_count,json=unreachableVoterCount,proto3" json:"unreachable_voter_count,omitempty"`
 	HearsCandidate        bool   `protobuf:"varint,23,opt,name=hears_candidate,json=hearsCandidate,proto3" json:"hears_candidate,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The sender reports the maximum delay only because it has resigned the leadership.
+	HasOnlyPenalty bool `protobuf:"varint,72,opt,name=has_only_penalty,json=hasOnlyPenalty,proto3" json:"has_only_penalty,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RaftProtocolMessage) Reset() {
@@ -999,6 +1001,13 @@ func (x *RaftProtocolMessage) GetUnreachableVoterCount() uint32 {
 func (x *RaftProtocolMessage) GetHearsCandidate() bool {
 	if x != nil {
 		return x.HearsCandidate
+	}
+	return false
+}
+
+func (x *RaftProtocolMessage) GetHasOnlyPenalty() bool {
+	if x != nil {
+		return x.HasOnlyPenalty
 	}
 	return false
 }
@@ -2233,7 +2242,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\x06digest\x18\x02 \x01(\x06R\x06digest\x12%\n" +
 	"\x0ecompared_index\x18\x03 \x01(\x04R\rcomparedIndex\x12!\n" +
 	"\fis_different\x18\x04 \x01(\bR\visDifferent\x12#\n" +
-	"\rexpects_reply\x18\x05 \x01(\bR\fexpectsReply\"\xf2\x04\n" +
+	"\rexpects_reply\x18\x05 \x01(\bR\fexpectsReply\"\x9c\x05\n" +
 	"\x13RaftProtocolMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2254,7 +2263,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\fis_quiescent\x18\x14 \x01(\bR\visQuiescent\x12-\n" +
 	"\x12delay_milliseconds\x18\x15 \x01(\rR\x11delayMilliseconds\x126\n" +
 	"\x17unreachable_voter_count\x18\x16 \x01(\rR\x15unreachableVoterCount\x12'\n" +
-	"\x0fhears_candidate\x18\x17 \x01(\bR\x0ehearsCandidate\"]\n" +
+	"\x0fhears_candidate\x18\x17 \x01(\bR\x0ehearsCandidate\x12(\n" +
+	"\x10has_only_penalty\x18H \x01(\bR\x0ehasOnlyPenalty\"]\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +

@@ -307,6 +307,7 @@ func (m *RaftProtocolMessage) CloneVT() *RaftProtocolMessage {
 	r.DelayMilliseconds = m.DelayMilliseconds
 	r.UnreachableVoterCount = m.UnreachableVoterCount
 	r.HearsCandidate = m.HearsCandidate
+	r.HasOnlyPenalty = m.HasOnlyPenalty
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -1182,6 +1183,9 @@ func (this *RaftProtocolMessage) EqualVT(that *RaftProtocolMessage) bool {
 		return false
 	}
 	if this.HearsCandidate != that.HearsCandidate {
+		return false
+	}
+	if this.HasOnlyPenalty != that.HasOnlyPenalty {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2503,6 +2507,18 @@ func (m *RaftProtocolMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HasOnlyPenalty {
+		i--
+		if m.HasOnlyPenalty {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.HearsCandidate {
 		i--
@@ -4060,6 +4076,9 @@ func (m *RaftProtocolMessage) SizeVT() (n int) {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreachableVoterCount))
 	}
 	if m.HearsCandidate {
+		n += 3
+	}
+	if m.HasOnlyPenalty {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6298,6 +6317,26 @@ func (m *RaftProtocolMessage) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HearsCandidate = bool(v != 0)
+		case 72:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasOnlyPenalty", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasOnlyPenalty = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -23,6 +23,8 @@ type fitness struct {
 	unreachableCount uint32
 	// hearsCandidate means that the replica has a leader, but is asked for votes by a voter that has none.
 	hearsCandidate bool
+	// hasOnlyPenalty means that the replica would not be late if it had not resigned.
+	hasOnlyPenalty bool
 }
 
 // isLate also holds for a node that is starved.
@@ -30,13 +32,13 @@ func (f fitness) isLate() bool { return f.delay >= maxDelaySample/2 }
 
 func (f fitness) encodeInto(body *pb.RaftProtocolMessage) {
 	body.DelayMilliseconds, body.SpaceLevel = uint32(f.delay.Milliseconds()), int32(f.space)
-	body.UnreachableVoterCount, body.HearsCandidate = f.unreachableCount, f.hearsCandidate
+	body.UnreachableVoterCount, body.HearsCandidate, body.HasOnlyPenalty = f.unreachableCount, f.hearsCandidate, f.hasOnlyPenalty
 }
 
 func decodeFitness(body *pb.RaftProtocolMessage) fitness {
 	return fitness{
 		delay: time.Duration(body.DelayMilliseconds) * time.Millisecond, space: spaceLevel(body.SpaceLevel),
-		unreachableCount: body.UnreachableVoterCount, hearsCandidate: body.HearsCandidate,
+		unreachableCount: body.UnreachableVoterCount, hearsCandidate: body.HearsCandidate, hasOnlyPenalty: body.HasOnlyPenalty,
 	}
 }
 
@@ -86,15 +88,18 @@ type transferPacer struct {
 }
 
 func (g *Group) measureFitness() fitness {
-	delay := g.host.delay.getMean()
-	if g.progress.isLate() {
-		delay = maxDelaySample
-	}
-	return fitness{
-		delay: delay, space: g.getReportedSpaceLevel(),
+	measured := fitness{
+		delay: g.host.delay.getMean(), space: g.getReportedSpaceLevel(),
 		unreachableCount: g.host.reachability.countUnreachable(g.state.Membership.GetVoters()),
 		hearsCandidate:   g.leader != 0 && g.voteRequests.isPersistent(g.tick),
 	}
+	if g.progress.isLate() {
+		measured.delay = maxDelaySample
+	} else if g.progress.hasPenalty() {
+		measured.hasOnlyPenalty = !measured.isLate()
+		measured.delay = maxDelaySample
+	}
+	return measured
 }
 
 // yieldToFitterVoter reports whether this leader has a voter to yield to.

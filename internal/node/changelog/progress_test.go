@@ -16,6 +16,19 @@ func (c *testCluster) dropMessages(isDropped func(link, *pb.RaftProtocolMessage)
 	c.network.filterMessage.Store(new(messageFilter(func(path link, message *pb.RaftMessage) bool { return !isDropped(path, message.GetProtocol()) })))
 }
 
+// blockBarriers drops the requests and confirmations of barriers on their way to a node, but no heartbeat.
+func (c *testCluster) blockBarriers(nodeIndex int) {
+	c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
+		if path.to != c.nodes[nodeIndex].address {
+			return false
+		}
+		if body.GetType() == int32(raftpb.MsgHeartbeatResp) {
+			body.Context = nil
+		}
+		return body.GetType() == int32(raftpb.MsgReadIndex) || body.GetType() == int32(raftpb.MsgReadIndexResp)
+	})
+}
+
 // countTermsDuring proposes on every node for tickCount ticks, and returns the number of new terms.
 func (c *testCluster) countTermsDuring(tickCount int) int {
 	firstTerm := c.getStatus(nodeA, 1).Term
@@ -41,15 +54,7 @@ func TestLeaderThatCannotReplicateResigns(t *testing.T) {
 
 func TestLeaderWithOverdueBarriersResignsUntilTheyPass(t *testing.T) {
 	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
-		c.dropMessages(func(path link, body *pb.RaftProtocolMessage) bool {
-			if path.to != c.nodes[nodeA].address {
-				return false
-			}
-			if body.GetType() == int32(raftpb.MsgHeartbeatResp) {
-				body.Context = nil
-			}
-			return body.GetType() == int32(raftpb.MsgReadIndexResp)
-		})
+		c.blockBarriers(nodeA)
 		c.waitUntil("another node leads", func() bool {
 			c.readValues(nodeA, 1)
 			return c.getStatus(nodeB, 1).IsLeader || c.getStatus(nodeC, 1).IsLeader
@@ -57,6 +62,32 @@ func TestLeaderWithOverdueBarriersResignsUntilTheyPass(t *testing.T) {
 		term := c.getStatus(nodeB, 1).Term
 		time.Sleep(4 * minPenaltyTicks * testTickInterval)
 		require.Equal(t, term, c.getStatus(nodeB, 1).Term)
+	})
+}
+
+func TestOverdueLeaderResignsDespitePenaltiesOfItsPredecessors(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		var leaderIndexes []int
+		for range c.nodes {
+			leaderIndex := c.waitForLeader(1)
+			leaderIndexes = append(leaderIndexes, leaderIndex)
+			c.blockBarriers(leaderIndex)
+			c.waitUntil("the leader resigns", func() bool {
+				c.readValues(leaderIndex, 1)
+				return !c.getStatus(leaderIndex, 1).IsLeader
+			})
+		}
+		require.ElementsMatch(t, []int{nodeA, nodeB, nodeC}, leaderIndexes, "a voter without a penalty is the preferred successor")
+	})
+}
+
+func TestPartitionLeaderResignsBeforeBarrierTakesTwoElectionTimeouts(t *testing.T) {
+	runWithQuiescentCluster(t, 3, 1, func(t *testing.T, c *testCluster) {
+		c.blockBarriers(nodeA)
+		leader, _ := c.findReplica(nodeA, 1)
+		leader.update(func() { leader.openReadRound() })
+		time.Sleep(3 * electionTicks / 2 * testTickInterval)
+		require.False(t, leader.GetStatus().IsLeader)
 	})
 }
 
