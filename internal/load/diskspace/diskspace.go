@@ -49,7 +49,12 @@ func (u Usage) AllowsEdits() bool { return u.AvailableBytes > u.getReserveBytes(
 func (u Usage) AllowsReplication() bool { return u.AvailableBytes > u.getReserveBytes()/2 }
 
 // AllowsRewrites reports whether the live part of a file may be copied, so that the file can be deleted.
-func (u Usage) AllowsRewrites() bool { return u.AvailableBytes > u.getReserveBytes()/8 }
+func (u Usage) AllowsRewrites() bool { return u.GetRewriteBytes() > 0 }
+
+// GetRewriteBytes returns the space left for such copies.
+func (u Usage) GetRewriteBytes() uint64 {
+	return u.AvailableBytes - min(u.AvailableBytes, u.getReserveBytes()/8)
+}
 
 // GetBuildBytes returns the space left for builds and bulk writes, which stop at 0.
 func (u Usage) GetBuildBytes() uint64 {

@@ -64,7 +64,7 @@ func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired tex
 	}
 	spareBytes := int64(math.MaxInt64)
 	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil {
-		spareBytes = int64(usage.AvailableBytes / 2)
+		spareBytes = computeSpareBytes(usage, s.config.TextFileBytes, lastExpired != 0)
 	}
 	selected, hasMore := selectFiles(usages, s.config.TextFileBytes, spareBytes, func(file textfile.FileInfo) bool {
 		return file.Number <= lastExpired || now.Sub(file.CreatedAt) > maxGarbageAge
@@ -94,6 +94,16 @@ func (s *Store) collectTexts(ctx context.Context, now time.Time, lastExpired tex
 		}
 	}
 	return hasMore, nil
+}
+
+// computeSpareBytes returns how much one collection may copy. Half of the free space can be less than one file, which an
+// urgent collection must still rewrite. A file exceeds fileBytes by its last append.
+func computeSpareBytes(usage diskspace.Usage, fileBytes int64, isUrgent bool) int64 {
+	spareBytes := int64(usage.AvailableBytes / 2)
+	if isUrgent {
+		return max(spareBytes, min(int64(usage.GetRewriteBytes()), 2*fileBytes))
+	}
+	return spareBytes
 }
 
 // scanLocations visits every text in span that has one location throughout the call. visit must not retain key.

@@ -11,7 +11,10 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 )
 
-var ErrSnapshotInterrupted = errSnapshotInterrupted
+var (
+	ErrSnapshotInterrupted = errSnapshotInterrupted
+	ComputeSpareBytes      = computeSpareBytes
+)
 
 func (s *Store) StopBackgroundWork() {
 	s.stopBackground()
@@ -38,3 +41,5 @@ func (s *Store) VerifyAllTexts(ctx context.Context) (err error) {
 	}
 	return err
 }
+
+func (s *Store) CompactTables(ctx context.Context) error { return s.compactTables(ctx) }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
 )
@@ -139,4 +140,13 @@ func TestRestoreFreesPreviousTextsInsteadOfUsingTheReserve(t *testing.T) {
 	usage, err := filesystem.GetDiskUsage("")
 	require.NoError(t, errors.Join(err, readAllTexts(writer)))
 	require.Greater(t, usage.AvailBytes, uint64(reserveBytes))
+}
+
+func TestScrubUsesOverHalfOfTheFreeSpaceForOneFile(t *testing.T) {
+	const fileBytes = 64 << 20
+	usage := diskspace.Usage{AvailableBytes: 100 << 20, TotalBytes: 1 << 30}
+	require.EqualValues(t, 50<<20, store.ComputeSpareBytes(usage, fileBytes, false))
+	require.EqualValues(t, 68<<20, store.ComputeSpareBytes(usage, fileBytes, true), "an eighth of the reserve stays free")
+	usage.AvailableBytes = 600 << 20
+	require.EqualValues(t, 300<<20, store.ComputeSpareBytes(usage, fileBytes, true))
 }
