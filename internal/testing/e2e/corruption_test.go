@@ -92,6 +92,15 @@ func TestCorruptionIsRepairedWithoutAWrongAnswer(t *testing.T) {
 				}
 				return nil
 			})
+			if test.suffix == ".text" {
+				waitUntil(t, "the node has fetched a text", func() error {
+					log, err := os.ReadFile(damaged.LogPath)
+					if err == nil && !strings.Contains(string(log), "fetched an unreadable text from another replica") {
+						return errors.New("no fetch is logged in " + damaged.LogPath)
+					}
+					return err
+				})
+			}
 			f.waitUntilHealthy()
 
 			// The repaired replica makes a majority, and passes the gate in both generations.
