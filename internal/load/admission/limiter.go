@@ -144,10 +144,15 @@ func (l *Limiter) buildRefusal() error {
 // Acquire admits a request of org that holds byteCount bytes, or fails with Overloaded within
 // Config.MaxWait. A request is charged at most an organization's capacity, so any can run alone.
 func (l *Limiter) Acquire(ctx context.Context, org string, byteCount int64) (*Ticket, error) {
+	return l.AcquireWithWork(ctx, org, byteCount, 0)
+}
+
+// AcquireWithWork is Acquire for a byteCount of which workBytes stand for work, and take no memory while the request waits.
+func (l *Limiter) AcquireWithWork(ctx context.Context, org string, byteCount, workBytes int64) (*Ticket, error) {
 	if slices.ContainsFunc(l.config.YieldsTo, func(other *Limiter) bool { return other.isCongestedFor(org) }) {
 		return nil, l.buildRefusal()
 	}
-	t := l.enqueueTicket(org, byteCount)
+	t := l.enqueueTicket(org, byteCount, workBytes)
 	if t == nil {
 		return nil, l.buildRefusal()
 	}
@@ -181,7 +186,7 @@ func (l *Limiter) Acquire(ctx context.Context, org string, byteCount int64) (*Ti
 }
 
 // enqueueTicket returns a running ticket, one that may have to wait, or nil if the queue is full.
-func (l *Limiter) enqueueTicket(name string, byteCount int64) *Ticket {
+func (l *Limiter) enqueueTicket(name string, byteCount, workBytes int64) *Ticket {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	org := l.orgs[name]
@@ -189,7 +194,7 @@ func (l *Limiter) enqueueTicket(name string, byteCount int64) *Ticket {
 		org = &orgState{name: name, requestLimit: l.maxRequestLimit}
 		l.orgs[name] = org
 	}
-	t := &Ticket{limiter: l, org: org, byteCount: byteCount}
+	t := &Ticket{limiter: l, org: org, byteCount: byteCount, workBytes: workBytes}
 	if charge := t.getRunningUsage(); len(l.waiting) == 0 && l.hasOrgCapacity(org, charge) && l.hasCapacity(org, charge) {
 		l.startTicket(t)
 		return t

@@ -28,6 +28,8 @@ type Ticket struct {
 	transfer            transfer
 	// excessBytes is the part of byteCount that counts toward Limiter.excessBytes.
 	excessBytes int64
+	// workBytes is the part of byteCount that does not count toward Config.QueueCapacity.
+	workBytes int64
 	// isEvicted means that the limiter no longer counts the ticket.
 	isEvicted bool
 	// admitted is closed when a waiting request may run.
@@ -42,7 +44,7 @@ func (t *Ticket) getRunningUsage() Usage {
 }
 
 func (t *Ticket) getQueuedUsage() Usage {
-	return Usage{1, min(t.byteCount, t.limiter.config.QueueCapacity.ByteCount)}
+	return Usage{1, min(t.byteCount-t.workBytes, t.limiter.config.QueueCapacity.ByteCount)}
 }
 
 // ReserveBytes adds to the bytes of a running request, or fails with Overloaded. It never waits,

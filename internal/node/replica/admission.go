@@ -84,9 +84,9 @@ func estimateCost(operations []*pb.Operation) (byteCount int64) {
 	return byteCount
 }
 
-// admitRecord admits a record with a cost from estimateCost, or fails with Overloaded. The record
+// admitRecord admits a record whose cost is estimateCost plus aclBytes, or fails with Overloaded. The record
 // counts for the organization of its first operation.
-func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteRequest, cost int64) (release func(), err error) {
+func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteRequest, cost, aclBytes int64) (release func(), err error) {
 	limiter, isLarge := l.edits, cost > largeRecordBytes
 	switch {
 	case len(request.Operations) == 0:
@@ -101,7 +101,7 @@ func (l *requestLimiter) admitRecord(ctx context.Context, request *pb.WriteReque
 	case isLarge:
 		limiter = l.largeEdits
 	}
-	ticket, err := limiter.Acquire(ctx, request.Operations[0].Org, cost)
+	ticket, err := limiter.AcquireWithWork(ctx, request.Operations[0].Org, cost, aclBytes)
 	if limiter != l.bulk && limiter != l.largeEdits {
 		return ticket.Release, err
 	}

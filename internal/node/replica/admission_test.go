@@ -24,7 +24,7 @@ func countAdmittedACLs(t *testing.T, l *requestLimiter, org string, operationCou
 	operation := &pb.Operation{Org: org, Acl: &pb.ACL{Allow: []string{strings.Repeat("x", aclBytes)}}}
 	request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: slices.Repeat([]*pb.Operation{operation}, operationCount)}
 	for count := range maxCount {
-		if _, err := l.admitRecord(t.Context(), request, estimateCost(request.Operations)); err != nil {
+		if _, err := l.admitRecord(t.Context(), request, estimateCost(request.Operations), 0); err != nil {
 			return count
 		}
 	}

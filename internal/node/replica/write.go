@@ -62,7 +62,7 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 		request.Operations = request.Operations[:operationCount]
 		cost := estimateCost(request.Operations) + aclBytes
 		if group.GetStatus().IsLeader {
-			release, err := s.limiter.admitRecord(ctx, request, cost)
+			release, err := s.limiter.admitRecord(ctx, request, cost, aclBytes)
 			if err != nil {
 				return nil, err
 			}

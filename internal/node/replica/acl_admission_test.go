@@ -1,0 +1,32 @@
+package replica
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestACLWorkOfWaitingDeletesDoesNotFillTheQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const aclBytes = 2 << 20
+		limiter := newRequestLimiter(nil)
+		request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{storetest.NewDelete("acme", "wide", 1)}}
+		var clients sync.WaitGroup
+		for range 100 {
+			clients.Go(func() {
+				release, err := limiter.admitRecord(t.Context(), request, estimateCost(request.Operations)+aclBytes, aclBytes)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				time.Sleep(time.Millisecond)
+				release()
+			})
+		}
+		clients.Wait()
+	})
+}
