@@ -21,6 +21,8 @@ const (
 	// A member whose last maxShortRunCount runs each ended within minUsefulRunDuration can take part in no election.
 	minUsefulRunDuration = time.Second
 	maxShortRunCount     = 5
+	// tableVerificationInterval separates two passes over the store's tables.
+	tableVerificationInterval = 20 * time.Second
 )
 
 // corruptionHistory describes the runs of one identity in this process.
@@ -82,14 +84,33 @@ func (p *process) waitUntilUnneeded(ctx context.Context) bool {
 		if err != nil {
 			return false
 		}
-		descriptions := current.DescribeNodes(ctx, p.pool)
-		if !slices.ContainsFunc(current.GetGroups(), func(group *clustermap.Partition) bool {
-			return mayBeVoter(p.corruptions.nodeID, group, descriptions) && !hasLeaderWithMajority(group, descriptions)
-		}) {
+		if !isNeededForMajority(p.corruptions.nodeID, current.GetGroups(), current.DescribeNodes(ctx, p.pool)) {
 			return true
 		}
 	}
 	return false
+}
+
+// keepTablesVerified finds damage while the other replicas are still a majority. It returns the damage once no group
+// needs the member, which might not open again, or nil when ctx ends.
+func (m *member) keepTablesVerified(ctx context.Context) error {
+	for ctxtime.TrySleep(ctx, tableVerificationInterval) {
+		err := m.replicas.VerifyTables(ctx)
+		if err == nil || ctx.Err() != nil {
+			continue
+		}
+		if current := m.watcher.GetMap(); isCorruption(err) && !isNeededForMajority(m.id, current.GetGroups(), current.DescribeNodes(ctx, m.pool)) {
+			return err
+		}
+		m.Logger.Error("continuing with a table that fails its verification", "error", err)
+	}
+	return nil
+}
+
+func isNeededForMajority(id clustermap.NodeID, groups []*clustermap.Partition, descriptions clustermap.Descriptions) bool {
+	return slices.ContainsFunc(groups, func(group *clustermap.Partition) bool {
+		return mayBeVoter(id, group, descriptions) && !hasLeaderWithMajority(group, descriptions, id)
+	})
 }
 
 func mayBeVoter(id clustermap.NodeID, group *clustermap.Partition, descriptions clustermap.Descriptions) bool {
@@ -104,7 +125,8 @@ func mayBeVoter(id clustermap.NodeID, group *clustermap.Partition, descriptions 
 }
 
 // hasLeaderWithMajority does not rely on the leader's word, which is outdated for an election timeout after a failure.
-func hasLeaderWithMajority(group *clustermap.Partition, descriptions clustermap.Descriptions) bool {
+// The nodes in uncounted may lead, but are not part of the majority.
+func hasLeaderWithMajority(group *clustermap.Partition, descriptions clustermap.Descriptions, uncounted ...clustermap.NodeID) bool {
 	for id, groups := range descriptions {
 		leader := groups[group.ID]
 		isFollowedByMajority := func(voters []uint64) bool {
@@ -113,6 +135,9 @@ func hasLeaderWithMajority(group *clustermap.Partition, descriptions clustermap.
 				if info := descriptions[clustermap.NodeID(voter)][group.ID]; info.GetLeaderNodeId() == uint64(id) && !info.Unproven && slices.Contains(info.Voters, voter) {
 					followers[voter] = true
 				}
+			}
+			for _, nodeID := range uncounted {
+				delete(followers, uint64(nodeID))
 			}
 			return len(voters) == 0 || len(followers) > len(voters)/2
 		}

@@ -46,6 +46,7 @@ func (m *member) followMap(ctx context.Context, identity *pb.NodeIdentity) error
 	defer tasks.Wait()
 	defer cancel(nil)
 	tasks.Go(func() { cancel(m.keepRegistered(ctx)) })
+	tasks.Go(func() { cancel(m.keepTablesVerified(ctx)) })
 	tasks.Go(func() { m.keepMapSaved(ctx) })
 	tasks.Go(func() { m.deleteDiscardedOnceUnneeded(ctx) })
 

@@ -72,6 +72,9 @@ type Service struct {
 // IsCorruption reports whether err means that the node's stored data is damaged.
 func IsCorruption(err error) bool { return store.IsCorruption(err) }
 
+// VerifyTables is that of store.Store. It must return before Close is called.
+func (s *Service) VerifyTables(ctx context.Context) error { return s.store.VerifyTables(ctx) }
+
 // Open opens the store and starts the indexer.
 func Open(config Config) (*Service, error) {
 	documents, err := store.Open(store.Config{

@@ -112,3 +112,23 @@ func TestDamagedFileIsHarmlessOrReportedAsCorruption(t *testing.T) {
 		}
 	}
 }
+
+func TestVerifierFindsDamagedTableBlockBehindTheCache(t *testing.T) {
+	directory := createFlushedStore(t)
+	opened, err := openOnDisk(directory, func(err error) { t.Error(err) })
+	require.NoError(t, err)
+	defer func() { require.NoError(t, opened.Close()) }()
+	opened.StopBackgroundWork()
+	require.NoError(t, opened.CompactTables(t.Context()))
+	require.NoError(t, opened.ScanDocuments(keyspace.FullRange, func(store.Document) error { return nil }))
+	require.NoError(t, opened.VerifyTables(t.Context()))
+
+	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
+	require.NoError(t, err)
+	file, err := os.OpenFile(slices.Max(paths), os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("damage"), 10)
+	require.NoError(t, errors.Join(err, file.Close()))
+	err = opened.VerifyTables(t.Context())
+	require.True(t, store.IsCorruption(err), err)
+}
