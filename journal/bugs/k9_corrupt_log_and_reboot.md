@@ -14,3 +14,6 @@
 damaged up to a later synced record, still needs `recover` after such a reboot: that state equals one in which a write is lost.
 If the damaged tail held an acknowledged entry, its other copy is on a disk that was rolled back, and both machines have rebooted, the group serves without
 that entry. These are two old disks without marks, which no replica can tell from a power loss before the sync.
+
+**Why the fix stays.** `damaged_log_tail_and_old_disk` in checks/known_bugs got a 503 before this fix, and now leaks. It needs damage in the middle and at the end of one log, an old disk
+and two reboots. With the damage at the end alone, 6ac343d leaks too (one run), so undoing the fix would not close that case.

@@ -1,0 +1,42 @@
+#!/usr/bin/env python3
+"""Two disks that are restored across reboots silently undo a revocation that only they held.
+
+With --control, one of the machines does not reboot, and its mark stops the partition.
+"""
+import sys
+import traceback
+
+from local_cluster import poll_until, start_cluster
+
+
+def run_scenario(is_control: bool) -> tuple[str, object, bool]:
+    with start_cluster("--routers", "1", "--partitions", "1") as cluster:
+        cluster.put_document("revoked", 1, "ticket")
+        *restored_nodes, lagging_node = cluster.nodes
+        for node in restored_nodes:
+            node.save_disk()
+            assert cluster.wait_until_healthy()
+        lagging_node.stop_process()
+        cluster.require_success("PUT", "/v1/orgs/acme/documents/revoked/acl", {"version": 2, "allow": []})
+        for node in reversed(restored_nodes):
+            node.stop_process()
+        for node in restored_nodes[:1] if is_control else restored_nodes:
+            node.remove_mark()
+        for node in restored_nodes:
+            node.restore_disk()
+        for node in cluster.nodes:
+            node.start_process()
+        poll_until(lambda: cluster.summarize_search()[0] == 200, 15)
+        actual = cluster.summarize_search()
+        return "503, or no hit", actual, actual[0] == 503 or actual[-1] == []
+
+
+if __name__ == "__main__":
+    try:
+        expected, actual, is_correct = run_scenario(is_control="--control" in sys.argv[1:])
+    except Exception:
+        traceback.print_exc()
+        print("setup failed")
+        sys.exit(2)
+    print(f"expected: {expected}; actual: {actual}")
+    sys.exit(0 if is_correct else 1)
