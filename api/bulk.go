@@ -63,6 +63,8 @@ type RepairInterval struct {
 	MinStuckVersion int64 `json:"min_stuck_version"`
 	// StuckVersion is 0 if the range has no upper bound.
 	StuckVersion int64 `json:"stuck_version,omitzero"`
+	// MinUnknownVersion, if nonzero, means that older backups may have mistakes from it to MinStuckVersion, which the register did not know.
+	MinUnknownVersion int64 `json:"min_unknown_version,omitzero"`
 }
 
 // BulkItem is the outcome of one line: a WriteResult if Status is 200, else Code and Detail.

@@ -133,8 +133,12 @@ func buildRepair(field string, repair *api.Repair) (*pb.Repair, error) {
 				field, i, interval.Count, interval.MinStuckVersion, interval.StuckVersion)
 		}
 		maxCount = max(maxCount, interval.Count)
-		built.Intervals = append(built.Intervals,
-			&pb.RepairInterval{Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion})
+		if interval.MinUnknownVersion < 0 || interval.MinUnknownVersion > interval.MinStuckVersion {
+			return nil, newInvalidError("%s.intervals.%d has min_unknown_version %d, which must be from 1 to min_stuck_version", field, i, interval.MinUnknownVersion)
+		}
+		built.Intervals = append(built.Intervals, &pb.RepairInterval{
+			Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion, MinUnknownVersion: interval.MinUnknownVersion,
+		})
 	}
 	if maxCount != 0 && maxCount != repair.Count {
 		return nil, newInvalidError("%s.count is %d, expected the highest count of its intervals, %d", field, repair.Count, maxCount)
@@ -148,8 +152,9 @@ func formatRepair(repair *pb.Repair) *api.Repair {
 	}
 	formatted := &api.Repair{Count: repair.Count, MaxVersion: repair.MaxVersion, HasValue: repair.HasValue}
 	for _, interval := range repair.Intervals {
-		formatted.Intervals = append(formatted.Intervals,
-			api.RepairInterval{Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion})
+		formatted.Intervals = append(formatted.Intervals, api.RepairInterval{
+			Count: interval.Count, MinStuckVersion: interval.MinStuckVersion, StuckVersion: interval.StuckVersion, MinUnknownVersion: interval.MinUnknownVersion,
+		})
 	}
 	return formatted
 }

@@ -104,6 +104,13 @@ func TestRepairWithoutTextHasThePriorityOfAPermissionChange(t *testing.T) {
 	}
 }
 
+func TestRepairIntervalsSurviveTheFeed(t *testing.T) {
+	expected := &pb.Repair{Count: 1, MaxVersion: 89, Intervals: []*pb.RepairInterval{{Count: 1, MinStuckVersion: 90, StuckVersion: 99, MinUnknownVersion: 7}}}
+	actual, err := buildRepair("repair", formatRepair(expected))
+	require.NoError(t, err)
+	require.True(t, expected.EqualVT(actual), actual)
+}
+
 func TestInvalidRepairIntervalsAreRefused(t *testing.T) {
 	f := startFixture(t, &fakeNode{})
 	for _, minStuckVersion := range []int{0, 4, 10} {
@@ -113,7 +120,8 @@ func TestInvalidRepairIntervalsAreRefused(t *testing.T) {
 	const valid = `{"count":1,"min_stuck_version":9}`
 	for intervals, expectedDetail := range map[string]string{
 		`{"count":1}`: "repair.intervals.0", `{"count":1,"min_stuck_version":9,"stuck_version":8}`: "repair.intervals.0",
-		`{"count":2,"min_stuck_version":9}`: "repair.count", strings.Repeat(valid+",", 100) + valid: "the limit is 100",
+		`{"count":1,"min_stuck_version":9,"min_unknown_version":10}`: "min_unknown_version 10",
+		`{"count":2,"min_stuck_version":9}`:                          "repair.count", strings.Repeat(valid+",", 100) + valid: "the limit is 100",
 	} {
 		_, err := parseLine(fmt.Appendf(nil, `{"op":"delete","org":"o","id":"d","version":5,"repair":{"count":1,"max_version":8,"intervals":[%s]}}`, intervals))
 		require.ErrorContains(t, err, expectedDetail)

@@ -598,9 +598,11 @@ type RepairInterval struct {
 	Count           int64                  `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
 	MinStuckVersion int64                  `protobuf:"varint,2,opt,name=min_stuck_version,json=minStuckVersion,proto3" json:"min_stuck_version,omitempty"`
 	// 0 if there is no upper bound.
-	StuckVersion  int64 `protobuf:"varint,3,opt,name=stuck_version,json=stuckVersion,proto3" json:"stuck_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StuckVersion int64 `protobuf:"varint,3,opt,name=stuck_version,json=stuckVersion,proto3" json:"stuck_version,omitempty"`
+	// If nonzero, older backups may have mistakes from this version to min_stuck_version, which the register did not know.
+	MinUnknownVersion int64 `protobuf:"varint,4,opt,name=min_unknown_version,json=minUnknownVersion,proto3" json:"min_unknown_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RepairInterval) Reset() {
@@ -650,6 +652,13 @@ func (x *RepairInterval) GetMinStuckVersion() int64 {
 func (x *RepairInterval) GetStuckVersion() int64 {
 	if x != nil {
 		return x.StuckVersion
+	}
+	return 0
+}
+
+func (x *RepairInterval) GetMinUnknownVersion() int64 {
+	if x != nil {
+		return x.MinUnknownVersion
 	}
 	return 0
 }
@@ -1458,11 +1467,12 @@ const file_record_proto_rawDesc = "" +
 	"\vmax_version\x18\x02 \x01(\x03R\n" +
 	"maxVersion\x12:\n" +
 	"\tintervals\x18\x03 \x03(\v2\x1c.genswitch.v1.RepairIntervalR\tintervals\x12\x1b\n" +
-	"\thas_value\x18\x04 \x01(\bR\bhasValue\"w\n" +
+	"\thas_value\x18\x04 \x01(\bR\bhasValue\"\xa7\x01\n" +
 	"\x0eRepairInterval\x12\x14\n" +
 	"\x05count\x18\x01 \x01(\x03R\x05count\x12*\n" +
 	"\x11min_stuck_version\x18\x02 \x01(\x03R\x0fminStuckVersion\x12#\n" +
-	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\"\xd4\x01\n" +
+	"\rstuck_version\x18\x03 \x01(\x03R\fstuckVersion\x12.\n" +
+	"\x13min_unknown_version\x18\x04 \x01(\x03R\x11minUnknownVersion\"\xd4\x01\n" +
 	"\n" +
 	"Generation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +

@@ -188,6 +188,7 @@ func (m *RepairInterval) CloneVT() *RepairInterval {
 	r.Count = m.Count
 	r.MinStuckVersion = m.MinStuckVersion
 	r.StuckVersion = m.StuckVersion
+	r.MinUnknownVersion = m.MinUnknownVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -665,6 +666,9 @@ func (this *RepairInterval) EqualVT(that *RepairInterval) bool {
 		return false
 	}
 	if this.StuckVersion != that.StuckVersion {
+		return false
+	}
+	if this.MinUnknownVersion != that.MinUnknownVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1485,6 +1489,11 @@ func (m *RepairInterval) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MinUnknownVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinUnknownVersion))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.StuckVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StuckVersion))
@@ -2348,6 +2357,9 @@ func (m *RepairInterval) SizeVT() (n int) {
 	}
 	if m.StuckVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.StuckVersion))
+	}
+	if m.MinUnknownVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinUnknownVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3840,6 +3852,25 @@ func (m *RepairInterval) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StuckVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinUnknownVersion", wireType)
+			}
+			m.MinUnknownVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinUnknownVersion |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -6663,6 +6694,25 @@ func (m *RepairInterval) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.StuckVersion |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinUnknownVersion", wireType)
+			}
+			m.MinUnknownVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinUnknownVersion |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

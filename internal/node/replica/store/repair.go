@@ -33,7 +33,7 @@ func (r *registerState) repairRegister(operation *pb.Operation, change registerC
 		result.Outcome, winner = pb.Outcome_OUTCOME_SUPERSEDED, removal
 	}
 	r.writes, r.updates = plan.writes.addWrite(change.knownWrite).setHighest(winner), plan.updates
-	r.repairs = r.repairs.mergeRepairs(repairInterval{min(r.repairs.getCount(), math.MaxInt64-1) + 1, plan.minDiscardedVersion, stuckVersion})
+	r.repairs = r.repairs.mergeRepairs(repairInterval{min(r.repairs.getCount(), math.MaxInt64-1) + 1, plan.minDiscardedVersion, stuckVersion, plan.minUnknownVersion})
 	r.hasNewValue, r.hasNewRepairs, r.precedesRepair, r.repairFeedTimestamp = true, true, false, 0
 	return result
 }
@@ -43,6 +43,7 @@ type repairPlan struct {
 	writes, updates writeList
 	// minDiscardedVersion can be above min_stuck_version. The narrower the interval, the fewer replayed writes it voids.
 	minDiscardedVersion int64
+	minUnknownVersion   int64
 	isRefused           bool
 }
 
@@ -50,7 +51,7 @@ type repairPlan struct {
 func (r *registerState) planRepair(value knownWrite, minStuckVersion int64) repairPlan {
 	stuckVersion := r.getHighestVersion()
 	plan, minVersion := repairPlan{minDiscardedVersion: stuckVersion}, cmp.Or(minStuckVersion, stuckVersion)
-	// By naming a version as a refusal does, the operator declares that no unknown write above value is correct.
+	// By naming a version as a refusal does, the operator accepts that the repair may undo an unknown write.
 	acceptsUnknownHistory := minStuckVersion == value.version ||
 		slices.ContainsFunc(slices.Concat(r.writes, r.updates), func(known knownWrite) bool { return known.minVersion == minStuckVersion })
 	var hasStuckRemoval, hasOtherStuckWrite bool
@@ -64,8 +65,11 @@ func (r *registerState) planRepair(value knownWrite, minStuckVersion int64) repa
 			}
 			plan.minDiscardedVersion = min(plan.minDiscardedVersion, max(known.minVersion, minVersion))
 			if known.hasUnknownHistory {
-				// Older backups may have the unknown writes.
-				plan.isRefused, plan.minDiscardedVersion = plan.isRefused || !acceptsUnknownHistory, value.version
+				// Older backups may have the unknown writes. A plausible one below minVersion may be a correct write of another cluster.
+				plan.isRefused, plan.minDiscardedVersion = plan.isRefused || !acceptsUnknownHistory, min(minVersion, getMinImplausibleVersion(value.version))
+				if minVersion > value.version {
+					plan.minUnknownVersion = value.version
+				}
 				remaining = remaining.addWrite(knownWrite{write: value.write, minVersion: value.version, hasUnknownHistory: true})
 			}
 			if known.minVersion < minVersion {

@@ -10,10 +10,14 @@ import (
 )
 
 // repairInterval is the inclusive range of versions that a register's repair number count discarded.
-type repairInterval struct{ count, minVersion, stuckVersion int64 }
+type repairInterval struct {
+	count, minVersion, stuckVersion int64
+	// minUnknownVersion, if nonzero, means that older backups may have mistakes from it to minVersion, which the register did not know.
+	minUnknownVersion int64
+}
 
 // newReset returns the repair that discards every version.
-func newReset(count int64) repairInterval { return repairInterval{count, 1, math.MaxInt64} }
+func newReset(count int64) repairInterval { return repairInterval{count, 1, math.MaxInt64, 0} }
 
 func (r repairInterval) isReset() bool { return r == newReset(r.count) }
 
@@ -29,7 +33,7 @@ func (r repairInterval) coversRepair(other repairInterval) bool {
 
 // includesRepair reports whether other is redundant in a set that has r.
 func (r repairInterval) includesRepair(other repairInterval) bool {
-	return r.coversRepair(other) && r.minVersion <= other.minVersion
+	return r.coversRepair(other) && r.minVersion <= other.minVersion && (r.minUnknownVersion != 0 || other.minUnknownVersion == 0)
 }
 
 // repairSet is the repairs of a register, or those that preceded a replayed change. It is immutable.
@@ -37,10 +41,10 @@ type repairSet []repairInterval
 
 func decodeRepairs(encoded *pb.Repair) (repairs repairSet) {
 	if encoded != nil && len(encoded.Intervals) == 0 {
-		return repairSet{{encoded.Count, min(encoded.MaxVersion, math.MaxInt64-1) + 1, math.MaxInt64}}
+		return repairSet{{encoded.Count, min(encoded.MaxVersion, math.MaxInt64-1) + 1, math.MaxInt64, 0}}
 	}
 	for _, interval := range encoded.GetIntervals() {
-		repairs = append(repairs, repairInterval{interval.Count, interval.MinStuckVersion, cmp.Or(interval.StuckVersion, math.MaxInt64)})
+		repairs = append(repairs, repairInterval{interval.Count, interval.MinStuckVersion, cmp.Or(interval.StuckVersion, math.MaxInt64), interval.MinUnknownVersion})
 	}
 	return repairs
 }
@@ -51,7 +55,7 @@ func (s repairSet) encodeRepairs() *pb.Repair {
 	}
 	encoded := &pb.Repair{Count: s.getCount(), MaxVersion: math.MaxInt64}
 	for _, repair := range s {
-		interval := &pb.RepairInterval{Count: repair.count, MinStuckVersion: repair.minVersion}
+		interval := &pb.RepairInterval{Count: repair.count, MinStuckVersion: repair.minVersion, MinUnknownVersion: repair.minUnknownVersion}
 		if repair.stuckVersion != math.MaxInt64 {
 			interval.StuckVersion = repair.stuckVersion
 		}
@@ -75,6 +79,15 @@ func (s repairSet) containsVersion(version int64) bool {
 
 func (s repairSet) hasStuckVersion(version int64) bool {
 	return slices.ContainsFunc(s, func(repair repairInterval) bool { return repair.stuckVersion == version })
+}
+
+// isNearStuckVersion reports whether version is below the interval of a repair with an unknown history, and is nearer
+// to its stuck version than to the successor of the repair's write, or of correctVersion if that is higher.
+func (s repairSet) isNearStuckVersion(version, correctVersion int64) bool {
+	return slices.ContainsFunc(s, func(repair repairInterval) bool {
+		return repair.minUnknownVersion != 0 && version < repair.minVersion &&
+			repair.stuckVersion-version < version-max(correctVersion, repair.minUnknownVersion)-1
+	})
 }
 
 // subtractRepairs returns the repairs of s that none of others covers.
@@ -104,5 +117,8 @@ func (s repairSet) mergeRepairs(others ...repairInterval) repairSet {
 			lower, upper = union[i], next
 		}
 	}
-	return union.mergeRepairs(repairInterval{max(lower.count, upper.count), lower.minVersion, max(lower.stuckVersion, upper.stuckVersion)})
+	return union.mergeRepairs(repairInterval{
+		max(lower.count, upper.count), lower.minVersion, max(lower.stuckVersion, upper.stuckVersion),
+		min(cmp.Or(lower.minUnknownVersion, upper.minUnknownVersion), lower.minVersion),
+	})
 }

@@ -34,8 +34,9 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 	if change.isUpdate {
 		competingVersion = r.getHighestVersion()
 	}
-	mayBeMistake := competingVersion != 0 && change.version > competingVersion && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
-	if mayBeMistake {
+	isNearStuck := lacked.isNearStuckVersion(change.version, competingVersion)
+	mayBeMistake := isNearStuck || competingVersion != 0 && change.version > competingVersion && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
+	if mayBeMistake && !lacked.containsVersion(change.version) {
 		doubtfulVersion = competingVersion
 	}
 	// A repair may use a version again, so between different payloads of one version the later repair wins.
@@ -44,7 +45,7 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		if mayBeCorrect(change.knownWrite, lacked, repairTimestamp) {
 			result.LostVersion = max(result.LostVersion, change.version)
 		}
-	case mayBeMistake && !r.isSafeRemoval(change.knownWrite):
+	case mayBeMistake && !r.isSafeRemoval(change.knownWrite), isNearStuck && change.feedTimestamp < repairTimestamp:
 		doubtfulVersion = change.version
 	case len(added) > 0 || len(lacked) == 0 && r.precedesRepair:
 		result.Outcome = r.mergeChange(change, pb.Outcome_OUTCOME_APPLIED)
@@ -89,7 +90,8 @@ func (r *registerState) mayBeStuck(repairs repairSet, change knownWrite) bool {
 	return r.precedesRepair && slices.ContainsFunc([]knownWrite{r.writes.getHighest(), r.updates.getHighest()}, func(current knownWrite) bool {
 		mayBeDirectMistake := !current.isReplayed && repairs.containsVersion(current.version) &&
 			(!current.isRemoval || current.hasUnknownOrigin || !repairs.containsVersion(change.version))
-		return current.version > change.version && (mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp))
+		return current.version > change.version &&
+			(mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp) || repairs.isNearStuckVersion(current.version, change.version))
 	})
 }
 
@@ -140,9 +142,17 @@ func (r *registerState) replayReset(operation *pb.Operation) *pb.WriteResult {
 // so a change without one discards those too. The result is the highest discarded version that mayBeCorrect.
 func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeedTimestamp uint64) (lostVersion int64) {
 	added, feedTimestamp := repairs.subtractRepairs(r.repairs), change.feedTimestamp
+	var stuckFeedTimestamp uint64
+	for _, known := range slices.Concat(r.writes, r.updates) {
+		if added.containsVersion(known.version) {
+			stuckFeedTimestamp = max(stuckFeedTimestamp, known.feedTimestamp)
+		}
+	}
 	isVoid := func(known knownWrite) bool {
 		isReplayed := known.isReplayed && known.feedTimestamp <= maxFeedTimestamp || isReplayedMistake(known, added, change.version)
-		if !added.containsVersion(known.version) || feedTimestamp != 0 && !isReplayed {
+		// A feed has a lower mistake only before the stuck write.
+		isEarlierMistake := known.isReplayed && known.feedTimestamp < stuckFeedTimestamp && added.isNearStuckVersion(known.version, 0)
+		if !added.containsVersion(known.version) && !isEarlierMistake || feedTimestamp != 0 && !isReplayed {
 			return false
 		}
 		if feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {

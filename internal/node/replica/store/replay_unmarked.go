@@ -10,11 +10,20 @@ import (
 // Release 0.1.0 marked neither the writes that it replayed, nor the changes that followed a repair. Where that leaves
 // a replay undecidable, the register keeps its value unless the versions are evidence, and the result has a lost version.
 
+const minTimestampVersion, minUnitRatio int64 = 1e9, 100
+
 // isImplausibleVersion reports whether version has another unit than correctVersion, such as a timestamp instead of a
 // counter, or milliseconds instead of seconds.
 func isImplausibleVersion(version, correctVersion int64) bool {
-	const minTimestampVersion, minUnitRatio = 1e9, 100
 	return correctVersion != 0 && version >= minTimestampVersion && version/minUnitRatio >= correctVersion
+}
+
+// getMinImplausibleVersion returns math.MaxInt64 if no version is implausible.
+func getMinImplausibleVersion(correctVersion int64) int64 {
+	if !isImplausibleVersion(math.MaxInt64, correctVersion) {
+		return math.MaxInt64
+	}
+	return max(minTimestampVersion, correctVersion*minUnitRatio)
 }
 
 // isReplayedMistake decides whether a write of unknown origin in the intervals of repairs counts as replayed. version is
@@ -55,12 +64,13 @@ func (r *registerState) applyPendingReset(value knownWrite) (lostVersion int64) 
 	return lostVersion
 }
 
-// mayBeForgottenMistake reports whether a replayed write precedes repairTimestamp and a repair of record format version 1.
-// The interval of such a repair omits the mistakes that its register had forgotten, or had received under release 0.1.0.
+// mayBeForgottenMistake reports whether a replayed write precedes repairTimestamp and a repair of record format version 1,
+// or one with an unknown history. The interval of such a repair omits the mistakes that its register did not know.
 func mayBeForgottenMistake(known knownWrite, repairs repairSet, repairTimestamp uint64) bool {
 	return known.isReplayed && known.feedTimestamp < repairTimestamp &&
 		slices.ContainsFunc(repairs, func(repair repairInterval) bool {
-			return repair.stuckVersion == math.MaxInt64 && known.version < repair.minVersion
+			isUnknown := repair.minUnknownVersion != 0 && known.version > repair.minUnknownVersion
+			return (isUnknown || repair.stuckVersion == math.MaxInt64) && known.version < repair.minVersion
 		})
 }
 
