@@ -50,6 +50,9 @@ func newUnit(id unitID) *unit {
 // those found on disk, and the first round of each organization indexes whatever is still missing.
 type bulkScan struct {
 	generation *Generation
+	// isBuild means that the scan started before the generation was ready. Its units then wait for disk space, also
+	// once other replicas have made the generation ready. Other scans leave such units to rounds, which index in memory.
+	isBuild atomic.Bool
 
 	mutex sync.Mutex
 	units map[unitID]*unit
@@ -75,6 +78,7 @@ func (g *Generation) startScan() {
 	if wasStarted {
 		return
 	}
+	g.bulk.isBuild.Store(!g.GetSettings().Ready)
 	views := map[*orgIndex]*catalog.View{}
 	for _, o := range scanned {
 		views[o] = o.org.GetView()
@@ -93,7 +97,7 @@ func (g *Generation) startScan() {
 // runPasses empties views, which would keep superseded parts of the catalog in memory.
 func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.View) {
 	g, scanned := s.generation, slices.Collect(maps.Keys(views))
-	isServing, threshold := g.GetSettings().Ready, int64(minBulkBytes)
+	isServing, threshold := !s.isBuild.Load(), int64(minBulkBytes)
 	if isServing {
 		threshold = max(minServingBulkBytes, getTotalCost(g.catalog.GetSize())/indexingToCopyCostRatio)
 	}
@@ -185,7 +189,7 @@ func (s *bulkScan) publishUnits(units []*unit, mayBeIndexed bool) {
 func (s *bulkScan) runUnits(units []*unit) int64 {
 	g, totalBytes := s.generation, sumBytes(units)
 	for _, queued := range units {
-		g.submitJob(job{claimClass, g.files.directory, passCost * queued.bytes / totalBytes, func() { s.startUnit(queued) }})
+		s.submitUnit(queued, passCost*queued.bytes/totalBytes)
 	}
 	for _, awaited := range units {
 		select {

@@ -19,7 +19,12 @@ const (
 	overdueBytesPerSecond = 16 << 20
 )
 
-const capacityPollInterval = 5 * time.Millisecond
+const (
+	capacityPollInterval = 5 * time.Millisecond
+	spacePollInterval    = 100 * time.Millisecond
+	// unitSpaceFactor is the disk space that a unit claims for each byte of text. A file of distinct terms is larger than its text.
+	unitSpaceFactor = 3
+)
 
 // unitAttempts obtains the file of one unit. It starts with one attempt, which builds the unit or copies it
 // from the replica that does. While the unit is overdue it adds others, and the first file wins. That
@@ -46,11 +51,31 @@ type attemptResult struct {
 	err  error
 }
 
-// startUnit returns once the unit has a worker, or needs none.
-func (s *bulkScan) startUnit(started *unit) {
+func (s *bulkScan) submitUnit(queued *unit, cost int64) {
 	g := s.generation
-	if g.indexer.unitSlots.Acquire(g.context, 1) != nil {
-		return
+	g.submitJob(job{claimClass, g.files.directory, cost, func() {
+		if s.startUnit(queued) != nil && ctxtime.TrySleep(g.context, spacePollInterval) {
+			s.submitUnit(queued, cost)
+		}
+	}})
+}
+
+// startUnit returns once the unit has a worker, or needs none. It fails after Close, and if a build has no space for the unit.
+func (s *bulkScan) startUnit(started *unit) error {
+	g := s.generation
+	if err := g.indexer.unitSlots.Acquire(g.context, 1); err != nil {
+		return err
+	}
+	claimedBytes := unitSpaceFactor * started.bytes
+	spaceErr := g.indexer.space.ClaimSpace(claimedBytes, func(after diskspace.Usage) bool {
+		// The claims of a build end at its limit, so that they leave space for the segments of other generations.
+		before := after
+		before.AvailableBytes += uint64(claimedBytes)
+		return after.AllowsEdits() && (!s.isBuild.Load() || before.GetBuildBytes() > 0)
+	})
+	if spaceErr != nil && s.isBuild.Load() {
+		g.indexer.unitSlots.Release(1)
+		return spaceErr
 	}
 	g.indexer.activeUnitCount.Add(1)
 	claimEnded := make(chan struct{})
@@ -60,8 +85,11 @@ func (s *bulkScan) startUnit(started *unit) {
 	}
 	a.self, _, _ = g.peers.GetNodes()
 	g.running.Go(func() {
-		if err := a.indexUnit(); err != nil && g.context.Err() == nil {
+		if err := a.indexUnit(spaceErr); err != nil && g.context.Err() == nil {
 			g.indexer.Logger.Warn("a unit of the scan failed and is left to a later pass", "directory", g.files.directory, "error", err)
+		}
+		if spaceErr == nil {
+			g.indexer.space.ReleaseSpace(claimedBytes)
 		}
 		a.endClaim()
 		g.indexer.activeUnitCount.Add(-1)
@@ -69,12 +97,16 @@ func (s *bulkScan) startUnit(started *unit) {
 		close(started.finished)
 	})
 	<-claimEnded
+	return nil
 }
 
-func (a *unitAttempts) indexUnit() (err error) {
+// indexUnit obtains no file if spaceErr, the result of the unit's space claim, is not nil.
+func (a *unitAttempts) indexUnit(spaceErr error) (err error) {
 	var file *storedFile
 	if !a.unit.mayBeIndexed || !a.unit.isMostlyIndexed() {
-		file, err = a.obtainFile()
+		if err = spaceErr; err == nil {
+			file, err = a.obtainFile()
+		}
 	}
 	// Peers need not wait for this node's disk.
 	a.unit.file, a.unit.parts = file, nil
@@ -88,12 +120,6 @@ func (a *unitAttempts) indexUnit() (err error) {
 }
 
 func (a *unitAttempts) obtainFile() (*storedFile, error) {
-	// A build pauses on a full disk. A generation that serves leaves its documents to rounds, which index them in memory.
-	if g := a.generation; g.GetSettings().Ready {
-		if err := g.indexer.space.ClaimSpace(0, diskspace.Usage.AllowsEdits); err != nil {
-			return nil, err
-		}
-	}
 	var cancel context.CancelFunc
 	a.context, cancel = context.WithCancel(a.generation.context)
 	defer func() {

@@ -20,10 +20,11 @@ import (
 
 type sizedFS struct {
 	vfs.FS
-	availableBytes atomic.Uint64
+	availableBytes, measurementCount atomic.Uint64
 }
 
 func (f *sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	f.measurementCount.Add(1)
 	return vfs.DiskUsage{AvailBytes: f.availableBytes.Load(), TotalBytes: 1 << 30}, nil
 }
 
@@ -68,4 +69,54 @@ func TestReserveTakesNoNewSegmentButAllowsAnErasure(t *testing.T) {
 	filesystem.availableBytes.Store(1 << 30)
 	f.persistUntilStored("kept", org)
 	f.waitUntilBuilt()
+}
+
+// newLowDiskFixture has 1 MiB of text, and a disk with one byte more than its reserve.
+func newLowDiskFixture(t *testing.T) (*fixture, *sizedFS) {
+	f, filesystem := newFixture(t), &sizedFS{FS: vfs.Default}
+	f.stopMaintenance()
+	filesystem.availableBytes.Store(256<<20 + 1)
+	f.indexer.space = diskspace.NewLedger(filesystem, f.indexer.Directory)
+	f.replaceTexts(16, 1, strings.Repeat("one two ", 8<<10))
+	f.reopenGeneration(true)
+	return f, filesystem
+}
+
+func TestBuildStaysPausedOnLowDiskOnceItsGenerationIsReady(t *testing.T) {
+	f, filesystem := newLowDiskFixture(t)
+	filesystem.availableBytes.Store(300 << 20)
+	f.indexer.isDiskFull.Store(true)
+	g := f.generation
+	hasParkedUnit := func() bool {
+		g.mutex.RLock()
+		defer g.mutex.RUnlock()
+		return len(g.parked[claimClass]) > 0
+	}
+	g.SetSettings(newUnreadySettings())
+	f.waitUntil("a unit is parked", hasParkedUnit)
+	g.SetSettings(newSettings(false))
+	require.True(t, hasParkedUnit())
+
+	// The lag of an organization outside the scan would refuse its puts.
+	f.applyOperation(storetest.NewPut("added", "d", 1, "text", nil))
+	view, err := g.PinView(t.Context(), "added", testTimeout)
+	require.NoError(t, err)
+	defer view.Release()
+	require.False(t, view.IsStale)
+
+	filesystem.availableBytes.Store(1 << 30)
+	f.indexer.isDiskFull.Store(false)
+	g.resumeJobs()
+	f.requireIndexEqualsStore()
+}
+
+func TestUnitOfBuildWaitsUntilItFitsOutsideTheReserve(t *testing.T) {
+	f, filesystem := newLowDiskFixture(t)
+	f.generation.SetSettings(newUnreadySettings())
+	f.waitUntil("a claim is repeated", func() bool { return filesystem.measurementCount.Load() > 3 || len(f.listStoredOrgs()) > 0 })
+	require.Empty(t, f.listStoredOrgs())
+	filesystem.availableBytes.Store(1 << 30)
+	f.requireIndexEqualsStore()
+	require.Equal(t, []string{org}, f.listStoredOrgs())
+	f.waitUntil("all claims are released", func() bool { return f.indexer.space.ClaimSpace(768<<20-1, diskspace.Usage.AllowsEdits) == nil })
 }
