@@ -22,7 +22,7 @@ const (
 	maxTaskBytes        = taskBytesPerCore
 	// documentOverheadBytes is the cost of a document beyond its text.
 	documentOverheadBytes = 64
-	// workerTaskTimeout is far above the time of the largest task.
+	// workerTaskTimeout limits a task's first attempt. It doubles with each timeout, so a slow task ends too.
 	workerTaskTimeout = 30 * time.Second
 	// Each failure of a task adds taskRetryDelayStep to the delay of its next attempt.
 	taskRetryDelayStep = 50 * time.Millisecond
@@ -50,6 +50,8 @@ type task struct {
 	textCount, bytes int
 	// failureCount is the number of workers that have failed on these documents.
 	failureCount int
+	// timeoutCount is the number of those failures that were timeouts.
+	timeoutCount int
 }
 
 // isSmall means that the task may run in this process.
@@ -87,11 +89,14 @@ func (r *round) addPendingTasks(taskCount int) {
 }
 
 // retryTask gives each half of failed to a new worker, after a delay. It never runs in this process, which it could
-// crash too. A document that always fails keeps the round from ending, until it is replaced or deleted.
+// crash too. A document that always fails keeps the round from ending, until it is deleted.
 func (r *round) retryTask(failed task) {
 	var halves []task
 	for ordinals := range slices.Chunk(failed.ordinals, (len(failed.ordinals)+1)/2) {
-		halves = append(halves, task{ordinals: ordinals, bytes: failed.bytes / len(failed.ordinals) * len(ordinals), failureCount: failed.failureCount + 1})
+		halves = append(halves, task{
+			ordinals: ordinals, bytes: failed.bytes / len(failed.ordinals) * len(ordinals),
+			failureCount: failed.failureCount + 1, timeoutCount: failed.timeoutCount,
+		})
 	}
 	r.addPendingTasks(len(halves) - 1)
 	g := r.orgIndex.generation
@@ -142,7 +147,10 @@ type taskOutput struct {
 	remainder []catalog.Ordinal
 }
 
-var errWorkerFailed = errors.New("the build worker failed")
+var (
+	errWorkerFailed  = errors.New("the build worker failed")
+	errWorkerTimeout = errors.New("the task exceeded its timeout")
+)
 
 func (r *round) runTask(planned task, source *catalog.View) {
 	o := r.orgIndex
@@ -153,6 +161,9 @@ func (r *round) runTask(planned task, source *catalog.View) {
 	if errors.Is(err, errWorkerFailed) {
 		o.generation.indexer.Logger.Warn("a build worker failed, and its task is repeated", "directory", o.generation.files.directory,
 			"org", o.org.Name, "documents", len(planned.ordinals), "error", err)
+		if errors.Is(err, errWorkerTimeout) {
+			planned.timeoutCount++
+		}
 		r.retryTask(planned)
 		return
 	}
@@ -167,7 +178,7 @@ func (r *round) runTask(planned task, source *catalog.View) {
 	if len(output.remainder) > 0 {
 		tasks := planTasks(o.org.GetView(), output.remainder)
 		for i := range tasks {
-			tasks[i].failureCount = planned.failureCount
+			tasks[i].failureCount, tasks[i].timeoutCount = planned.failureCount, planned.timeoutCount
 		}
 		r.addPendingTasks(len(tasks))
 		r.submitTasks(tasks)
@@ -225,7 +236,8 @@ func (r *round) buildSegment(planned task, source *catalog.View) (output taskOut
 
 func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOutput, err error) {
 	o, g := r.orgIndex, r.orgIndex.generation
-	ctx, cancel := context.WithTimeout(g.context, workerTaskTimeout)
+	timeout := g.indexer.initialTaskTimeout << planned.timeoutCount
+	ctx, cancel := context.WithTimeout(g.context, timeout)
 	defer cancel()
 	var readErr, sendErr error
 	var lastID string
@@ -243,6 +255,9 @@ func (r *round) buildInWorker(planned task, source *catalog.View) (output taskOu
 		return err
 	})
 	if isStoreError := readErr != nil && sendErr == nil; err != nil && !isStoreError {
+		if errors.Is(ctx.Err(), context.DeadlineExceeded) {
+			err = fmt.Errorf("%w of %v: %w", errWorkerTimeout, timeout, err)
+		}
 		err = fmt.Errorf("%w at or before document %q: %w", errWorkerFailed, lastID, err)
 	}
 	return output, err

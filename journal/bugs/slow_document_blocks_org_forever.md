@@ -1,0 +1,13 @@
+# A slow document blocked its organization's puts
+
+**Found by** an independent model-run test of indexing.
+
+**Symptom.** A document of 8 MB under a scheme with ten stemmers was never indexed, and every put to its organization got 429.
+
+**Cause.** Each attempt of a task had the same timeout of 30 s, and a task of one document cannot be halved.
+
+**Fix.** The timeout of a task doubles each time that it expires. The logged error names it.
+
+**Test.** `TestDocumentThatExceedsTheTaskTimeoutIsIndexed`.
+
+**Cost.** The attempts that time out take up to twice as long as the one that succeeds. The organization's puts get 429 until then.
