@@ -168,11 +168,13 @@ func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp 
 			return false, err
 		}
 	}
-	p.addSources(partitions)
 	if p.snapshotAction == readSnapshot {
-		// Every partition is closed up to the snapshot's instant.
-		return p.mergeSnapshot(ctx)
+		if caughtUp, err = p.mergeSnapshot(ctx, partitions); p.snapshotAction == readSnapshot {
+			// Every partition is closed up to the snapshot's instant.
+			return caughtUp, err
+		}
 	}
+	p.addSources(partitions)
 	if caughtUp, err = p.mergeSources(ctx); caughtUp {
 		caughtUp, err = p.endAtInstant(ctx)
 	}

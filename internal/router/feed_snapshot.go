@@ -66,15 +66,19 @@ func (p *feedPage) openSnapshot(ctx context.Context, partitions []*clustermap.Pa
 }
 
 // mergeSnapshot reports whether the page reaches the end of its snapshot, and releases it then.
-// If a part of the snapshot is lost or unreachable, the page ends early: next is valid in every later state.
-func (p *feedPage) mergeSnapshot(ctx context.Context) (hasReachedEnd bool, err error) {
+// If a part of the snapshot is lost or unreachable, it resets the page to read the present state: next is valid in every later state.
+func (p *feedPage) mergeSnapshot(ctx context.Context, partitions []*clustermap.Partition) (hasReachedEnd bool, err error) {
+	emptyPage := *p
+	p.addSources(partitions)
+	sources := p.sources
 	if hasReachedEnd, err = p.mergeSources(ctx); apierror.HasCode(err, apierror.NotFound) || apierror.HasCode(err, apierror.Unavailable) {
+		*p = emptyPage
 		p.snapshotAction, err = noSnapshot, nil
 	}
 	if hasReachedEnd || p.snapshotAction == noSnapshot {
 		ctx, cancel := context.WithTimeout(ctx, snapshotReleaseTimeout)
 		defer cancel()
-		_ = forEachSource(ctx, p.sources, func(ctx context.Context, source *feedSource) error {
+		_ = forEachSource(ctx, sources, func(ctx context.Context, source *feedSource) error {
 			_, _ = p.readKeptChanges(ctx, source.partition, &pb.ReadChangesRequest{SnapshotAction: releaseSnapshot})
 			return nil
 		})

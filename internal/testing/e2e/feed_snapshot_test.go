@@ -88,3 +88,19 @@ func TestFeedContinuesAfterItsSnapshotIsLost(t *testing.T) {
 	_, err := f.api.ReadChanges(f.ctx, client.ChangesRequest{Snapshot: "latest"})
 	require.ErrorContains(t, err, `snapshot is "latest"`)
 }
+
+func TestPageWithLostSnapshotReportsTheEndOfTheFeed(t *testing.T) {
+	f := startParallelFixture(t, localcluster.Config{PartitionCount: 1})
+	org, erased := f.newOrganization("acme"), f.newOrganization("erased")
+	erased.writeOperations(erased.newOperation(client.OpPut, "ticket"))
+	org.writeRange(0, 20, func(index int) client.Operation { return org.newOperation(client.OpPut, formatID(index)) })
+	cursor := client.ChangesRequest{Org: org.name, Limit: 5}
+	changes := f.readSnapshotPages(cursor)
+	f.readSnapshotPage(&cursor)
+	erased.eraseOrg()
+	for isCaughtUp := false; !isCaughtUp; {
+		page := f.readSnapshotPage(&cursor)
+		require.GreaterOrEqual(t, page.Latest, changes[len(changes)-1].Position)
+		isCaughtUp = page.CaughtUp
+	}
+}
