@@ -51,17 +51,20 @@ func (o *orgIndex) indexHotDocuments() error {
 	return nil
 }
 
-// planHotTask returns a small task.
+// planHotTask returns a small task. Successive tasks take the hot documents in round-robin order.
 func (o *orgIndex) planHotTask(view *catalog.View) (planned task) {
-	for _, ordinal := range o.subscription.ListHotOrdinals(maxHotDocumentCount) {
-		if planned.bytes >= maxBatchBytes || ordinal >= view.GetOrdinalCount() {
+	ordinals := slices.DeleteFunc(o.subscription.ListHotOrdinals(maxHotDocumentCount), func(ordinal catalog.Ordinal) bool { return ordinal >= view.GetOrdinalCount() })
+	startIndex, _ := slices.BinarySearch(ordinals, o.nextHotOrdinal)
+	for _, ordinal := range slices.Concat(ordinals[startIndex:], ordinals[:startIndex]) {
+		entry := view.GetDocument(ordinal).Entry
+		if entry.TextTimestamp == 0 || getCost(entry) > maxInlineRoundBytes || !o.isMissing(ordinal, entry) {
+			continue
+		}
+		extended := task{ordinals: append(planned.ordinals, ordinal), textCount: planned.textCount + 1, bytes: planned.bytes + int(getCost(entry))}
+		if planned.bytes >= maxBatchBytes || !extended.isSmall() {
 			break
 		}
-		if entry := view.GetDocument(ordinal).Entry; entry.TextTimestamp != 0 && o.isMissing(ordinal, entry) {
-			if extended := (task{textCount: planned.textCount + 1, bytes: planned.bytes + int(getCost(entry))}); extended.isSmall() {
-				planned.ordinals, planned.textCount, planned.bytes = append(planned.ordinals, ordinal), extended.textCount, extended.bytes
-			}
-		}
+		planned, o.nextHotOrdinal = extended, ordinal+1
 	}
 	return planned
 }

@@ -25,6 +25,8 @@ type orgIndex struct {
 
 	// hotIndexing lets concurrent queries share one call of indexHotDocuments.
 	hotIndexing singleflight.Group
+	// nextHotOrdinal is where the next such call starts. Only these calls use it.
+	nextHotOrdinal catalog.Ordinal
 
 	// scheduleMutex guards the next four fields. Apply takes it, so it is never held during indexing.
 	scheduleMutex sync.Mutex
