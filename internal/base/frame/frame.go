@@ -44,28 +44,38 @@ func WriteMessage(output *bufio.Writer, message Marshaler) error {
 
 // Reader reads frames.
 type Reader struct {
-	input  io.Reader
-	buffer []byte
+	input    io.Reader
+	buffer   []byte
+	maxBytes int
 }
 
 // NewReader returns a reader of input, which it does not buffer.
-func NewReader(input io.Reader) *Reader { return &Reader{input: input} }
+func NewReader(input io.Reader) *Reader { return NewReaderWithLimit(input, maxFrameBytes) }
+
+// NewReaderWithLimit is NewReader for frames of up to maxBytes.
+func NewReaderWithLimit(input io.Reader, maxBytes int) *Reader {
+	return &Reader{input: input, maxBytes: maxBytes}
+}
 
 // Read returns the next frame, which is valid until the next call, or io.EOF between frames.
 func (r *Reader) Read() (data []byte, err error) {
-	r.buffer, err = ReadInto(r.input, r.buffer)
+	r.buffer, err = readFrame(r.input, r.buffer, r.maxBytes)
 	return r.buffer, err
 }
 
 // ReadInto returns the next frame of input, in buffer if it fits, or io.EOF between frames.
 func ReadInto(input io.Reader, buffer []byte) ([]byte, error) {
+	return readFrame(input, buffer, maxFrameBytes)
+}
+
+func readFrame(input io.Reader, buffer []byte, maxBytes int) ([]byte, error) {
 	buffer = slices.Grow(buffer[:0], PrefixBytes)[:PrefixBytes]
 	if _, err := io.ReadFull(input, buffer); err != nil {
 		return nil, err
 	}
 	length := int(binary.BigEndian.Uint32(buffer))
-	if length > maxFrameBytes {
-		return nil, fmt.Errorf("frame has %d bytes, limit %d", length, maxFrameBytes)
+	if length > maxBytes {
+		return nil, fmt.Errorf("frame has %d bytes, limit %d", length, maxBytes)
 	}
 	buffer = slices.Grow(buffer[:0], length)[:length]
 	_, err := io.ReadFull(input, buffer)

@@ -9,6 +9,6 @@ import (
 func TestDocumentThatExceedsTheTaskTimeoutIsIndexed(t *testing.T) {
 	f, _ := newBuiltFixture(t)
 	f.indexer.initialTaskTimeout = time.Millisecond
-	f.replaceTexts(1, 2, strings.Repeat("slow text ", maxInlineRoundBytes/8))
+	f.replaceTexts(1, 2, "text"+strings.Repeat(" ", maxInlineRoundBytes))
 	f.requireIndexEqualsStore()
 }

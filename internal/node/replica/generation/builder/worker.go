@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"runtime"
@@ -93,7 +94,9 @@ func StartWorker(priority Priority) (*Worker, error) {
 	}
 	growPipe(input)
 	growPipe(output)
-	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), frame.NewReader(output), [2]io.Closer{input, output}, stop}, nil
+	// The segment of a single document can exceed the default limit of a frame.
+	replies := frame.NewReaderWithLimit(output, math.MaxInt32)
+	return &Worker{process, bufio.NewWriterSize(input, pipeBufferBytes), replies, [2]io.Closer{input, output}, stop}, nil
 }
 
 // startChild starts process, and reaps it once stopped has ended. Linux sends the parent-death signal when the thread
