@@ -83,13 +83,14 @@ func (g *Group) markCommit() {
 }
 
 // hasLostCommit reports whether all voters have replied, and none has an entry that one of them saw committed.
+// That can start to hold in the second phase of the proof, if the entry's last holder loses it.
 func (g *Group) hasLostCommit() bool {
 	membership := g.state.Membership
 	isLost := func(commit *pb.RaftCommittedEntry) bool {
 		committed := entryID{commit.GetTerm(), commit.GetIndex()}
 		return commit.GetRecoveryNumber() >= membership.Recovery.GetNumber() &&
-			g.log.getLastID().isBefore(committed) && g.proof.findGreatestLog(g.listPossibleVoters()).isBefore(committed)
+			g.log.getLastID().isBefore(committed) && g.proof.findGreatestLog(slices.Concat(g.listPossibleVoters(), g.proof.voters)).isBefore(committed)
 	}
-	return g.isAwaitingPeers() && len(g.findAwaitedVoters()) == 0 && (isLost(g.state.MarkedCommit) ||
+	return len(g.findAwaitedVoters()) == 0 && (isLost(g.state.MarkedCommit) ||
 		slices.ContainsFunc(membership.Voters, func(voter uint64) bool { return isLost(g.proof.replies[memberID(voter)].GetMarkedCommit()) }))
 }
