@@ -1,0 +1,121 @@
+"""An export must finish while a split organization gets 300 membership changes a second, and others follow the feed.
+
+A proxy delays each direction of every connection to one node by DELAY_SECONDS. --control omits the other readers.
+"""
+import collections
+import contextlib
+import itertools
+import queue
+import signal
+import socket
+import sys
+import threading
+import time
+import traceback
+
+from local_cluster import log_event, start_cluster
+
+DELAY_SECONDS = 0.2
+READER_COUNT = 6
+MEMBERSHIP_COUNT, DOCUMENT_COUNT, WRITE_INTERVAL_SECONDS = 150, 30, 0.5
+
+
+def start_thread(target, *arguments):
+    threading.Thread(target=target, args=arguments, daemon=True).start()
+
+
+class DelayingProxy:
+    delay_seconds = 0
+
+    def receive_chunks(self, source, chunks):
+        with contextlib.suppress(OSError):
+            while chunk := source.recv(65536):
+                chunks.put((time.monotonic() + self.delay_seconds, chunk))
+        chunks.put(None)
+
+    def send_chunks(self, destination, chunks):
+        with contextlib.suppress(OSError):
+            for deadline, chunk in iter(chunks.get, None):
+                time.sleep(max(0, deadline - time.monotonic()))
+                destination.sendall(chunk)
+            destination.shutdown(socket.SHUT_RDWR)
+
+    def accept_connections(self, listener, port):
+        while True:
+            client = listener.accept()[0]
+            try:
+                server = socket.create_connection(("127.0.0.1", port))
+            except OSError:
+                client.close()
+                continue
+            for source, destination in (client, server), (server, client):
+                destination.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                chunks = queue.SimpleQueue()
+                start_thread(self.receive_chunks, source, chunks)
+                start_thread(self.send_chunks, destination, chunks)
+
+    def restart_node(self, node):
+        address = node.get_flag("--listen")
+        node.stop_process(signal.SIGTERM)
+        with socket.create_server(("127.0.0.1", 0)) as reservation:
+            port = reservation.getsockname()[1]
+        start_thread(self.accept_connections, socket.create_server(("127.0.0.1", int(address.split(":")[1]))), port)
+        node.set_flag("--listen", f"127.0.0.1:{port}")
+        node.argv += ["--advertise", address]
+        node.start_process()
+
+
+def write_register(cluster, index, stop_event, counts):
+    delay_seconds = index / 300
+    for version in itertools.count(1):
+        if stop_event.wait(delay_seconds):
+            return
+        start_time = time.monotonic()
+        if index < MEMBERSHIP_COUNT:
+            status = cluster.send_request("PUT", f"/v1/orgs/acme/groups/agents/members/user:u{index}?version={version}")[0]
+        else:
+            status = cluster.send_request("PUT", f"/v1/orgs/acme/documents/t-{index}", {"version": version, "body": "ticket"})[0]
+        counts[f"write {status}"] += 1
+        delay_seconds = max(0, start_time + WRITE_INTERVAL_SECONDS - time.monotonic())
+
+
+def follow_feed(cluster, stop_event, counts):
+    position = ""
+    while not stop_event.wait(0.1):
+        status, page = cluster.send_request("GET", f"/v1/changes?after={position}")
+        counts[f"page {status} caught_up={page.get('caught_up')}"] += 1
+        position = page.get("next", position)
+
+
+def run_scenario(is_control):
+    with start_cluster("--partitions", "3", "--split-org", "acme=3", "--routers", "1") as cluster:
+        proxy, stop_event, counts = DelayingProxy(), threading.Event(), collections.Counter()
+        proxy.restart_node(cluster.nodes[0])
+        assert cluster.wait_until_healthy()
+        time.sleep(8)  # The restarted node becomes a leader again.
+        proxy.delay_seconds = DELAY_SECONDS
+        for index in range(MEMBERSHIP_COUNT + DOCUMENT_COUNT):
+            start_thread(write_register, cluster, index, stop_event, counts)
+        for _ in range(0 if is_control else READER_COUNT):
+            start_thread(follow_feed, cluster, stop_event, counts)
+            time.sleep(0.5)
+        time.sleep(3)
+        for _ in range(3):
+            log_event("export starts")
+            exit_code, output = cluster.run_command("export", "backup.ndjson", "--timeout", "120s")
+            log_event(dict(counts), " ".join(output.split())[-250:])
+            if exit_code != 0:
+                break
+        stop_event.set()
+        return "export exits with 0", f"export exits with {exit_code}"
+
+
+if __name__ == "__main__":
+    try:
+        expected, actual = run_scenario("--control" in sys.argv)
+    except Exception:
+        traceback.print_exc()
+        print("setup failed")
+        sys.exit(2)
+    print(f"expected: {expected}; actual: {actual}")
+    sys.exit(0 if actual == expected else 1)
