@@ -93,8 +93,10 @@ type CommandRecord struct {
 	IsWithdrawal    bool `protobuf:"varint,8,opt,name=is_withdrawal,json=isWithdrawal,proto3" json:"is_withdrawal,omitempty"`
 	HasChangedMap   bool `protobuf:"varint,9,opt,name=has_changed_map,json=hasChangedMap,proto3" json:"has_changed_map,omitempty"`
 	HasChangedEpoch bool `protobuf:"varint,10,opt,name=has_changed_epoch,json=hasChangedEpoch,proto3" json:"has_changed_epoch,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The generations that the route named before or after the command, if it changed the epoch.
+	RoutedGenerationIds []uint64 `protobuf:"varint,20,rep,packed,name=routed_generation_ids,json=routedGenerationIds,proto3" json:"routed_generation_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CommandRecord) Reset() {
@@ -195,6 +197,13 @@ func (x *CommandRecord) GetHasChangedEpoch() bool {
 		return x.HasChangedEpoch
 	}
 	return false
+}
+
+func (x *CommandRecord) GetRoutedGenerationIds() []uint64 {
+	if x != nil {
+		return x.RoutedGenerationIds
+	}
+	return nil
 }
 
 type CommandHistory struct {
@@ -348,7 +357,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0fCommandIdentity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xf6\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xaa\x03\n" +
 	"\rCommandRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1c\n" +
@@ -361,7 +370,8 @@ const file_command_proto_rawDesc = "" +
 	"\ris_withdrawal\x18\b \x01(\bR\fisWithdrawal\x12&\n" +
 	"\x0fhas_changed_map\x18\t \x01(\bR\rhasChangedMap\x12*\n" +
 	"\x11has_changed_epoch\x18\n" +
-	" \x01(\bR\x0fhasChangedEpoch\"c\n" +
+	" \x01(\bR\x0fhasChangedEpoch\x122\n" +
+	"\x15routed_generation_ids\x18\x14 \x03(\x04R\x13routedGenerationIds\"c\n" +
 	"\x0eCommandHistory\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\arecords\x18\x02 \x03(\v2\x1b.genswitch.v1.CommandRecordR\arecords\"=\n" +

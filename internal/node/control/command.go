@@ -35,9 +35,9 @@ func hasSameTarget(record, later *pb.CommandRecord) bool {
 	return later.GenerationName == record.GenerationName && later.NodeId == record.NodeId
 }
 
-// conflictsWithRemoval is the rule of drop and pause, whose safety depends on the route.
+// conflictsWithRemoval is the rule of drop and pause, whose safety depends on their generation's role in the route.
 func conflictsWithRemoval(record, later *pb.CommandRecord) bool {
-	return hasSameTarget(record, later) || later.HasChangedEpoch
+	return hasSameTarget(record, later) || slices.Contains(later.RoutedGenerationIds, record.GenerationId)
 }
 
 // conflictsWithRollback ignores cutovers, since a rollback must win a race with one. activatedID is the generation
@@ -121,7 +121,11 @@ func (attempt command) applyIfCurrent(before, next *pb.ClusterMap) (*pb.CommandR
 	if err := attempt.apply(next, record); err != nil {
 		return nil, err
 	}
-	record.HasChangedEpoch = next.Configuration.Route.Epoch != before.Configuration.Route.Epoch
+	if record.HasChangedEpoch = next.Configuration.Route.Epoch != before.Configuration.Route.Epoch; record.HasChangedEpoch {
+		for _, route := range []*pb.Route{before.Configuration.Route, next.Configuration.Route} {
+			record.RoutedGenerationIds = append(record.RoutedGenerationIds, route.ActiveGenerationId, route.PreviousGenerationId, route.Rollout.GetGenerationId())
+		}
+	}
 	if record.HasChangedMap = !next.EqualVT(before); !record.HasChangedMap {
 		return record, nil
 	}

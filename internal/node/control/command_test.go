@@ -216,3 +216,17 @@ func TestCutoverPreconditions(t *testing.T) {
 		f.expectRollout("g1", "g2", 2, 0, "acme")(f.addStage("g1", nil, 0, "other"))
 	})
 }
+
+func TestDropConflictsOnlyWithSwitchesOfItsGeneration(t *testing.T) {
+	before := &pb.ClusterMap{Configuration: &pb.Configuration{Route: &pb.Route{ActiveGenerationId: 2, PreviousGenerationId: 1}}}
+	cutover := command{apply: func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+		next.Configuration.Route, record.GenerationName = &pb.Route{Epoch: 1, ActiveGenerationId: 3, PreviousGenerationId: 2}, "g3"
+		return nil
+	}}
+	later, err := cutover.applyIfCurrent(before, before.CloneVT())
+	require.NoError(t, err)
+	for id := uint64(1); id <= 4; id++ {
+		drop := &pb.CommandRecord{GenerationId: id, GenerationName: fmt.Sprint("g", id)}
+		require.Equal(t, id != 4, conflictsWithRemoval(drop, later), drop.GenerationName)
+	}
+}
