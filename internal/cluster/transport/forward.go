@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"google.golang.org/grpc"
 
@@ -40,8 +41,14 @@ func (p *Pool) HasProxy(target Target) bool {
 	return hasProxy
 }
 
-// RemoveProxies undoes every SetProxy.
-func (p *Pool) RemoveProxies() { p.proxies.Clear() }
+// RemoveProxies undoes SetProxy for every target that is not in kept.
+func (p *Pool) RemoveProxies(kept ...Target) {
+	for target := range p.proxies.Range {
+		if !slices.Contains(kept, target.(Target)) {
+			p.proxies.Delete(target)
+		}
+	}
+}
 
 func (p *Pool) applyProxy(direct grpc.ClientConnInterface, target Target, traffic Traffic) (grpc.ClientConnInterface, error) {
 	proxy, hasProxy := p.proxies.Load(target)

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
 
 // runProxySelection lets the controller reach the nodes to which only its own link has failed. Otherwise it would take them
@@ -24,6 +25,12 @@ func (c *controller) runProxySelection(ctx context.Context, rounds <-chan cluste
 
 // selectProxies tries the direct link of each node that was silent or has a proxy, and then one random proxy if it was silent.
 func (c *controller) selectProxies(ctx context.Context, nodes []clustermap.Node, descriptions clustermap.Descriptions) {
+	// A proxy forwards to the address in the map, so it would keep a node from registering at its former one again.
+	targets := make([]transport.Target, len(nodes))
+	for i, node := range nodes {
+		targets[i] = node.GetTarget()
+	}
+	c.Pool.RemoveProxies(targets...)
 	isIndirect := func(node clustermap.Node) bool {
 		return descriptions[node.ID] == nil || c.Pool.HasProxy(node.GetTarget())
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 )
 
@@ -48,4 +49,13 @@ func TestControllerReachesNodeThroughAnother(t *testing.T) {
 		c.selectProxies(t.Context(), m.Nodes, descriptions)
 		require.False(t, pool.HasProxy(m.Partitions[0].Replicas[0].GetTarget()))
 	})
+}
+
+func TestProxyEndsWhenItsNodeLeavesTheAddress(t *testing.T) {
+	c, former := &controller{}, transport.Target{Address: "former:7710", NodeID: 1}
+	c.Pool = transport.NewPool(nil)
+	defer c.Pool.Close()
+	c.Pool.SetProxy(former, &transport.Target{Address: "proxy:7710", NodeID: 2})
+	c.selectProxies(t.Context(), nil, nil)
+	require.False(t, c.Pool.HasProxy(former))
 }

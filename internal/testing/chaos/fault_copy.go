@@ -161,8 +161,11 @@ func (j *injection) cloneNode(formsMajority bool) error {
 }
 
 // copyPausedDisk gives clone the disk of original and no mark. It repeats the copy if a file changed meanwhile:
-// SIGSTOP is asynchronous, and does not reach the node's worker processes.
+// SIGSTOP does not reach the node's worker processes.
 func (j *injection) copyPausedDisk(original, clone process) error {
+	if j.isNodeDamaged(original.LogPath) {
+		j.markNodeDamaged(clone)
+	}
 	return waitUntil(j.ctx, "the disk of "+original.Name+" is copied", func(ctx context.Context) error {
 		files := listFiles(original.DataDirectory, "")
 		ctxtime.TrySleep(ctx, pollInterval)
