@@ -16,6 +16,7 @@ are the same. Any failure of the run fails the test, and each script also runs w
 
 **Failed attempts.** Six earlier commits gave the defects more occasions, which only changed the odds.
 The first script for `score-indexed-view` searched as a user with a membership, and stopped reaching the defect once such searches always took a new barrier.
+The second sent a put before each of its 16 revocations, so a replica could index both together: it had 0 to 7 violations, and none in 2 of 48 runs. With all puts first, 48 runs had 14 to 16.
 
 Repeated runs also showed a file that appeared in a stopped cluster's directory. Build workers inherited their node's fault plan and wrote its acknowledgement, which could also
 let a test go on before the node had the plan. They no longer get it.

@@ -122,15 +122,20 @@ func (s *defectScript) commitWithCopy(copyDisk diskCopier) error {
 		s.auditState)
 }
 
-// revokeBetweenSearches uses enough documents to reach both partitions of their organization.
+// revokeBetweenSearches sends all puts first, which makes the grants a part of each replica's last indexing round.
+// A replica may run that round just after a revocation and so hide it, but there are more revocations than replicas.
 func revokeBetweenSearches(s *defectScript) error {
+	const documentCount = 16
 	// A user with a membership gets a new read barrier in the scoring round, which bypasses the defect.
 	search := s.newSearchStep(func(search *history.Search) { search.User = "visitor" })
 	err := s.plantBugs()
-	for offset := 0; offset < 16 && err == nil; offset++ {
+	for offset := 0; offset < documentCount && err == nil; offset++ {
 		s.document = s.workload.SelectDocument(largestOrgIndex, offset)
-		// The put makes the grant a part of the last indexing round's view.
-		err = runInOrder(s.newWriteStep(s.document.NewACL("everyone")), s.newWriteStep(s.document.NewPut()), search, s.newWriteStep(s.document.NewACL()), search)
+		err = runInOrder(s.newWriteStep(s.document.NewACL("everyone")), s.newWriteStep(s.document.NewPut()))
+	}
+	for offset := 0; offset < documentCount && err == nil; offset++ {
+		s.document = s.workload.SelectDocument(largestOrgIndex, offset)
+		err = runInOrder(search, s.newWriteStep(s.document.NewACL()), search)
 	}
 	return err
 }
