@@ -6,6 +6,13 @@ run:
 
 linters:
   default: standard
+  enable:
+    - forbidigo
+  settings:
+    forbidigo:
+      forbid:
+        - pattern: ^synctest\.Test$
+          msg: call fakeclock.RunTest, which does not crash the race detector
 
 formatters:
   enable:

@@ -6,12 +6,12 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/api"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestAttemptsOfACommandShareItsIdentity(t *testing.T) {
@@ -72,7 +72,7 @@ func TestWaitEndsWithACanceledDrain(t *testing.T) {
 }
 
 func TestGateTimesOutOnlyOnAnUnreadyRouter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var isPaused atomic.Bool
 		transport := handlerTransport(func(request *http.Request) string {
 			if isPaused.Load() {

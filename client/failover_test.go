@@ -8,10 +8,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func formatRouterURLs(prefix string, count int) (urls []string) {
@@ -22,7 +23,7 @@ func formatRouterURLs(prefix string, count int) (urls []string) {
 }
 
 func TestFailoverTimeIsIndependentOfThePausedRouterCount(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		transport := handlerTransport(func(request *http.Request) string {
 			if strings.HasPrefix(request.Host, "paused") {
 				return ""

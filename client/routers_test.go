@@ -12,6 +12,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // handlerTransport serves requests in memory. An empty body means that the router never responds.
@@ -31,7 +33,7 @@ func newTwoRouterClient(handle handlerTransport) *Client {
 }
 
 func TestPausedRouterIsLeftAndUsedAgainAfterItResumes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var hasResumed atomic.Bool
 		c := newTwoRouterClient(func(request *http.Request) string {
 			if request.Host == "a" && !hasResumed.Load() {
@@ -63,7 +65,7 @@ func TestPausedRouterIsLeftAndUsedAgainAfterItResumes(t *testing.T) {
 }
 
 func TestLongRequestOnAReadyRouterIsNotRepeated(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		cutoverCount := 0
 		c := newTwoRouterClient(func(request *http.Request) string {
 			if request.Method == http.MethodPost {
@@ -79,7 +81,7 @@ func TestLongRequestOnAReadyRouterIsNotRepeated(t *testing.T) {
 }
 
 func TestEveryAttemptOfASwitchNamesTheEpochBeforeIt(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		epoch, attemptCount := uint64(4), 0
 		var mutex sync.Mutex // Readiness probes run on their own goroutines.
 		c := newTwoRouterClient(func(request *http.Request) string {

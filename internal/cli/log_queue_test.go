@@ -4,14 +4,15 @@ import (
 	"io"
 	"os"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestBlockedLogOutputDelaysCallersOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		reader, output := io.Pipe()
 		droppedCounts := make(chan int, 1)
 		queue := &logQueue{output: output, reportDropped: func(entryCount int) { droppedCounts <- entryCount }}

@@ -4,8 +4,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestClockRunsEveryTaskAndDelaysOnlyOnRequest(t *testing.T) {
@@ -50,7 +51,7 @@ func TestPolicyBatchesOnlyFrequentIndependentCalls(t *testing.T) {
 		"open loop":   {400 * time.Microsecond, 400 * time.Microsecond, 0.95, 1},
 		"closed loop": {100 * time.Microsecond, 400 * time.Microsecond, 0, 0.12},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			const duration = 20 * time.Second
 			policy := Policy{Interval: time.Millisecond}
 			var batchedTime time.Duration

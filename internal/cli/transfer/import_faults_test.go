@@ -11,13 +11,13 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/client"
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 const appliedItem = `{"status":200,"result":"applied"}`
@@ -45,7 +45,7 @@ func (handle bulkTransport) newClient() *client.Client {
 }
 
 func TestImportEndsAMinuteAfterTheRoutersStopResponding(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		api, startTime := bulkTransport(func([]byte) (string, time.Duration) { return appliedItem, time.Hour }).newClient(), time.Now()
 		summary, err := Import(t.Context(), api, strings.NewReader(formatDocuments(0, 1)), newImportOptions(t, FormatNDJSON))
 		require.ErrorIs(t, err, context.DeadlineExceeded)
@@ -55,7 +55,7 @@ func TestImportEndsAMinuteAfterTheRoutersStopResponding(t *testing.T) {
 }
 
 func TestImportCompletesOverASlowLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		api := bulkTransport(func(body []byte) (string, time.Duration) {
 			if len(body) > maxBatchBytes {
 				t.Errorf("a request has %d bytes", len(body))
@@ -80,7 +80,7 @@ func TestSupersededContentIsCountedAlthoughItsACLApplies(t *testing.T) {
 }
 
 func TestImportFromAnOpenPipe(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var requestCount atomic.Int64
 		api := bulkTransport(func([]byte) (string, time.Duration) {
 			requestCount.Add(1)

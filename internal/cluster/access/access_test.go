@@ -5,10 +5,10 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestOnlyTheSignedTokenVerifies(t *testing.T) {
@@ -41,7 +41,7 @@ func TestRegistryDecidesRevocation(t *testing.T) {
 }
 
 func TestLeaseCountsFromTheStartOfAConfirmation(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const confirmationDuration = 500 * time.Millisecond
 		var callCount atomic.Int32
 		var isCutOff atomic.Bool
@@ -96,7 +96,7 @@ func TestLeaseExpiresByEitherClock(t *testing.T) {
 	for name, c := range map[string]struct{ runningDuration, wallClockStep time.Duration }{
 		"the machine was suspended": {0, LeaseDuration}, "the wall clock was set back": {LeaseDuration, -time.Hour},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			lease := NewLease(func(context.Context) error { return nil })
 			if err := lease.renewLease(t.Context()); err != nil || !lease.checkValidity() {
 				t.Fatalf("a renewed lease is invalid (error %v)", err)

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -13,10 +12,11 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestEveryAddressOfSeedNameIsAsked(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network := transporttest.NewNetwork(t)
 		var hosts []string
 		for _, node := range []*fakeNode{{}, {encoded: buildTestMap(1, "node.invalid:1")}} {

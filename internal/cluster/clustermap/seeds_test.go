@@ -3,13 +3,13 @@ package clustermap
 import (
 	"log/slog"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestFirstMapIsNotThatOfOneForeignSeed(t *testing.T) {
@@ -18,7 +18,7 @@ func TestFirstMapIsNotThatOfOneForeignSeed(t *testing.T) {
 		seedClusterIDs    []uint64
 		expectedClusterID uint64
 	}{{[]uint64{2, 1, 1}, 1}, {[]uint64{2, 1, 0}, 0}, {[]uint64{2, 1}, 0}, {[]uint64{1, 0, 0}, 1}} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			network := transporttest.NewNetwork(t)
 			var seeds []string
 			for _, id := range c.seedClusterIDs {

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"google.golang.org/grpc"
@@ -17,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // fakeNode replies with its ID. The test's leader accepts writes, and the others name it.
@@ -86,7 +86,7 @@ const partitionCount = 2 * maxBatchTargetCount
 
 // runWithFixture runs test on a fake clock, which advances only while every goroutine waits.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, startFixture(t)) })
+	fakeclock.RunTest(t, func(t *testing.T) { test(t, startFixture(t)) })
 }
 
 // startFixture starts the nodes 1 to 3, each with a replica of every partition. Node 1 leads.

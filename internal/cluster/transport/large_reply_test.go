@@ -9,11 +9,12 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // The link has no connection, so it writes nothing, like one whose client reads slowly.
 func TestLargeRepliesNeitherFillNorCloseTheirLink(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const callCount = 2 * maxQueuedBytes >> 20
 		response, contexts := &encodedMessage{make([]byte, 1<<20)}, make(chan context.Context, callCount)
 		handler := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {

@@ -3,12 +3,13 @@ package admission
 import (
 	"strconv"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestManySmallOrgsPassALimitThatFloodsHaveLowered(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const maxCount, floodCount = 128, 64
 		l := NewLimiter(Config{Capacity: Usage{RequestCount: maxCount}, MinRequestCount: floodCount, QueueCapacity: Usage{RequestCount: 32}})
 		for range 100 {
@@ -28,7 +29,7 @@ func TestManySmallOrgsPassALimitThatFloodsHaveLowered(t *testing.T) {
 }
 
 func TestSmallRequestsDoNotWaitBehindFloodsOfLargeOnes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{1000, 900}, QueueCapacity: Usage{RequestCount: 32}, MaxWait: time.Second})
 		for _, org := range []string{"a", "b", "c", "d"} {
 			acquireTickets(t, l, org, 1, 200)

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func newTestLimiter(yieldsTo ...*Limiter) *Limiter {
@@ -44,7 +45,7 @@ func startWaiter(t *testing.T, l *Limiter, org string, byteCount int64, admitted
 }
 
 func TestOneOrgCannotFillALimiter(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		edits := newTestLimiter()
 		bulk := newTestLimiter(edits)
 		tickets := acquireTickets(t, edits, "flood", 6, 0)
@@ -68,7 +69,7 @@ func TestOneOrgCannotFillALimiter(t *testing.T) {
 }
 
 func TestFreedCapacityGoesToTheSmallestOrg(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := newTestLimiter()
 		tickets := append(acquireTickets(t, l, "flood", 6, 0), acquireTickets(t, l, "other", 2, 0)...)
 		admitted := make(chan *Ticket, 6)
@@ -86,7 +87,7 @@ func TestFreedCapacityGoesToTheSmallestOrg(t *testing.T) {
 }
 
 func TestSmallRequestsDoNotOvertakeALargeOne(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := newTestLimiter()
 		running := acquireTickets(t, l, "a", 1, 60)[0]
 		admitted := make(chan *Ticket, 3)
@@ -109,7 +110,7 @@ func TestSmallRequestsDoNotOvertakeALargeOne(t *testing.T) {
 }
 
 func TestLimiterBoundsBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := newTestLimiter()
 		large := acquireTickets(t, l, "a", 1, 0)[0]
 		require.NoError(t, large.ReserveBytes(1000))
@@ -124,7 +125,7 @@ func TestLimiterBoundsBytes(t *testing.T) {
 }
 
 func TestQueueBoundsBytes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{8, 100}, QueueCapacity: Usage{100, 200}, MaxWait: time.Second})
 		acquireTickets(t, l, "running", 1, 1000)
 		for _, org := range []string{"a", "a", "b", "c", "d", "e"} {
@@ -137,7 +138,7 @@ func TestQueueBoundsBytes(t *testing.T) {
 }
 
 func TestRefusalsFurtherDownLimitOnlyTheirOrgUntilItIsServed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := newTestLimiter()
 		for _, ticket := range acquireTickets(t, l, "flood", 6, 0)[1:] {
 			ticket.ReportRefusal()
@@ -157,7 +158,7 @@ func TestRefusalsFurtherDownLimitOnlyTheirOrgUntilItIsServed(t *testing.T) {
 }
 
 func TestSlowRequestsLowerTheLimitUnlessTheyFailed(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{RequestCount: 16}, MinRequestCount: 4})
 		expectLimit := func(duration time.Duration, isFailed bool, expected int64) {
 			t.Helper()

@@ -6,6 +6,8 @@ import (
 	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestRequestGrowsBesideFloodsThatHoldAllBytes(t *testing.T) {
@@ -24,7 +26,7 @@ func TestRequestGrowsBesideFloodsThatHoldAllBytes(t *testing.T) {
 }
 
 func TestReservationLastsUntilItsContextEnds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{8, 4 << 20}})
 		ctx, cancel := context.WithCancel(t.Context())
 		first, second := l.NewReservation("acme"), l.NewReservation("acme")

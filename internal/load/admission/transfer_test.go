@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func beginTransfers(tickets []*Ticket) (interruptCount *int) {
@@ -22,7 +23,7 @@ func beginTransfers(tickets []*Ticket) (interruptCount *int) {
 }
 
 func TestOnlyLargerOrStalledTransfersAreEvicted(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{8, 100}, QueueCapacity: Usage{RequestCount: 8}, MaxWait: stallTimeout / 2})
 		uploads := append(acquireTickets(t, l, "a", 1, 50), acquireTickets(t, l, "b", 1, 50)...)
 		interruptCount := beginTransfers(uploads)
@@ -43,7 +44,7 @@ func TestOnlyLargerOrStalledTransfersAreEvicted(t *testing.T) {
 }
 
 func TestTransferTimeDoesNotLowerTheLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := NewLimiter(Config{Capacity: Usage{RequestCount: 16}, MinRequestCount: 4})
 		tickets := acquireTickets(t, l, "slow", 12, 0)
 		beginTransfers(tickets)
@@ -57,7 +58,7 @@ func TestTransferTimeDoesNotLowerTheLimit(t *testing.T) {
 }
 
 func TestFourFloodsRefuseNothingOfAFifthOrg(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		edits := NewLimiter(Config{Capacity: Usage{RequestCount: 32}, MinRequestCount: 32, QueueCapacity: Usage{RequestCount: 32}, MaxWait: time.Second})
 		bulk, admitted := newTestLimiter(edits), make(chan *Ticket, 64)
 		var tickets []*Ticket
@@ -87,7 +88,7 @@ func TestCongestionByManyOrgsRefusesAllOfALowerClass(t *testing.T) {
 }
 
 func TestRandomTransfersKeepTheAccountsExact(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l, evictionCount := newTestLimiter(), 0
 		var clients sync.WaitGroup
 		for seed := range uint64(20) {

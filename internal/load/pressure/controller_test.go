@@ -7,10 +7,11 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func startController(t *testing.T, readSystem func() systemCounters) *Controller {
@@ -57,7 +58,7 @@ func runWorkload(c *Controller, disk *simulatedDisk, duration time.Duration, cla
 }
 
 func TestBuildUsesMostOfAChangingDiskWithoutStallingTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		c, disk := startController(t, readIdleSystem), &simulatedDisk{}
 		for _, mebibytes := range []int64{1000, 60, 125, 30, 500} {
 			const seconds = 20
@@ -75,7 +76,7 @@ func TestBuildUsesMostOfAChangingDiskWithoutStallingTheLog(t *testing.T) {
 }
 
 func TestClassesShareTheBudgetByPriorityWithAFloor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		c, disk := startController(t, readIdleSystem), &simulatedDisk{}
 		disk.bytesPerSecond.Store(60 << 20)
 		runWorkload(c, disk, 10*time.Second, Store, Merge, Build)
@@ -93,7 +94,7 @@ func TestWindowShrinksWhileNothingCompletes(t *testing.T) {
 			time.Sleep(time.Second)
 		},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			c := startController(t, readIdleSystem)
 			fillWindow := func(intervalCount int) float64 {
 				for range intervalCount {
@@ -114,7 +115,7 @@ func TestWindowShrinksWhileNothingCompletes(t *testing.T) {
 }
 
 func TestWorkerLimitFollowsThrottling(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var throttleCount, increment atomic.Int64
 		c := startController(t, func() systemCounters { return systemCounters{throttleCount: throttleCount.Add(increment.Load())} })
 		for _, step := range []struct{ increment, expectedLimit int }{{0, 8}, {1, 1}, {0, 8}} {
@@ -127,7 +128,7 @@ func TestWorkerLimitFollowsThrottling(t *testing.T) {
 }
 
 func TestPagingStartsWithManyFaultsAndEndsWithoutAny(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		var faultCount, faultsPerSample atomic.Int64
 		// Faults from before the start do not count.
 		faultCount.Store(1 << 20)
@@ -172,7 +173,7 @@ func (d *simulatedDisk) Write(data []byte) (int, error) {
 }
 
 func TestCopiesUseMostOfALinkWithoutDelayingRequests(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const bytesPerSecond, senderCount, seconds = 50 << 20, 64, 30
 		// A link is a queue like a disk's. Unpaced, the senders would keep 160 ms in it.
 		c, link := startController(t, readIdleSystem), &simulatedDisk{}

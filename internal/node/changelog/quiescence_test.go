@@ -3,12 +3,12 @@ package changelog
 import (
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // sumTicks returns the ticks that all running replicas have received, and whether any needs another.
@@ -36,8 +36,7 @@ func (c *testCluster) waitUntilQuiescent() {
 
 // runWithQuiescentCluster runs test on a fake clock. On a real one, a late goroutine fails a probe or starts an election.
 func runWithQuiescentCluster(t *testing.T, nodeCount, groupCount int, test func(*testing.T, *testCluster)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		c := startCluster(t, 1, nodeCount, 3, groupCount, nil)
 		c.setPlacement(0, 1, 2)
 		c.waitUntilQuiescent()

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,6 +20,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
 	"github.com/genswitch/genswitch/internal/engine/analysis"
 	"github.com/genswitch/genswitch/internal/node/changelog"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // fakeLog is a control group of one replica, whose term the test advances.
@@ -159,7 +159,7 @@ type fixture struct {
 
 // runWithFixture runs test on a fake clock, which advances only while every goroutine waits.
 func runWithFixture(t *testing.T, test func(*testing.T, *fixture)) {
-	synctest.Test(t, func(t *testing.T) { test(t, startFixture(t)) })
+	fakeclock.RunTest(t, func(t *testing.T) { test(t, startFixture(t)) })
 }
 
 func startFixture(t *testing.T) *fixture { return startFixtureWithPartitions(t, 2) }

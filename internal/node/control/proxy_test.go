@@ -4,7 +4,6 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
@@ -14,10 +13,11 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestControllerReachesNodeThroughAnother(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		network, f := transporttest.NewNetwork(t), &fixture{world: fakeWorld{partitions: map[uint32]*fakePartition{1: {}}}}
 		var nodes []*pb.NodeInfo
 		for id := uint64(1); id <= 2; id++ {

@@ -3,15 +3,15 @@ package replica
 import (
 	"sync"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestACLWorkOfWaitingDeletesDoesNotFillTheQueue(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const aclBytes = 2 << 20
 		limiter := newRequestLimiter(nil)
 		request := &pb.WriteRequest{Class: pb.WriteClass_WRITE_CLASS_PERMISSION, Operations: []*pb.Operation{storetest.NewDelete("acme", "wide", 1)}}

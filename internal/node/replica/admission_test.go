@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -17,6 +16,7 @@ import (
 	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/query"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // countAdmittedACLs admits up to maxCount records of operationCount ACLs each, and releases none.
@@ -32,7 +32,7 @@ func countAdmittedACLs(t *testing.T, l *requestLimiter, org string, operationCou
 }
 
 func TestPermissionChangesShareTheReserveOfTheLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
 		byteCount := 0
 		for _, aclBytes := range []int{50 << 10, 500 << 10} {
@@ -44,7 +44,7 @@ func TestPermissionChangesShareTheReserveOfTheLog(t *testing.T) {
 }
 
 func TestSmallestWindowLimitsNoBatchOfPermissionChanges(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		l := newRequestLimiter(pressure.New(vfs.Default, t.TempDir()))
 		l.applyState(pressure.State{WindowBytes: 1})
 		require.Equal(t, 10, countAdmittedACLs(t, l, "acme", 200, 0, 10))

@@ -11,10 +11,11 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 func TestListReadableEqualsAScanOfAnyView(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const idCount, readerCount = 600, 100
 		documents, random := catalog.New(), rand.New(rand.NewPCG(1, 1))
 		// The user u0 is common.

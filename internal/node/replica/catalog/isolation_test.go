@@ -12,6 +12,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/node/replica/store"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 const testOrg = "acme"
@@ -112,7 +113,7 @@ func TestMembershipWriteCopiesABoundedList(t *testing.T) {
 }
 
 func TestWideACLsCauseFewBuildsOfTheGrantIndex(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const documentCount, writeCount = 200, 1200
 		w, builds := newACLWriter(), map[*grantLists]bool{}
 		for step := range writeCount {

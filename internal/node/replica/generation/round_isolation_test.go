@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,6 +13,7 @@ import (
 	"github.com/genswitch/genswitch/internal/node/replica/catalog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation/builder"
 	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // newBuiltFixture returns a fixture of 200 indexed documents, without maintenance.
@@ -169,7 +169,7 @@ func TestEditsDoNotChangeTheProgressOfABuild(t *testing.T) {
 }
 
 func TestQueueDelayIsTheWaitOfTheNextJob(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		s := startScheduler(1, func() int { return 1 })
 		defer s.close()
 		for i := range 10 {

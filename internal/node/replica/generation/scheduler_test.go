@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 // submitTimedJob queues a task that takes a second for each MiB, and calls onStart with the cost of the running ones.
@@ -21,7 +23,7 @@ func submitTimedJob(s *scheduler, flow string, cost int64, done *sync.WaitGroup,
 }
 
 func TestLargeDocumentsOfManyOrganizationsAreBoundedAndDoNotDelayASmallTask(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const coreCount = 6
 		s := startScheduler(coreCount, func() int { return coreCount })
 		defer s.close()
@@ -40,7 +42,7 @@ func TestLargeDocumentsOfManyOrganizationsAreBoundedAndDoNotDelayASmallTask(t *t
 }
 
 func TestOrganizationsGetEqualSharesWhateverTheirTaskSizes(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		s := startScheduler(4, func() int { return 1 })
 		defer s.close()
 		var done sync.WaitGroup
@@ -76,7 +78,7 @@ func TestQueuedLargeTasksRefuseOnlyLargeTexts(t *testing.T) {
 }
 
 func TestScansGetWorkersInProportionToTheirText(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		const coreCount = 16
 		s := startScheduler(coreCount, func() int { return coreCount })
 		defer s.close()

@@ -6,10 +6,10 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
 )
 
 const testCoreCount = 4
@@ -32,7 +32,7 @@ func runSearch(ctx context.Context, s *scheduler, org string, duration time.Dura
 
 func TestFloodsShareCoresEquallyAndDelayNoShortSearch(t *testing.T) {
 	for _, floodDuration := range []time.Duration{time.Millisecond, 10 * time.Millisecond, time.Minute} {
-		synctest.Test(t, func(t *testing.T) {
+		fakeclock.RunTest(t, func(t *testing.T) {
 			s := newScheduler(testCoreCount, func() bool { return false })
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 			defer cancel()
@@ -67,7 +67,7 @@ func TestFloodsShareCoresEquallyAndDelayNoShortSearch(t *testing.T) {
 }
 
 func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		s := newScheduler(testCoreCount, func() bool { return false })
 		var answeredCount atomic.Int64
 		var clients sync.WaitGroup
@@ -88,7 +88,7 @@ func TestExcessSearchesOfOneOrgAreRefused(t *testing.T) {
 }
 
 func TestFourFloodsOfLongSearchesLeaveAThreadAndHoldFewBuffers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
 		s := newScheduler(testCoreCount, func() bool { return false })
 		ctx, cancel := context.WithCancel(t.Context())
 		var clients sync.WaitGroup
