@@ -82,6 +82,8 @@ type CommandRecord struct {
 	RequestId []byte                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// The controller's wall time in Unix nanoseconds, from before the commit.
 	Timestamp int64 `protobuf:"varint,2,opt,name=timestamp,proto3" json:"timestamp,omitempty"`
+	// The checks of a cutover that its gate refused. Only the latest such record has their details.
+	FailedGate *GateResult `protobuf:"bytes,21,opt,name=failed_gate,json=failedGate,proto3" json:"failed_gate,omitempty"`
 	// A refused command has no later field.
 	RefusalCode   string `protobuf:"bytes,3,opt,name=refusal_code,json=refusalCode,proto3" json:"refusal_code,omitempty"`
 	RefusalDetail string `protobuf:"bytes,4,opt,name=refusal_detail,json=refusalDetail,proto3" json:"refusal_detail,omitempty"`
@@ -141,6 +143,13 @@ func (x *CommandRecord) GetTimestamp() int64 {
 		return x.Timestamp
 	}
 	return 0
+}
+
+func (x *CommandRecord) GetFailedGate() *GateResult {
+	if x != nil {
+		return x.FailedGate
+	}
+	return nil
 }
 
 func (x *CommandRecord) GetRefusalCode() string {
@@ -206,6 +215,144 @@ func (x *CommandRecord) GetRoutedGenerationIds() []uint64 {
 	return nil
 }
 
+type GateCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "built", "lag", "documents" or "permissions".
+	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Passed bool   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
+	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
+	// Unset if the check could not measure it.
+	Measured      *float64 `protobuf:"fixed64,4,opt,name=measured,proto3,oneof" json:"measured,omitempty"`
+	Threshold     float64  `protobuf:"fixed64,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
+	Unit          string   `protobuf:"bytes,6,opt,name=unit,proto3" json:"unit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateCheck) Reset() {
+	*x = GateCheck{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateCheck) ProtoMessage() {}
+
+func (x *GateCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateCheck.ProtoReflect.Descriptor instead.
+func (*GateCheck) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *GateCheck) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GateCheck) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
+func (x *GateCheck) GetDetail() string {
+	if x != nil {
+		return x.Detail
+	}
+	return ""
+}
+
+func (x *GateCheck) GetMeasured() float64 {
+	if x != nil && x.Measured != nil {
+		return *x.Measured
+	}
+	return 0
+}
+
+func (x *GateCheck) GetThreshold() float64 {
+	if x != nil {
+		return x.Threshold
+	}
+	return 0
+}
+
+func (x *GateCheck) GetUnit() string {
+	if x != nil {
+		return x.Unit
+	}
+	return ""
+}
+
+type GateResult struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Passed        bool                   `protobuf:"varint,1,opt,name=passed,proto3" json:"passed,omitempty"`
+	Checks        []*GateCheck           `protobuf:"bytes,2,rep,name=checks,proto3" json:"checks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GateResult) Reset() {
+	*x = GateResult{}
+	mi := &file_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GateResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GateResult) ProtoMessage() {}
+
+func (x *GateResult) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GateResult.ProtoReflect.Descriptor instead.
+func (*GateResult) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *GateResult) GetPassed() bool {
+	if x != nil {
+		return x.Passed
+	}
+	return false
+}
+
+func (x *GateResult) GetChecks() []*GateCheck {
+	if x != nil {
+		return x.Checks
+	}
+	return nil
+}
+
 type CommandHistory struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the last record. Records are numbered consecutively.
@@ -218,7 +365,7 @@ type CommandHistory struct {
 
 func (x *CommandHistory) Reset() {
 	*x = CommandHistory{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +377,7 @@ func (x *CommandHistory) String() string {
 func (*CommandHistory) ProtoMessage() {}
 
 func (x *CommandHistory) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +390,7 @@ func (x *CommandHistory) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandHistory.ProtoReflect.Descriptor instead.
 func (*CommandHistory) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommandHistory) GetSequence() uint64 {
@@ -270,7 +417,7 @@ type GetSequenceRequest struct {
 
 func (x *GetSequenceRequest) Reset() {
 	*x = GetSequenceRequest{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -282,7 +429,7 @@ func (x *GetSequenceRequest) String() string {
 func (*GetSequenceRequest) ProtoMessage() {}
 
 func (x *GetSequenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -295,7 +442,7 @@ func (x *GetSequenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSequenceRequest.ProtoReflect.Descriptor instead.
 func (*GetSequenceRequest) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *GetSequenceRequest) GetAgeNanoseconds() int64 {
@@ -314,7 +461,7 @@ type GetSequenceResponse struct {
 
 func (x *GetSequenceResponse) Reset() {
 	*x = GetSequenceResponse{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -326,7 +473,7 @@ func (x *GetSequenceResponse) String() string {
 func (*GetSequenceResponse) ProtoMessage() {}
 
 func (x *GetSequenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -339,7 +486,7 @@ func (x *GetSequenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetSequenceResponse.ProtoReflect.Descriptor instead.
 func (*GetSequenceResponse) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetSequenceResponse) GetSequence() uint64 {
@@ -357,11 +504,13 @@ const file_command_proto_rawDesc = "" +
 	"\x0fCommandIdentity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xaa\x03\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe5\x03\n" +
 	"\rCommandRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1c\n" +
-	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x12!\n" +
+	"\ttimestamp\x18\x02 \x01(\x03R\ttimestamp\x129\n" +
+	"\vfailed_gate\x18\x15 \x01(\v2\x18.genswitch.v1.GateResultR\n" +
+	"failedGate\x12!\n" +
 	"\frefusal_code\x18\x03 \x01(\tR\vrefusalCode\x12%\n" +
 	"\x0erefusal_detail\x18\x04 \x01(\tR\rrefusalDetail\x12'\n" +
 	"\x0fgeneration_name\x18\x05 \x01(\tR\x0egenerationName\x12#\n" +
@@ -371,7 +520,19 @@ const file_command_proto_rawDesc = "" +
 	"\x0fhas_changed_map\x18\t \x01(\bR\rhasChangedMap\x12*\n" +
 	"\x11has_changed_epoch\x18\n" +
 	" \x01(\bR\x0fhasChangedEpoch\x122\n" +
-	"\x15routed_generation_ids\x18\x14 \x03(\x04R\x13routedGenerationIds\"c\n" +
+	"\x15routed_generation_ids\x18\x14 \x03(\x04R\x13routedGenerationIds\"\xaf\x01\n" +
+	"\tGateCheck\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
+	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1f\n" +
+	"\bmeasured\x18\x04 \x01(\x01H\x00R\bmeasured\x88\x01\x01\x12\x1c\n" +
+	"\tthreshold\x18\x05 \x01(\x01R\tthreshold\x12\x12\n" +
+	"\x04unit\x18\x06 \x01(\tR\x04unitB\v\n" +
+	"\t_measured\"U\n" +
+	"\n" +
+	"GateResult\x12\x16\n" +
+	"\x06passed\x18\x01 \x01(\bR\x06passed\x12/\n" +
+	"\x06checks\x18\x02 \x03(\v2\x17.genswitch.v1.GateCheckR\x06checks\"c\n" +
 	"\x0eCommandHistory\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\arecords\x18\x02 \x03(\v2\x1b.genswitch.v1.CommandRecordR\arecords\"=\n" +
@@ -392,21 +553,25 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_command_proto_goTypes = []any{
 	(*CommandIdentity)(nil),     // 0: genswitch.v1.CommandIdentity
 	(*CommandRecord)(nil),       // 1: genswitch.v1.CommandRecord
-	(*CommandHistory)(nil),      // 2: genswitch.v1.CommandHistory
-	(*GetSequenceRequest)(nil),  // 3: genswitch.v1.GetSequenceRequest
-	(*GetSequenceResponse)(nil), // 4: genswitch.v1.GetSequenceResponse
+	(*GateCheck)(nil),           // 2: genswitch.v1.GateCheck
+	(*GateResult)(nil),          // 3: genswitch.v1.GateResult
+	(*CommandHistory)(nil),      // 4: genswitch.v1.CommandHistory
+	(*GetSequenceRequest)(nil),  // 5: genswitch.v1.GetSequenceRequest
+	(*GetSequenceResponse)(nil), // 6: genswitch.v1.GetSequenceResponse
 }
 var file_command_proto_depIdxs = []int32{
-	1, // 0: genswitch.v1.CommandHistory.records:type_name -> genswitch.v1.CommandRecord
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 0: genswitch.v1.CommandRecord.failed_gate:type_name -> genswitch.v1.GateResult
+	2, // 1: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
+	1, // 2: genswitch.v1.CommandHistory.records:type_name -> genswitch.v1.CommandRecord
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -414,13 +579,14 @@ func file_command_proto_init() {
 	if File_command_proto != nil {
 		return
 	}
+	file_command_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,10 +29,12 @@ type NodeInfo struct {
 	Zone string `protobuf:"bytes,20,opt,name=zone,proto3" json:"zone,omitempty"`
 	// The operator has asked to empty and retire the node.
 	IsDraining bool `protobuf:"varint,21,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	// For how long controllers have found the node unreachable, in steps, up to the dead node timeout.
+	// For how long controllers have found the node unreachable, in steps.
 	DownMilliseconds uint64 `protobuf:"varint,70,opt,name=down_milliseconds,json=downMilliseconds,proto3" json:"down_milliseconds,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The controller's wall time in Unix nanoseconds when down_milliseconds last changed.
+	DownTimestamp int64 `protobuf:"varint,71,opt,name=down_timestamp,json=downTimestamp,proto3" json:"down_timestamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeInfo) Reset() {
@@ -96,6 +98,13 @@ func (x *NodeInfo) GetIsDraining() bool {
 func (x *NodeInfo) GetDownMilliseconds() uint64 {
 	if x != nil {
 		return x.DownMilliseconds
+	}
+	return 0
+}
+
+func (x *NodeInfo) GetDownTimestamp() int64 {
+	if x != nil {
+		return x.DownTimestamp
 	}
 	return 0
 }
@@ -368,8 +377,10 @@ type RouteChange struct {
 	IfEpoch    *uint64 `protobuf:"varint,3,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
 	// The rollback target is unchanged, and was left by an earlier rollback.
 	KeepsRejectedTarget bool `protobuf:"varint,4,opt,name=keeps_rejected_target,json=keepsRejectedTarget,proto3" json:"keeps_rejected_target,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The generations that earlier rollbacks left or withheld from a cutover, and that have not been active since.
+	RejectedGenerationIds []uint64 `protobuf:"varint,5,rep,packed,name=rejected_generation_ids,json=rejectedGenerationIds,proto3" json:"rejected_generation_ids,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RouteChange) Reset() {
@@ -430,6 +441,13 @@ func (x *RouteChange) GetKeepsRejectedTarget() bool {
 	return false
 }
 
+func (x *RouteChange) GetRejectedGenerationIds() []uint64 {
+	if x != nil {
+		return x.RejectedGenerationIds
+	}
+	return nil
+}
+
 // The whole state of the control group. Every node holds a committed version of it.
 type ClusterMap struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -463,10 +481,12 @@ type ClusterMap struct {
 	// The new IDs that the unfinished recovery gave to partitions which it splits from an ancestor again.
 	RecreatedPartitionIds []uint32 `protobuf:"varint,46,rep,packed,name=recreated_partition_ids,json=recreatedPartitionIds,proto3" json:"recreated_partition_ids,omitempty"`
 	// The token registry, in ID order.
-	Tokens        []*TokenRecord  `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
-	Commands      *CommandHistory `protobuf:"bytes,60,opt,name=commands,proto3" json:"commands,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tokens   []*TokenRecord  `protobuf:"bytes,50,rep,name=tokens,proto3" json:"tokens,omitempty"`
+	Commands *CommandHistory `protobuf:"bytes,60,opt,name=commands,proto3" json:"commands,omitempty"`
+	// The latest addresses that members have left, oldest first. A --join list may still name them.
+	FormerAddresses []string `protobuf:"bytes,61,rep,name=former_addresses,json=formerAddresses,proto3" json:"former_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -635,6 +655,13 @@ func (x *ClusterMap) GetTokens() []*TokenRecord {
 func (x *ClusterMap) GetCommands() *CommandHistory {
 	if x != nil {
 		return x.Commands
+	}
+	return nil
+}
+
+func (x *ClusterMap) GetFormerAddresses() []string {
+	if x != nil {
+		return x.FormerAddresses
 	}
 	return nil
 }
@@ -1087,8 +1114,10 @@ type DescribeNodeRequest struct {
 	AllGroups bool     `protobuf:"varint,2,opt,name=all_groups,json=allGroups,proto3" json:"all_groups,omitempty"`
 	// The partitions whose organizations to list, without a read barrier.
 	OrgPartitionIds []uint32 `protobuf:"varint,3,rep,packed,name=org_partition_ids,json=orgPartitionIds,proto3" json:"org_partition_ids,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The caller, if the map has another address for it.
+	MovedNode     *NodeInfo `protobuf:"bytes,4,opt,name=moved_node,json=movedNode,proto3" json:"moved_node,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeNodeRequest) Reset() {
@@ -1138,6 +1167,13 @@ func (x *DescribeNodeRequest) GetAllGroups() bool {
 func (x *DescribeNodeRequest) GetOrgPartitionIds() []uint32 {
 	if x != nil {
 		return x.OrgPartitionIds
+	}
+	return nil
+}
+
+func (x *DescribeNodeRequest) GetMovedNode() *NodeInfo {
+	if x != nil {
+		return x.MovedNode
 	}
 	return nil
 }
@@ -1340,7 +1376,9 @@ type DescribeNodeResponse struct {
 	IsRecovering bool     `protobuf:"varint,10,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	Orgs         []string `protobuf:"bytes,11,rep,name=orgs,proto3" json:"orgs,omitempty"`
 	// 0 if the node has no map.
-	MapVersion    uint64 `protobuf:"varint,45,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	MapVersion uint64 `protobuf:"varint,45,opt,name=map_version,json=mapVersion,proto3" json:"map_version,omitempty"`
+	// If the request has moved_node: the latest one from each member whose address the map still lacks.
+	MovedNodes    []*NodeInfo `protobuf:"bytes,46,rep,name=moved_nodes,json=movedNodes,proto3" json:"moved_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1410,6 +1448,109 @@ func (x *DescribeNodeResponse) GetMapVersion() uint64 {
 	return 0
 }
 
+func (x *DescribeNodeResponse) GetMovedNodes() []*NodeInfo {
+	if x != nil {
+		return x.MovedNodes
+	}
+	return nil
+}
+
+type CheckNodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	PeerNodeIds   []uint64               `protobuf:"fixed64,1,rep,packed,name=peer_node_ids,json=peerNodeIds,proto3" json:"peer_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckNodeRequest) Reset() {
+	*x = CheckNodeRequest{}
+	mi := &file_control_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckNodeRequest) ProtoMessage() {}
+
+func (x *CheckNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckNodeRequest.ProtoReflect.Descriptor instead.
+func (*CheckNodeRequest) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CheckNodeRequest) GetPeerNodeIds() []uint64 {
+	if x != nil {
+		return x.PeerNodeIds
+	}
+	return nil
+}
+
+type CheckNodeResponse struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	UnreachableNodeIds []uint64               `protobuf:"fixed64,1,rep,packed,name=unreachable_node_ids,json=unreachableNodeIds,proto3" json:"unreachable_node_ids,omitempty"`
+	IsDiskStalled      bool                   `protobuf:"varint,2,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CheckNodeResponse) Reset() {
+	*x = CheckNodeResponse{}
+	mi := &file_control_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckNodeResponse) ProtoMessage() {}
+
+func (x *CheckNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_control_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckNodeResponse.ProtoReflect.Descriptor instead.
+func (*CheckNodeResponse) Descriptor() ([]byte, []int) {
+	return file_control_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *CheckNodeResponse) GetUnreachableNodeIds() []uint64 {
+	if x != nil {
+		return x.UnreachableNodeIds
+	}
+	return nil
+}
+
+func (x *CheckNodeResponse) GetIsDiskStalled() bool {
+	if x != nil {
+		return x.IsDiskStalled
+	}
+	return false
+}
+
 type BootstrapRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Map           *ClusterMap            `protobuf:"bytes,1,opt,name=map,proto3" json:"map,omitempty"`
@@ -1419,7 +1560,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1572,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[17]
+	mi := &file_control_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1585,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{17}
+	return file_control_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *BootstrapRequest) GetMap() *ClusterMap {
@@ -1462,7 +1603,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1615,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[18]
+	mi := &file_control_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1628,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{18}
+	return file_control_proto_rawDescGZIP(), []int{20}
 }
 
 type InspectNodeRequest struct {
@@ -1498,7 +1639,7 @@ type InspectNodeRequest struct {
 
 func (x *InspectNodeRequest) Reset() {
 	*x = InspectNodeRequest{}
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1651,7 @@ func (x *InspectNodeRequest) String() string {
 func (*InspectNodeRequest) ProtoMessage() {}
 
 func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[19]
+	mi := &file_control_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1664,7 @@ func (x *InspectNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectNodeRequest.ProtoReflect.Descriptor instead.
 func (*InspectNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{19}
+	return file_control_proto_rawDescGZIP(), []int{21}
 }
 
 type InspectNodeResponse struct {
@@ -1546,7 +1687,7 @@ type InspectNodeResponse struct {
 
 func (x *InspectNodeResponse) Reset() {
 	*x = InspectNodeResponse{}
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1558,7 +1699,7 @@ func (x *InspectNodeResponse) String() string {
 func (*InspectNodeResponse) ProtoMessage() {}
 
 func (x *InspectNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[20]
+	mi := &file_control_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1571,7 +1712,7 @@ func (x *InspectNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectNodeResponse.ProtoReflect.Descriptor instead.
 func (*InspectNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{20}
+	return file_control_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *InspectNodeResponse) GetNode() *NodeInfo {
@@ -1634,7 +1775,7 @@ type InspectedPartition struct {
 
 func (x *InspectedPartition) Reset() {
 	*x = InspectedPartition{}
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1787,7 @@ func (x *InspectedPartition) String() string {
 func (*InspectedPartition) ProtoMessage() {}
 
 func (x *InspectedPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[21]
+	mi := &file_control_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1800,7 @@ func (x *InspectedPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectedPartition.ProtoReflect.Descriptor instead.
 func (*InspectedPartition) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{21}
+	return file_control_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *InspectedPartition) GetRange() *KeyRange {
@@ -1694,7 +1835,7 @@ type RecoverNodeRequest struct {
 
 func (x *RecoverNodeRequest) Reset() {
 	*x = RecoverNodeRequest{}
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1847,7 @@ func (x *RecoverNodeRequest) String() string {
 func (*RecoverNodeRequest) ProtoMessage() {}
 
 func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[22]
+	mi := &file_control_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1860,7 @@ func (x *RecoverNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeRequest.ProtoReflect.Descriptor instead.
 func (*RecoverNodeRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{22}
+	return file_control_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverNodeRequest) GetRecoveryNumber() uint64 {
@@ -1744,7 +1885,7 @@ type RecoverNodeResponse struct {
 
 func (x *RecoverNodeResponse) Reset() {
 	*x = RecoverNodeResponse{}
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1897,7 @@ func (x *RecoverNodeResponse) String() string {
 func (*RecoverNodeResponse) ProtoMessage() {}
 
 func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[23]
+	mi := &file_control_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +1910,7 @@ func (x *RecoverNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverNodeResponse.ProtoReflect.Descriptor instead.
 func (*RecoverNodeResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{23}
+	return file_control_proto_rawDescGZIP(), []int{25}
 }
 
 type GenerationProgress struct {
@@ -1786,7 +1927,7 @@ type GenerationProgress struct {
 
 func (x *GenerationProgress) Reset() {
 	*x = GenerationProgress{}
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1798,7 +1939,7 @@ func (x *GenerationProgress) String() string {
 func (*GenerationProgress) ProtoMessage() {}
 
 func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[24]
+	mi := &file_control_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1811,7 +1952,7 @@ func (x *GenerationProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationProgress.ProtoReflect.Descriptor instead.
 func (*GenerationProgress) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{24}
+	return file_control_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GenerationProgress) GetDocumentsDone() uint64 {
@@ -1863,14 +2004,16 @@ type GenerationInfo struct {
 	LagSeconds       float64             `protobuf:"fixed64,7,opt,name=lag_seconds,json=lagSeconds,proto3" json:"lag_seconds,omitempty"`
 	Progress         *GenerationProgress `protobuf:"bytes,8,opt,name=progress,proto3" json:"progress,omitempty"`
 	// Summed over the reachable replicas.
-	DiskBytes     uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskBytes uint64 `protobuf:"varint,9,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// Replaces GetGenerationRequest.cutover_sequence, if that was set.
+	CutoverSequence uint64 `protobuf:"varint,60,opt,name=cutover_sequence,json=cutoverSequence,proto3" json:"cutover_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GenerationInfo) Reset() {
 	*x = GenerationInfo{}
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1882,7 +2025,7 @@ func (x *GenerationInfo) String() string {
 func (*GenerationInfo) ProtoMessage() {}
 
 func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[25]
+	mi := &file_control_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1895,7 +2038,7 @@ func (x *GenerationInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationInfo.ProtoReflect.Descriptor instead.
 func (*GenerationInfo) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{25}
+	return file_control_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GenerationInfo) GetId() uint64 {
@@ -1961,6 +2104,13 @@ func (x *GenerationInfo) GetDiskBytes() uint64 {
 	return 0
 }
 
+func (x *GenerationInfo) GetCutoverSequence() uint64 {
+	if x != nil {
+		return x.CutoverSequence
+	}
+	return 0
+}
+
 type CreateGenerationRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1974,7 +2124,7 @@ type CreateGenerationRequest struct {
 
 func (x *CreateGenerationRequest) Reset() {
 	*x = CreateGenerationRequest{}
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1986,7 +2136,7 @@ func (x *CreateGenerationRequest) String() string {
 func (*CreateGenerationRequest) ProtoMessage() {}
 
 func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[26]
+	mi := &file_control_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1999,7 +2149,7 @@ func (x *CreateGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationRequest.ProtoReflect.Descriptor instead.
 func (*CreateGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{26}
+	return file_control_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CreateGenerationRequest) GetName() string {
@@ -2041,7 +2191,7 @@ type CreateGenerationResponse struct {
 
 func (x *CreateGenerationResponse) Reset() {
 	*x = CreateGenerationResponse{}
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2203,7 @@ func (x *CreateGenerationResponse) String() string {
 func (*CreateGenerationResponse) ProtoMessage() {}
 
 func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[27]
+	mi := &file_control_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2216,7 @@ func (x *CreateGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateGenerationResponse.ProtoReflect.Descriptor instead.
 func (*CreateGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{27}
+	return file_control_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CreateGenerationResponse) GetGeneration() *GenerationInfo {
@@ -2091,7 +2241,7 @@ type ListGenerationsRequest struct {
 
 func (x *ListGenerationsRequest) Reset() {
 	*x = ListGenerationsRequest{}
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2103,7 +2253,7 @@ func (x *ListGenerationsRequest) String() string {
 func (*ListGenerationsRequest) ProtoMessage() {}
 
 func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[28]
+	mi := &file_control_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2116,7 +2266,7 @@ func (x *ListGenerationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsRequest.ProtoReflect.Descriptor instead.
 func (*ListGenerationsRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{28}
+	return file_control_proto_rawDescGZIP(), []int{30}
 }
 
 type ListGenerationsResponse struct {
@@ -2128,7 +2278,7 @@ type ListGenerationsResponse struct {
 
 func (x *ListGenerationsResponse) Reset() {
 	*x = ListGenerationsResponse{}
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2290,7 @@ func (x *ListGenerationsResponse) String() string {
 func (*ListGenerationsResponse) ProtoMessage() {}
 
 func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[29]
+	mi := &file_control_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2303,7 @@ func (x *ListGenerationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListGenerationsResponse.ProtoReflect.Descriptor instead.
 func (*ListGenerationsResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{29}
+	return file_control_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ListGenerationsResponse) GetGenerations() []*GenerationInfo {
@@ -2164,15 +2314,17 @@ func (x *ListGenerationsResponse) GetGenerations() []*GenerationInfo {
 }
 
 type GetGenerationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The sequence of a cutover that the caller will send once the generation is ready.
+	CutoverSequence *uint64 `protobuf:"varint,60,opt,name=cutover_sequence,json=cutoverSequence,proto3,oneof" json:"cutover_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GetGenerationRequest) Reset() {
 	*x = GetGenerationRequest{}
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2184,7 +2336,7 @@ func (x *GetGenerationRequest) String() string {
 func (*GetGenerationRequest) ProtoMessage() {}
 
 func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[30]
+	mi := &file_control_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2197,7 +2349,7 @@ func (x *GetGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetGenerationRequest.ProtoReflect.Descriptor instead.
 func (*GetGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{30}
+	return file_control_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *GetGenerationRequest) GetName() string {
@@ -2205,6 +2357,13 @@ func (x *GetGenerationRequest) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *GetGenerationRequest) GetCutoverSequence() uint64 {
+	if x != nil && x.CutoverSequence != nil {
+		return *x.CutoverSequence
+	}
+	return 0
 }
 
 type SetGenerationPausedRequest struct {
@@ -2218,7 +2377,7 @@ type SetGenerationPausedRequest struct {
 
 func (x *SetGenerationPausedRequest) Reset() {
 	*x = SetGenerationPausedRequest{}
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2230,7 +2389,7 @@ func (x *SetGenerationPausedRequest) String() string {
 func (*SetGenerationPausedRequest) ProtoMessage() {}
 
 func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[31]
+	mi := &file_control_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2243,7 +2402,7 @@ func (x *SetGenerationPausedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetGenerationPausedRequest.ProtoReflect.Descriptor instead.
 func (*SetGenerationPausedRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{31}
+	return file_control_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SetGenerationPausedRequest) GetName() string {
@@ -2280,7 +2439,7 @@ type DropGenerationRequest struct {
 
 func (x *DropGenerationRequest) Reset() {
 	*x = DropGenerationRequest{}
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2451,7 @@ func (x *DropGenerationRequest) String() string {
 func (*DropGenerationRequest) ProtoMessage() {}
 
 func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[32]
+	mi := &file_control_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2464,7 @@ func (x *DropGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationRequest.ProtoReflect.Descriptor instead.
 func (*DropGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{32}
+	return file_control_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DropGenerationRequest) GetName() string {
@@ -2344,7 +2503,7 @@ type DropGenerationResponse struct {
 
 func (x *DropGenerationResponse) Reset() {
 	*x = DropGenerationResponse{}
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2356,7 +2515,7 @@ func (x *DropGenerationResponse) String() string {
 func (*DropGenerationResponse) ProtoMessage() {}
 
 func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[33]
+	mi := &file_control_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2369,7 +2528,7 @@ func (x *DropGenerationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DropGenerationResponse.ProtoReflect.Descriptor instead.
 func (*DropGenerationResponse) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{33}
+	return file_control_proto_rawDescGZIP(), []int{35}
 }
 
 type VerifyGenerationRequest struct {
@@ -2381,7 +2540,7 @@ type VerifyGenerationRequest struct {
 
 func (x *VerifyGenerationRequest) Reset() {
 	*x = VerifyGenerationRequest{}
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2552,7 @@ func (x *VerifyGenerationRequest) String() string {
 func (*VerifyGenerationRequest) ProtoMessage() {}
 
 func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[34]
+	mi := &file_control_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2565,7 @@ func (x *VerifyGenerationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyGenerationRequest.ProtoReflect.Descriptor instead.
 func (*VerifyGenerationRequest) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{34}
+	return file_control_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VerifyGenerationRequest) GetName() string {
@@ -2414,144 +2573,6 @@ func (x *VerifyGenerationRequest) GetName() string {
 		return x.Name
 	}
 	return ""
-}
-
-type GateCheck struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// "built", "lag", "documents" or "permissions".
-	Name   string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Passed bool   `protobuf:"varint,2,opt,name=passed,proto3" json:"passed,omitempty"`
-	Detail string `protobuf:"bytes,3,opt,name=detail,proto3" json:"detail,omitempty"`
-	// Unset if the check could not measure it.
-	Measured      *float64 `protobuf:"fixed64,4,opt,name=measured,proto3,oneof" json:"measured,omitempty"`
-	Threshold     float64  `protobuf:"fixed64,5,opt,name=threshold,proto3" json:"threshold,omitempty"`
-	Unit          string   `protobuf:"bytes,6,opt,name=unit,proto3" json:"unit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GateCheck) Reset() {
-	*x = GateCheck{}
-	mi := &file_control_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GateCheck) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GateCheck) ProtoMessage() {}
-
-func (x *GateCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GateCheck.ProtoReflect.Descriptor instead.
-func (*GateCheck) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *GateCheck) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *GateCheck) GetPassed() bool {
-	if x != nil {
-		return x.Passed
-	}
-	return false
-}
-
-func (x *GateCheck) GetDetail() string {
-	if x != nil {
-		return x.Detail
-	}
-	return ""
-}
-
-func (x *GateCheck) GetMeasured() float64 {
-	if x != nil && x.Measured != nil {
-		return *x.Measured
-	}
-	return 0
-}
-
-func (x *GateCheck) GetThreshold() float64 {
-	if x != nil {
-		return x.Threshold
-	}
-	return 0
-}
-
-func (x *GateCheck) GetUnit() string {
-	if x != nil {
-		return x.Unit
-	}
-	return ""
-}
-
-type GateResult struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Passed        bool                   `protobuf:"varint,1,opt,name=passed,proto3" json:"passed,omitempty"`
-	Checks        []*GateCheck           `protobuf:"bytes,2,rep,name=checks,proto3" json:"checks,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GateResult) Reset() {
-	*x = GateResult{}
-	mi := &file_control_proto_msgTypes[36]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GateResult) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GateResult) ProtoMessage() {}
-
-func (x *GateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_control_proto_msgTypes[36]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GateResult.ProtoReflect.Descriptor instead.
-func (*GateResult) Descriptor() ([]byte, []int) {
-	return file_control_proto_rawDescGZIP(), []int{36}
-}
-
-func (x *GateResult) GetPassed() bool {
-	if x != nil {
-		return x.Passed
-	}
-	return false
-}
-
-func (x *GateResult) GetChecks() []*GateCheck {
-	if x != nil {
-		return x.Checks
-	}
-	return nil
 }
 
 type CutoverRequest struct {
@@ -2562,9 +2583,11 @@ type CutoverRequest struct {
 	Stage    *Stage           `protobuf:"bytes,3,opt,name=stage,proto3" json:"stage,omitempty"`
 	Identity *CommandIdentity `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
 	// If not 0, the ID that the generation must have.
-	IfId          uint64 `protobuf:"varint,61,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IfId uint64 `protobuf:"varint,61,opt,name=if_id,json=ifId,proto3" json:"if_id,omitempty"`
+	// The client sent no sequence, so the request may be older than that of identity.
+	HasInferredSequence bool `protobuf:"varint,62,opt,name=has_inferred_sequence,json=hasInferredSequence,proto3" json:"has_inferred_sequence,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CutoverRequest) Reset() {
@@ -2630,6 +2653,13 @@ func (x *CutoverRequest) GetIfId() uint64 {
 		return x.IfId
 	}
 	return 0
+}
+
+func (x *CutoverRequest) GetHasInferredSequence() bool {
+	if x != nil {
+		return x.HasInferredSequence
+	}
+	return false
 }
 
 // The organizations that a cutover adds to a rollout.
@@ -2740,12 +2770,14 @@ func (x *CutoverResponse) GetFailedGate() *GateResult {
 }
 
 type RollbackRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	From          string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
-	IfEpoch       *uint64                `protobuf:"varint,2,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
-	Identity      *CommandIdentity       `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	From     string                 `protobuf:"bytes,1,opt,name=from,proto3" json:"from,omitempty"`
+	IfEpoch  *uint64                `protobuf:"varint,2,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
+	Identity *CommandIdentity       `protobuf:"bytes,60,opt,name=identity,proto3" json:"identity,omitempty"`
+	// CommandHistory.sequence when the router sent this attempt, and therefore still awaited the outcome.
+	AttemptSequence *uint64 `protobuf:"varint,61,opt,name=attempt_sequence,json=attemptSequence,proto3,oneof" json:"attempt_sequence,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RollbackRequest) Reset() {
@@ -2797,6 +2829,13 @@ func (x *RollbackRequest) GetIdentity() *CommandIdentity {
 		return x.Identity
 	}
 	return nil
+}
+
+func (x *RollbackRequest) GetAttemptSequence() uint64 {
+	if x != nil && x.AttemptSequence != nil {
+		return *x.AttemptSequence
+	}
+	return 0
 }
 
 type GetRouteRequest struct {
@@ -3677,14 +3716,15 @@ var File_control_proto protoreflect.FileDescriptor
 const file_control_proto_rawDesc = "" +
 	"\n" +
 	"\rcontrol.proto\x12\fgenswitch.v1\x1a\x0fchangelog.proto\x1a\rcommand.proto\x1a\n" +
-	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"\x96\x01\n" +
+	"data.proto\x1a\frecord.proto\x1a\vtoken.proto\"\xbd\x01\n" +
 	"\bNodeInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
 	"\x04zone\x18\x14 \x01(\tR\x04zone\x12\x1f\n" +
 	"\vis_draining\x18\x15 \x01(\bR\n" +
 	"isDraining\x12+\n" +
-	"\x11down_milliseconds\x18F \x01(\x04R\x10downMilliseconds\"\x97\x01\n" +
+	"\x11down_milliseconds\x18F \x01(\x04R\x10downMilliseconds\x12%\n" +
+	"\x0edown_timestamp\x18G \x01(\x03R\rdownTimestamp\"\x97\x01\n" +
 	"\tPlacement\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x06R\anodeIds\x12&\n" +
@@ -3701,14 +3741,15 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"\xab\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"\xe3\x01\n" +
 	"\vRouteChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
 	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
-	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTargetB\v\n" +
-	"\t_if_epoch\"\xae\b\n" +
+	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTarget\x126\n" +
+	"\x17rejected_generation_ids\x18\x05 \x03(\x04R\x15rejectedGenerationIdsB\v\n" +
+	"\t_if_epoch\"\xd9\b\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -3734,7 +3775,8 @@ const file_control_proto_rawDesc = "" +
 	"\x18finished_recovery_number\x18- \x01(\x04R\x16finishedRecoveryNumber\x126\n" +
 	"\x17recreated_partition_ids\x18. \x03(\rR\x15recreatedPartitionIds\x121\n" +
 	"\x06tokens\x182 \x03(\v2\x19.genswitch.v1.TokenRecordR\x06tokens\x128\n" +
-	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\"\x97\x02\n" +
+	"\bcommands\x18< \x01(\v2\x1c.genswitch.v1.CommandHistoryR\bcommands\x12)\n" +
+	"\x10former_addresses\x18= \x03(\tR\x0fformerAddresses\"\x97\x02\n" +
 	"\bMapDelta\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12\x1d\n" +
 	"\n" +
@@ -3768,12 +3810,14 @@ const file_control_proto_rawDesc = "" +
 	"knownNonce\"l\n" +
 	"\x10WatchMapResponse\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\x12,\n" +
-	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"}\n" +
+	"\x05delta\x18\x14 \x01(\v2\x16.genswitch.v1.MapDeltaR\x05delta\"\xb4\x01\n" +
 	"\x13DescribeNodeRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\rR\bgroupIds\x12\x1d\n" +
 	"\n" +
 	"all_groups\x18\x02 \x01(\bR\tallGroups\x12*\n" +
-	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\"\x8c\x05\n" +
+	"\x11org_partition_ids\x18\x03 \x03(\rR\x0forgPartitionIds\x125\n" +
+	"\n" +
+	"moved_node\x18\x04 \x01(\v2\x16.genswitch.v1.NodeInfoR\tmovedNode\"\x8c\x05\n" +
 	"\tGroupInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x06R\fleaderNodeId\x12\x12\n" +
@@ -3793,7 +3837,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0elagging_voters\x18F \x03(\x06R\rlaggingVoters\x12-\n" +
 	"\x12unreachable_voters\x18G \x03(\x06R\x11unreachableVoters\x12'\n" +
 	"\x0frecovery_number\x18- \x01(\x04R\x0erecoveryNumber\x12\"\n" +
-	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\"\xcd\x01\n" +
+	"\rhas_lost_maps\x18. \x01(\bR\vhasLostMaps\"\x86\x02\n" +
 	"\x14DescribeNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12/\n" +
 	"\x06groups\x18\x02 \x03(\v2\x17.genswitch.v1.GroupInfoR\x06groups\x12#\n" +
@@ -3801,7 +3845,14 @@ const file_control_proto_rawDesc = "" +
 	" \x01(\bR\fisRecovering\x12\x12\n" +
 	"\x04orgs\x18\v \x03(\tR\x04orgs\x12\x1f\n" +
 	"\vmap_version\x18- \x01(\x04R\n" +
-	"mapVersion\">\n" +
+	"mapVersion\x127\n" +
+	"\vmoved_nodes\x18. \x03(\v2\x16.genswitch.v1.NodeInfoR\n" +
+	"movedNodes\"6\n" +
+	"\x10CheckNodeRequest\x12\"\n" +
+	"\rpeer_node_ids\x18\x01 \x03(\x06R\vpeerNodeIds\"m\n" +
+	"\x11CheckNodeResponse\x120\n" +
+	"\x14unreachable_node_ids\x18\x01 \x03(\x06R\x12unreachableNodeIds\x12&\n" +
+	"\x0fis_disk_stalled\x18\x02 \x01(\bR\risDiskStalled\">\n" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"\x13\n" +
 	"\x11BootstrapResponse\"\x14\n" +
@@ -3840,7 +3891,7 @@ const file_control_proto_rawDesc = "" +
 	"bytesTotal\x12$\n" +
 	"\veta_seconds\x18\x05 \x01(\x01H\x00R\n" +
 	"etaSeconds\x88\x01\x01B\x0e\n" +
-	"\f_eta_seconds\"\xa5\x02\n" +
+	"\f_eta_seconds\"\xd0\x02\n" +
 	"\x0eGenerationInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -3852,7 +3903,8 @@ const file_control_proto_rawDesc = "" +
 	"lagSeconds\x12<\n" +
 	"\bprogress\x18\b \x01(\v2 .genswitch.v1.GenerationProgressR\bprogress\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\"\x98\x01\n" +
+	"disk_bytes\x18\t \x01(\x04R\tdiskBytes\x12)\n" +
+	"\x10cutover_sequence\x18< \x01(\x04R\x0fcutoverSequence\"\x98\x01\n" +
 	"\x17CreateGenerationRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06scheme\x18\x02 \x01(\fR\x06scheme\x12\x16\n" +
@@ -3865,9 +3917,11 @@ const file_control_proto_rawDesc = "" +
 	"\acreated\x18\x02 \x01(\bR\acreated\"\x18\n" +
 	"\x16ListGenerationsRequest\"Y\n" +
 	"\x17ListGenerationsResponse\x12>\n" +
-	"\vgenerations\x18\x01 \x03(\v2\x1c.genswitch.v1.GenerationInfoR\vgenerations\"*\n" +
+	"\vgenerations\x18\x01 \x03(\v2\x1c.genswitch.v1.GenerationInfoR\vgenerations\"o\n" +
 	"\x14GetGenerationRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\x83\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12.\n" +
+	"\x10cutover_sequence\x18< \x01(\x04H\x00R\x0fcutoverSequence\x88\x01\x01B\x13\n" +
+	"\x11_cutover_sequence\"\x83\x01\n" +
 	"\x1aSetGenerationPausedRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06paused\x18\x02 \x01(\bR\x06paused\x129\n" +
@@ -3879,25 +3933,14 @@ const file_control_proto_rawDesc = "" +
 	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\"\x18\n" +
 	"\x16DropGenerationResponse\"-\n" +
 	"\x17VerifyGenerationRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\"\xaf\x01\n" +
-	"\tGateCheck\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
-	"\x06detail\x18\x03 \x01(\tR\x06detail\x12\x1f\n" +
-	"\bmeasured\x18\x04 \x01(\x01H\x00R\bmeasured\x88\x01\x01\x12\x1c\n" +
-	"\tthreshold\x18\x05 \x01(\x01R\tthreshold\x12\x12\n" +
-	"\x04unit\x18\x06 \x01(\tR\x04unitB\v\n" +
-	"\t_measured\"U\n" +
-	"\n" +
-	"GateResult\x12\x16\n" +
-	"\x06passed\x18\x01 \x01(\bR\x06passed\x12/\n" +
-	"\x06checks\x18\x02 \x03(\v2\x17.genswitch.v1.GateCheckR\x06checks\"\xcc\x01\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\x80\x02\n" +
 	"\x0eCutoverRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x12)\n" +
 	"\x05stage\x18\x03 \x01(\v2\x13.genswitch.v1.StageR\x05stage\x129\n" +
 	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\x12\x13\n" +
-	"\x05if_id\x18= \x01(\x04R\x04ifIdB\v\n" +
+	"\x05if_id\x18= \x01(\x04R\x04ifId\x122\n" +
+	"\x15has_inferred_sequence\x18> \x01(\bR\x13hasInferredSequenceB\v\n" +
 	"\t_if_epoch\"5\n" +
 	"\x05Stage\x12\x18\n" +
 	"\apercent\x18\x01 \x01(\x01R\apercent\x12\x12\n" +
@@ -3905,12 +3948,14 @@ const file_control_proto_rawDesc = "" +
 	"\x0fCutoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.genswitch.v1.RouteInfoR\x05route\x129\n" +
 	"\vfailed_gate\x18\x02 \x01(\v2\x18.genswitch.v1.GateResultR\n" +
-	"failedGate\"\x8d\x01\n" +
+	"failedGate\"\xd2\x01\n" +
 	"\x0fRollbackRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\tR\x04from\x12\x1e\n" +
 	"\bif_epoch\x18\x02 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x129\n" +
-	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentityB\v\n" +
-	"\t_if_epoch\">\n" +
+	"\bidentity\x18< \x01(\v2\x1d.genswitch.v1.CommandIdentityR\bidentity\x12.\n" +
+	"\x10attempt_sequence\x18= \x01(\x04H\x01R\x0fattemptSequence\x88\x01\x01B\v\n" +
+	"\t_if_epochB\x13\n" +
+	"\x11_attempt_sequence\">\n" +
 	"\x0fGetRouteRequest\x12+\n" +
 	"\x11includes_sequence\x18\x01 \x01(\bR\x10includesSequence\"L\n" +
 	"\x0fSplitOrgRequest\x12\x10\n" +
@@ -3972,10 +4017,11 @@ const file_control_proto_rawDesc = "" +
 	"\fneeds_new_id\x18\x03 \x01(\bR\n" +
 	"needsNewId\"@\n" +
 	"\x15FinishRecoveryRequest\x12'\n" +
-	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber2\x9e\x03\n" +
+	"\x0frecovery_number\x18\x01 \x01(\x04R\x0erecoveryNumber2\xec\x03\n" +
 	"\x04Node\x12I\n" +
 	"\bWatchMap\x12\x1d.genswitch.v1.WatchMapRequest\x1a\x1e.genswitch.v1.WatchMapResponse\x12U\n" +
 	"\fDescribeNode\x12!.genswitch.v1.DescribeNodeRequest\x1a\".genswitch.v1.DescribeNodeResponse\x12L\n" +
+	"\tCheckNode\x12\x1e.genswitch.v1.CheckNodeRequest\x1a\x1f.genswitch.v1.CheckNodeResponse\x12L\n" +
 	"\tBootstrap\x12\x1e.genswitch.v1.BootstrapRequest\x1a\x1f.genswitch.v1.BootstrapResponse\x12R\n" +
 	"\vInspectNode\x12 .genswitch.v1.InspectNodeRequest\x1a!.genswitch.v1.InspectNodeResponse\x12R\n" +
 	"\vRecoverNode\x12 .genswitch.v1.RecoverNodeRequest\x1a!.genswitch.v1.RecoverNodeResponse2\xaf\x01\n" +
@@ -4034,26 +4080,26 @@ var file_control_proto_goTypes = []any{
 	(*DescribeNodeRequest)(nil),        // 14: genswitch.v1.DescribeNodeRequest
 	(*GroupInfo)(nil),                  // 15: genswitch.v1.GroupInfo
 	(*DescribeNodeResponse)(nil),       // 16: genswitch.v1.DescribeNodeResponse
-	(*BootstrapRequest)(nil),           // 17: genswitch.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),          // 18: genswitch.v1.BootstrapResponse
-	(*InspectNodeRequest)(nil),         // 19: genswitch.v1.InspectNodeRequest
-	(*InspectNodeResponse)(nil),        // 20: genswitch.v1.InspectNodeResponse
-	(*InspectedPartition)(nil),         // 21: genswitch.v1.InspectedPartition
-	(*RecoverNodeRequest)(nil),         // 22: genswitch.v1.RecoverNodeRequest
-	(*RecoverNodeResponse)(nil),        // 23: genswitch.v1.RecoverNodeResponse
-	(*GenerationProgress)(nil),         // 24: genswitch.v1.GenerationProgress
-	(*GenerationInfo)(nil),             // 25: genswitch.v1.GenerationInfo
-	(*CreateGenerationRequest)(nil),    // 26: genswitch.v1.CreateGenerationRequest
-	(*CreateGenerationResponse)(nil),   // 27: genswitch.v1.CreateGenerationResponse
-	(*ListGenerationsRequest)(nil),     // 28: genswitch.v1.ListGenerationsRequest
-	(*ListGenerationsResponse)(nil),    // 29: genswitch.v1.ListGenerationsResponse
-	(*GetGenerationRequest)(nil),       // 30: genswitch.v1.GetGenerationRequest
-	(*SetGenerationPausedRequest)(nil), // 31: genswitch.v1.SetGenerationPausedRequest
-	(*DropGenerationRequest)(nil),      // 32: genswitch.v1.DropGenerationRequest
-	(*DropGenerationResponse)(nil),     // 33: genswitch.v1.DropGenerationResponse
-	(*VerifyGenerationRequest)(nil),    // 34: genswitch.v1.VerifyGenerationRequest
-	(*GateCheck)(nil),                  // 35: genswitch.v1.GateCheck
-	(*GateResult)(nil),                 // 36: genswitch.v1.GateResult
+	(*CheckNodeRequest)(nil),           // 17: genswitch.v1.CheckNodeRequest
+	(*CheckNodeResponse)(nil),          // 18: genswitch.v1.CheckNodeResponse
+	(*BootstrapRequest)(nil),           // 19: genswitch.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),          // 20: genswitch.v1.BootstrapResponse
+	(*InspectNodeRequest)(nil),         // 21: genswitch.v1.InspectNodeRequest
+	(*InspectNodeResponse)(nil),        // 22: genswitch.v1.InspectNodeResponse
+	(*InspectedPartition)(nil),         // 23: genswitch.v1.InspectedPartition
+	(*RecoverNodeRequest)(nil),         // 24: genswitch.v1.RecoverNodeRequest
+	(*RecoverNodeResponse)(nil),        // 25: genswitch.v1.RecoverNodeResponse
+	(*GenerationProgress)(nil),         // 26: genswitch.v1.GenerationProgress
+	(*GenerationInfo)(nil),             // 27: genswitch.v1.GenerationInfo
+	(*CreateGenerationRequest)(nil),    // 28: genswitch.v1.CreateGenerationRequest
+	(*CreateGenerationResponse)(nil),   // 29: genswitch.v1.CreateGenerationResponse
+	(*ListGenerationsRequest)(nil),     // 30: genswitch.v1.ListGenerationsRequest
+	(*ListGenerationsResponse)(nil),    // 31: genswitch.v1.ListGenerationsResponse
+	(*GetGenerationRequest)(nil),       // 32: genswitch.v1.GetGenerationRequest
+	(*SetGenerationPausedRequest)(nil), // 33: genswitch.v1.SetGenerationPausedRequest
+	(*DropGenerationRequest)(nil),      // 34: genswitch.v1.DropGenerationRequest
+	(*DropGenerationResponse)(nil),     // 35: genswitch.v1.DropGenerationResponse
+	(*VerifyGenerationRequest)(nil),    // 36: genswitch.v1.VerifyGenerationRequest
 	(*CutoverRequest)(nil),             // 37: genswitch.v1.CutoverRequest
 	(*Stage)(nil),                      // 38: genswitch.v1.Stage
 	(*CutoverResponse)(nil),            // 39: genswitch.v1.CutoverResponse
@@ -4084,18 +4130,19 @@ var file_control_proto_goTypes = []any{
 	(*RaftReplicaReport)(nil),          // 64: genswitch.v1.RaftReplicaReport
 	(*Split)(nil),                      // 65: genswitch.v1.Split
 	(*CommandIdentity)(nil),            // 66: genswitch.v1.CommandIdentity
-	(*Rollout)(nil),                    // 67: genswitch.v1.Rollout
-	(*AppendRequest)(nil),              // 68: genswitch.v1.AppendRequest
-	(*VerifyRequest)(nil),              // 69: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),             // 70: genswitch.v1.VerifyResponse
-	(*RaftMembership)(nil),             // 71: genswitch.v1.RaftMembership
-	(*AppendResponse)(nil),             // 72: genswitch.v1.AppendResponse
-	(*GetSequenceRequest)(nil),         // 73: genswitch.v1.GetSequenceRequest
-	(*ListTokensRequest)(nil),          // 74: genswitch.v1.ListTokensRequest
-	(*RevokeTokenRequest)(nil),         // 75: genswitch.v1.RevokeTokenRequest
-	(*GetSequenceResponse)(nil),        // 76: genswitch.v1.GetSequenceResponse
-	(*ListTokensResponse)(nil),         // 77: genswitch.v1.ListTokensResponse
-	(*RevokeTokenResponse)(nil),        // 78: genswitch.v1.RevokeTokenResponse
+	(*GateResult)(nil),                 // 67: genswitch.v1.GateResult
+	(*Rollout)(nil),                    // 68: genswitch.v1.Rollout
+	(*AppendRequest)(nil),              // 69: genswitch.v1.AppendRequest
+	(*VerifyRequest)(nil),              // 70: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),             // 71: genswitch.v1.VerifyResponse
+	(*RaftMembership)(nil),             // 72: genswitch.v1.RaftMembership
+	(*AppendResponse)(nil),             // 73: genswitch.v1.AppendResponse
+	(*GetSequenceRequest)(nil),         // 74: genswitch.v1.GetSequenceRequest
+	(*ListTokensRequest)(nil),          // 75: genswitch.v1.ListTokensRequest
+	(*RevokeTokenRequest)(nil),         // 76: genswitch.v1.RevokeTokenRequest
+	(*GetSequenceResponse)(nil),        // 77: genswitch.v1.GetSequenceResponse
+	(*ListTokensResponse)(nil),         // 78: genswitch.v1.ListTokensResponse
+	(*RevokeTokenResponse)(nil),        // 79: genswitch.v1.RevokeTokenResponse
 }
 var file_control_proto_depIdxs = []int32{
 	2,  // 0: genswitch.v1.Placement.move:type_name -> genswitch.v1.ReplicaMove
@@ -4121,98 +4168,101 @@ var file_control_proto_depIdxs = []int32{
 	6,  // 20: genswitch.v1.ControlState.map:type_name -> genswitch.v1.ClusterMap
 	6,  // 21: genswitch.v1.WatchMapResponse.map:type_name -> genswitch.v1.ClusterMap
 	7,  // 22: genswitch.v1.WatchMapResponse.delta:type_name -> genswitch.v1.MapDelta
-	0,  // 23: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	15, // 24: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
-	6,  // 25: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
-	0,  // 26: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
-	64, // 27: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
-	56, // 28: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
-	59, // 29: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
-	65, // 30: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
-	57, // 31: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	24, // 32: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	66, // 33: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	25, // 34: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	25, // 35: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	66, // 36: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	66, // 37: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	35, // 38: genswitch.v1.GateResult.checks:type_name -> genswitch.v1.GateCheck
-	38, // 39: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	66, // 40: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44, // 41: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	36, // 42: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	66, // 43: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	67, // 44: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	68, // 45: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 46: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 47: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	69, // 48: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	70, // 49: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 50: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	66, // 51: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 52: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 53: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 54: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 55: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	54, // 56: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	21, // 57: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	71, // 58: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	72, // 59: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 60: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 61: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 62: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	19, // 63: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	22, // 64: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	45, // 65: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 66: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	73, // 67: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	26, // 68: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	28, // 69: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	30, // 70: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	31, // 71: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	32, // 72: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	34, // 73: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 74: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 75: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 76: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 77: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 78: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 79: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 80: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 81: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	62, // 82: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	74, // 83: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	75, // 84: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 85: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 86: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 87: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	20, // 88: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	23, // 89: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	46, // 90: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 91: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	76, // 92: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	27, // 93: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	29, // 94: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	25, // 95: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	25, // 96: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	33, // 97: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	36, // 98: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 99: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 100: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 101: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 102: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 103: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 104: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 105: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 106: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	62, // 107: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	77, // 108: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	78, // 109: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	85, // [85:110] is the sub-list for method output_type
-	60, // [60:85] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	0,  // 23: genswitch.v1.DescribeNodeRequest.moved_node:type_name -> genswitch.v1.NodeInfo
+	0,  // 24: genswitch.v1.DescribeNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	15, // 25: genswitch.v1.DescribeNodeResponse.groups:type_name -> genswitch.v1.GroupInfo
+	0,  // 26: genswitch.v1.DescribeNodeResponse.moved_nodes:type_name -> genswitch.v1.NodeInfo
+	6,  // 27: genswitch.v1.BootstrapRequest.map:type_name -> genswitch.v1.ClusterMap
+	0,  // 28: genswitch.v1.InspectNodeResponse.node:type_name -> genswitch.v1.NodeInfo
+	64, // 29: genswitch.v1.InspectNodeResponse.replicas:type_name -> genswitch.v1.RaftReplicaReport
+	56, // 30: genswitch.v1.InspectNodeResponse.partitions:type_name -> genswitch.v1.InspectNodeResponse.PartitionsEntry
+	59, // 31: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
+	65, // 32: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
+	57, // 33: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
+	26, // 34: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	66, // 35: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27, // 36: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27, // 37: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	66, // 38: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	66, // 39: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38, // 40: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	66, // 41: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 42: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	67, // 43: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	66, // 44: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	68, // 45: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	69, // 46: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 47: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 48: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	70, // 49: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	71, // 50: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 51: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	66, // 52: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 53: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 54: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 55: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 56: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 57: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 58: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	72, // 59: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	73, // 60: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 61: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 62: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 63: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 64: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 65: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 66: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 67: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 68: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	74, // 69: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 70: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 71: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 72: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 73: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 74: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 75: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 76: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 77: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 78: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 79: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 80: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 81: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 82: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 83: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	62, // 84: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	75, // 85: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	76, // 86: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 87: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 88: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 89: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 90: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 91: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 92: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 93: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 94: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	77, // 95: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 96: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 97: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 98: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 99: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 100: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	67, // 101: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 102: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 103: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 104: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 105: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 106: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 107: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 108: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 109: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	62, // 110: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	78, // 111: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	79, // 112: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	87, // [87:113] is the sub-list for method output_type
+	61, // [61:87] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }
@@ -4226,8 +4276,8 @@ func file_control_proto_init() {
 	file_record_proto_init()
 	file_token_proto_init()
 	file_control_proto_msgTypes[5].OneofWrappers = []any{}
-	file_control_proto_msgTypes[24].OneofWrappers = []any{}
-	file_control_proto_msgTypes[35].OneofWrappers = []any{}
+	file_control_proto_msgTypes[26].OneofWrappers = []any{}
+	file_control_proto_msgTypes[32].OneofWrappers = []any{}
 	file_control_proto_msgTypes[37].OneofWrappers = []any{}
 	file_control_proto_msgTypes[40].OneofWrappers = []any{}
 	type x struct{}

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Node_WatchMap_FullMethodName     = "/genswitch.v1.Node/WatchMap"
 	Node_DescribeNode_FullMethodName = "/genswitch.v1.Node/DescribeNode"
+	Node_CheckNode_FullMethodName    = "/genswitch.v1.Node/CheckNode"
 	Node_Bootstrap_FullMethodName    = "/genswitch.v1.Node/Bootstrap"
 	Node_InspectNode_FullMethodName  = "/genswitch.v1.Node/InspectNode"
 	Node_RecoverNode_FullMethodName  = "/genswitch.v1.Node/RecoverNode"
@@ -36,6 +37,8 @@ type NodeClient interface {
 	WatchMap(ctx context.Context, in *WatchMapRequest, opts ...grpc.CallOption) (*WatchMapResponse, error)
 	// Returns the node's identity and the Raft status of its replicas.
 	DescribeNode(ctx context.Context, in *DescribeNodeRequest, opts ...grpc.CallOption) (*DescribeNodeResponse, error)
+	// Tests the node's disk and its connections to other nodes, which an idle group does not use.
+	CheckNode(ctx context.Context, in *CheckNodeRequest, opts ...grpc.CallOption) (*CheckNodeResponse, error)
 	// Hands the node a new cluster's first map, or a committed one. Idempotent.
 	Bootstrap(ctx context.Context, in *BootstrapRequest, opts ...grpc.CallOption) (*BootstrapResponse, error)
 	// Returns what a recovery needs to know of the node.
@@ -66,6 +69,16 @@ func (c *nodeClient) DescribeNode(ctx context.Context, in *DescribeNodeRequest, 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(DescribeNodeResponse)
 	err := c.cc.Invoke(ctx, Node_DescribeNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeClient) CheckNode(ctx context.Context, in *CheckNodeRequest, opts ...grpc.CallOption) (*CheckNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckNodeResponse)
+	err := c.cc.Invoke(ctx, Node_CheckNode_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +125,8 @@ type NodeServer interface {
 	WatchMap(context.Context, *WatchMapRequest) (*WatchMapResponse, error)
 	// Returns the node's identity and the Raft status of its replicas.
 	DescribeNode(context.Context, *DescribeNodeRequest) (*DescribeNodeResponse, error)
+	// Tests the node's disk and its connections to other nodes, which an idle group does not use.
+	CheckNode(context.Context, *CheckNodeRequest) (*CheckNodeResponse, error)
 	// Hands the node a new cluster's first map, or a committed one. Idempotent.
 	Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error)
 	// Returns what a recovery needs to know of the node.
@@ -133,6 +148,9 @@ func (UnimplementedNodeServer) WatchMap(context.Context, *WatchMapRequest) (*Wat
 }
 func (UnimplementedNodeServer) DescribeNode(context.Context, *DescribeNodeRequest) (*DescribeNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeNode not implemented")
+}
+func (UnimplementedNodeServer) CheckNode(context.Context, *CheckNodeRequest) (*CheckNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckNode not implemented")
 }
 func (UnimplementedNodeServer) Bootstrap(context.Context, *BootstrapRequest) (*BootstrapResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Bootstrap not implemented")
@@ -196,6 +214,24 @@ func _Node_DescribeNode_Handler(srv interface{}, ctx context.Context, dec func(i
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(NodeServer).DescribeNode(ctx, req.(*DescribeNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Node_CheckNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServer).CheckNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Node_CheckNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServer).CheckNode(ctx, req.(*CheckNodeRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -268,6 +304,10 @@ var Node_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DescribeNode",
 			Handler:    _Node_DescribeNode_Handler,
+		},
+		{
+			MethodName: "CheckNode",
+			Handler:    _Node_CheckNode_Handler,
 		},
 		{
 			MethodName: "Bootstrap",
