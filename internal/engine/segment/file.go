@@ -13,8 +13,6 @@ import (
 
 	"github.com/zeebo/xxh3"
 	"golang.org/x/sys/unix"
-
-	"github.com/genswitch/genswitch/internal/base/formatversion"
 )
 
 const (
@@ -175,9 +173,8 @@ func parseFile(data []byte, file *File) ([]Entry, error) {
 	if len(data) < fileHeaderSize+fileFooterSize || string(data[:len(fileMagic)]) != fileMagic {
 		return nil, fmt.Errorf("no file header: size=%d", len(data))
 	}
-	if version := getUint32(data, 1); formatversion.IsLater(version, fileVersion) {
-		return nil, fmt.Errorf("%w: file version=%d, expected %d", ErrNewerVersion, version, fileVersion)
-	} else if version != fileVersion {
+	// No checksum covers this field. A later layout comes with a later version of the store, which is opened first.
+	if version := getUint32(data, 1); version != fileVersion {
 		return nil, fmt.Errorf("file version=%d, expected %d", version, fileVersion)
 	}
 	footerOffset := len(data) - fileFooterSize

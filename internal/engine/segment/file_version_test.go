@@ -10,16 +10,19 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestFlippedHeaderBitIsCorruption(t *testing.T) {
+func TestDamagedHeaderByteIsCorruption(t *testing.T) {
 	var file bytes.Buffer
 	require.NoError(t, WriteFile(&file, nil))
 	path := filepath.Join(t.TempDir(), "damaged.seg")
-	for bit := range 8 * fileHeaderSize {
-		damaged := bytes.Clone(file.Bytes())
-		damaged[bit/8] ^= 1 << (bit % 8)
-		require.NoError(t, os.WriteFile(path, damaged, 0o600))
-		_, _, err := OpenFile(path)
-		_, isCorrupt := errors.AsType[*CorruptionError](err)
-		require.True(t, isCorrupt, "bit=%d, error=%v", bit, err)
+	for offset := range fileHeaderSize {
+		for mask := range byte(0xff) {
+			damaged := bytes.Clone(file.Bytes())
+			damaged[offset] ^= mask + 1
+			require.NoError(t, os.WriteFile(path, damaged, 0o600))
+			_, _, err := OpenFile(path)
+			_, isCorrupt := errors.AsType[*CorruptionError](err)
+			require.True(t, isCorrupt, "header=%x, error=%v", damaged[:fileHeaderSize], err)
+			require.NoError(t, os.Remove(path))
+		}
 	}
 }

@@ -13,7 +13,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/genswitch/genswitch/internal/base/formatversion"
 	"github.com/genswitch/genswitch/internal/base/statefile"
 	"github.com/genswitch/genswitch/internal/node/changelog/wal"
 )
@@ -21,7 +20,8 @@ import (
 // A snapshot has the same bytes on the wire and in its file: snapshotHeader, the state machine's
 // stream, and a trailer with the stream's length and checksum.
 const (
-	// snapshotHeader is the magic number followed by the format version.
+	// snapshotHeader is the magic number followed by the format version. It has no checksum, so readers skip it: the
+	// versions of the write-ahead log and of the protocol cover the layout.
 	snapshotHeader       = "GSSN\x01\x00\x00\x00"
 	snapshotTrailerBytes = 8 + 4
 	snapshotSuffix       = ".snapshot"
@@ -115,11 +115,8 @@ func (h *Host) readSnapshotFile(snapshotID uint64, consume func(io.Reader) error
 	if err := errors.Join(headerErr, streamErr, trailerErr); err != nil {
 		return wal.ClassifyReadError(err)
 	}
-	if version := binary.LittleEndian.Uint32(header[4:]); string(header[:4]) == snapshotHeader[:4] && formatversion.IsLater(version, 1) {
-		return fmt.Errorf("snapshot %s has format version %d, expected 1", path, version)
-	}
-	if string(header) != snapshotHeader || !bytes.Equal(trailer, checksum.encodeTrailer()) {
-		return fmt.Errorf("%w: snapshot %s has an invalid header or checksum", ErrCorrupt, path)
+	if !bytes.Equal(trailer, checksum.encodeTrailer()) {
+		return fmt.Errorf("%w: snapshot %s has an invalid checksum", ErrCorrupt, path)
 	}
 	reader.Reset(io.NewSectionReader(file, int64(len(header)), streamLength))
 	return consume(reader)

@@ -2,6 +2,7 @@ package generation
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"os"
 	"path/filepath"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -50,9 +52,23 @@ func overwriteByte(path string, offset int, value byte) error {
 	return errors.Join(err, file.Close())
 }
 
+// raiseSegmentVersion gives the first segment of a file a later version under a valid checksum.
+func raiseSegmentVersion(path string) error {
+	const fileHeaderBytes, versionOffset, checksumBytes = 8, 4, 8
+	data, readErr := os.ReadFile(path)
+	entries, err := segment.ParseFile(data)
+	if err != nil {
+		return errors.Join(readErr, err)
+	}
+	covered := data[fileHeaderBytes:][:entries[0].Segment.GetSize()-checksumBytes]
+	covered[versionOffset] = 99
+	binary.LittleEndian.PutUint64(data[fileHeaderBytes+len(covered):], xxh3.Hash(covered))
+	return os.WriteFile(path, data, 0o600)
+}
+
 func TestFailureOtherThanDamageStopsOpenAndDeletesNothing(t *testing.T) {
 	for expected, prepareFile := range map[error]func(path string) error{
-		segment.ErrNewerVersion: func(path string) error { return overwriteByte(path, 4, 99) },
+		segment.ErrNewerVersion: raiseSegmentVersion,
 		syscall.ELOOP:           func(path string) error { return errors.Join(os.Remove(path), os.Symlink(path, path)) },
 	} {
 		f := newFixture(t)

@@ -83,22 +83,25 @@ func TestEveryReaderRepairsDamagedTexts(t *testing.T) {
 	}
 }
 
-func TestLaterTextFormatIsRefusedAndFlippedVersionBitIsHarmless(t *testing.T) {
+func TestDamagedVersionOfTextFileIsHarmless(t *testing.T) {
 	const versionOffset = 7
 	original := vfs.NewCrashableMem()
 	writer := storetest.OpenWriter(t, original)
 	writer.ApplyOperation(newLongPut(1, 1))
 	require.NoError(t, writer.Sync())
-	cloneWithVersion := func(version byte) vfs.FS {
+	for _, version := range []byte{0, 2, 3, 5, 9, 0x11, 0x21, 0x41, 0x71, 0x81, 0xff} {
 		filesystem := original.CrashClone(vfs.CrashCloneCfg{})
 		overwriteTextFiles(t, filesystem, versionOffset, []byte{version})
-		return filesystem
+		require.NoError(t, readAllTexts(storetest.OpenWriter(t, filesystem)))
 	}
-	for bit := range 8 {
-		require.NoError(t, readAllTexts(storetest.OpenWriter(t, cloneWithVersion(1^1<<bit))))
-	}
-	_, err := store.Open(store.Config{FS: cloneWithVersion(2), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
-	require.ErrorContains(t, err, "format version 2")
+}
+
+func TestLaterStoreVersionIsRefusedWithoutCountingAsDamage(t *testing.T) {
+	filesystem := vfs.NewCrashableMem()
+	writer := openIdleWriter(t, filesystem)
+	require.NoError(t, errors.Join(writer.SetFormatVersion(5), writer.Sync()))
+	_, err := store.Open(store.Config{FS: filesystem.CrashClone(vfs.CrashCloneCfg{}), Directory: "store", Logger: slog.New(slog.DiscardHandler)})
+	require.ErrorContains(t, err, "format version")
 	require.False(t, store.IsCorruption(err))
 }
 

@@ -4,22 +4,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/genswitch/genswitch/internal/base/formatversion"
 )
 
 const (
-	magic       = "GSWTEXT"
-	fileVersion = 1
-	fileHeader  = magic + string(rune(fileVersion))
-	nameFormat  = "%08x.text"
+	// fileHeader is never read: every record has a checksum, and the store's format version covers the layout.
+	fileHeader = "GSWTEXT\x01"
+	nameFormat = "%08x.text"
 )
 
 // Number identifies a file of a Set. No file has the number 0.
@@ -57,15 +53,6 @@ func openFile(filesystem vfs.FS, path string, number Number) (*file, error) {
 	f := &file{number: number, path: path, createdAt: info.ModTime(), handle: handle}
 	f.syncedSize.Store(info.Size())
 	f.size.Store(info.Size())
-	// A damaged header is harmless, since every record has a checksum.
-	if header := make([]byte, len(fileHeader)); info.Size() > int64(len(header)) && f.readAt(header, 0) == nil {
-		if version := uint32(header[len(magic)]); strings.HasPrefix(string(header), magic) && formatversion.IsLater(version, fileVersion) {
-			err = fmt.Errorf("%s has format version %d, expected %d", path, version, fileVersion)
-		}
-	}
-	if err != nil {
-		return nil, errors.Join(err, handle.Close())
-	}
 	return f, nil
 }
 

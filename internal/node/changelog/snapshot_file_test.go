@@ -1,0 +1,32 @@
+package changelog
+
+import (
+	"bytes"
+	"io"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestOnlyTheChecksumJudgesASnapshotFile(t *testing.T) {
+	var encoded bytes.Buffer
+	require.NoError(t, encodeSnapshot(&encoded, testSnapshot{1, 2}))
+	filesystem := vfs.NewMem()
+	host := &Host{config: Config{FS: filesystem, SnapshotFS: filesystem, Directory: "/"}}
+	for offset := range encoded.Len() {
+		damaged := bytes.NewBuffer(bytes.Clone(encoded.Bytes()))
+		damaged.Bytes()[offset] ^= 0x70
+		err := host.writeSnapshotFile(1, func() ([]byte, error) {
+			if damaged.Len() == 0 {
+				return nil, io.EOF
+			}
+			return damaged.Next(damaged.Len()), nil
+		}, nil, func(io.Reader) error { return nil })
+		if offset < len(snapshotHeader) {
+			require.NoError(t, err, "offset=%d", offset)
+		} else {
+			require.ErrorIs(t, err, ErrCorrupt, "offset=%d", offset)
+		}
+	}
+}
