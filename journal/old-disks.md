@@ -141,4 +141,4 @@ too, or a later rollback to that disk could. That makes a plain restart depend o
 
 **Salvaged logs.** An append is entries and then a state, so the loss of any single record hides no log's end. A wider gap, or a damaged tail, invalidates every group that has
 no later state. The salvaged voter supplies no entries: if its log is the longest, the write may have been acknowledged with an old disk, and `recover` is still needed.
-Damage that `Open` would take for a torn write [later became an exception](bugs/k9_corrupt_log_and_reboot.md).
+A tail that holds a part of one record [later became an exception](bugs/k9_corrupt_log_and_reboot.md).

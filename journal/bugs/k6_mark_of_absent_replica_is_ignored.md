@@ -6,8 +6,9 @@
 
 **Cause.** Only the replicas in the restored log got their entries of the mark. The child was created later, when its parent applied the split again.
 
-**Fix.** The host keeps all entries of the mark, and a stale child gets its own when it is created. Until then, the node reports it in its replies
-to proofs. One case remains: the entry is not durable, so it can be missed if that node restarts again before it has the replica.
+**Fix.** The host keeps all entries of the mark, and an unproven child gets its own when it is created. Until then, the node reports it in its replies
+to proofs. It does so after every start, and the [commit file](damaged_log_tail_and_old_disk.md) keeps the entry across a reboot. The first fix reported it only
+during the run that had found the disk old, so a second restart hid the loss again.
 
 **Test.** `changelog.TestMarkExposesLostCommitOfForkThatTheOldDiskLacks`.
 

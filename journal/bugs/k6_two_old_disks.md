@@ -12,7 +12,7 @@ The rest is open:
 
 - If both marks are gone, no fix is possible. Every byte that any node holds equals that after a power loss of A and B at the time of the copies, which must heal by itself. Only a witness outside both machines could tell, and that is a third acknowledgement of every write, so no write would succeed with a voter down.
 - A machine that is rolled back with its memory has its mark rolled back too. To it and to a lagging voter, that equals a pause while the third voter died, which must heal as well.
-- With one mark left, a write is not protected if its commit had not reached that node, or if its disk lacks the replica and it [restarts again](k6_mark_of_absent_replica_is_ignored.md).
+- With one mark left, a write is not protected if its commit had not reached that node.
 
 **Test.** `changelog.TestOldDiskWithMarkExposesOldDiskAfterReboot`.
 

@@ -2017,7 +2017,7 @@ type RaftReplicaState struct {
 	TokenHolderMemberId uint64 `protobuf:"fixed64,25,opt,name=token_holder_member_id,json=tokenHolderMemberId,proto3" json:"token_holder_member_id,omitempty"`
 	// The replica's digest has differed from a voter's, and no majority has equaled it since.
 	Diverged bool `protobuf:"varint,40,opt,name=diverged,proto3" json:"diverged,omitempty"`
-	// Set with stale: the last entry that the lost state of this disk knew to be committed.
+	// Set with unproven: the last entry that this node has seen committed, which its log may have lost.
 	MarkedCommit  *RaftCommittedEntry `protobuf:"bytes,41,opt,name=marked_commit,json=markedCommit,proto3" json:"marked_commit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

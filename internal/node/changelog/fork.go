@@ -206,8 +206,8 @@ func (h *Host) createFork(fork Fork, parent forkParent) error {
 			MemberId: parent.memberID, Membership: membership, Term: 1, Diverged: parent.isDiverged && fork.HasState,
 			Unproven: fork.Index <= parent.provenIndex, Stale: fork.Index <= min(parent.provenIndex, parent.staleIndex),
 		}
-		if state.Stale {
-			state.MarkedCommit = h.markedCommits[fork.ID]
+		if state.Unproven {
+			state.MarkedCommit = h.commits.getCommit(fork.ID)
 		}
 		if fork.HasState {
 			state.TruncatedTerm, state.TruncatedIndex, state.LastIndex, state.CommitIndex = 1, bootstrapIndex, bootstrapIndex, bootstrapIndex

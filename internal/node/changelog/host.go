@@ -44,8 +44,8 @@ type Host struct {
 	delay        delayMeter
 	spaceLevel   atomic.Int32
 	reachability reachability
-	// markedCommits holds the mark's entries as Open found them, also for groups that the disk lacks.
-	markedCommits map[GroupID]*pb.RaftCommittedEntry
+	// commits also covers the groups that the disk lacks.
+	commits commitTable
 	// isDiskStale means that Open found evidence that the disk is old.
 	isDiskStale  bool
 	incarnations incarnationTable
@@ -91,6 +91,7 @@ func Open(config Config) (*Host, error) {
 		incomingSnapshots: make(chan struct{}, maxConcurrentSnapshots),
 		tombstones:        map[GroupID]*pb.RaftReplicaState{},
 		heldTokens:        heldTokens{byNode: map[NodeID]heldToken{}},
+		commits:           commitTable{changed: make(chan struct{}, 1)},
 		groupAdded:        make(chan struct{}, 1),
 		schedule:          tickSchedule{suspectedNodes: map[NodeID]bool{}, hasWork: make(chan struct{}, 1)},
 	}

@@ -154,7 +154,10 @@ func (h *Host) establishIncarnation(log *replayedLog) error {
 	if err != nil {
 		return fmt.Errorf("read the high-water mark: %w", err)
 	}
-	h.isDiskStale, h.markedCommits = age == diskStale, commits
+	h.isDiskStale, h.commits.byGroup = age == diskStale, commits
+	if err := h.startCommitFile(); err != nil {
+		h.config.Logger.Warn("cannot use the commit file: damage to the end of the log may go unnoticed after a reboot", "error", err)
+	}
 	h.incarnations.wal, h.incarnations.own = h.wal, log.ownIncarnation
 	h.incarnations.known.Store(&log.knownIncarnations)
 	if age != diskCurrent || log.ownIncarnation == 0 {

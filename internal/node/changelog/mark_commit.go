@@ -29,26 +29,37 @@ type commitSlots struct {
 
 // readCommits must precede writeCommit. It skips damaged slots.
 func (m *highWaterMark) readCommits() (map[GroupID]*pb.RaftCommittedEntry, error) {
+	commits := map[GroupID]*pb.RaftCommittedEntry{}
 	if m.file == nil {
-		return nil, nil
+		return commits, nil
 	}
 	info, err := m.file.Stat()
 	if err != nil {
-		return nil, err
+		return commits, err
 	}
 	data, err := io.ReadAll(io.NewSectionReader(m.file, commitSlotsOffset, max(info.Size()-commitSlotsOffset, 0)))
-	commits := map[GroupID]*pb.RaftCommittedEntry{}
 	m.slots.offsets, m.slots.endOffset = map[GroupID]int64{}, commitSlotsOffset
-	for slot := range slices.Chunk(data[:len(data)-len(data)%commitSlotBytes], commitSlotBytes) {
-		order := binary.LittleEndian
-		groupID := GroupID(order.Uint32(slot))
-		commit := &pb.RaftCommittedEntry{RecoveryNumber: order.Uint64(slot[4:]), Term: order.Uint64(slot[12:]), Index: order.Uint64(slot[20:])}
-		if slices.Equal(slot, encodeCommitSlot(groupID, commit)) {
+	for slot := range slices.Chunk(data, commitSlotBytes) {
+		if groupID, commit := decodeCommitSlot(slot); commit != nil {
 			commits[groupID], m.slots.offsets[groupID] = commit, m.slots.endOffset
 		}
 		m.slots.endOffset += commitSlotBytes
 	}
 	return commits, err
+}
+
+// decodeCommitSlot returns a nil entry if slot is damaged.
+func decodeCommitSlot(slot []byte) (GroupID, *pb.RaftCommittedEntry) {
+	if len(slot) != commitSlotBytes {
+		return 0, nil
+	}
+	order := binary.LittleEndian
+	groupID := GroupID(order.Uint32(slot))
+	commit := &pb.RaftCommittedEntry{RecoveryNumber: order.Uint64(slot[4:]), Term: order.Uint64(slot[12:]), Index: order.Uint64(slot[20:])}
+	if !slices.Equal(slot, encodeCommitSlot(groupID, commit)) {
+		return 0, nil
+	}
+	return groupID, commit
 }
 
 func encodeCommitSlot(groupID GroupID, commit *pb.RaftCommittedEntry) []byte {
@@ -77,6 +88,7 @@ func (m *highWaterMark) writeCommit(groupID GroupID, commit *pb.RaftCommittedEnt
 // markCommit follows each rise of the commit index, before the entries are applied.
 func (g *Group) markCommit() {
 	commit := &pb.RaftCommittedEntry{RecoveryNumber: g.state.Membership.GetRecovery().GetNumber(), Term: g.log.getTerm(g.state.CommitIndex), Index: g.state.CommitIndex}
+	g.host.commits.setCommit(g.id, commit)
 	if err := g.host.mark.writeCommit(g.id, commit); err != nil {
 		g.host.reportFatalError(fmt.Errorf("write the commit index of group %d to the high-water mark: %w", g.id, err))
 	}

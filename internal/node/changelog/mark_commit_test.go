@@ -34,7 +34,8 @@ func TestOldDiskWithMarkExposesOldDiskAfterReboot(t *testing.T) {
 	}
 }
 
-func TestMarkExposesLostCommitOfForkThatTheOldDiskLacks(t *testing.T) {
+// startWithLostCommitOfFork gives A and B disks from before a fork, whose last commit the stopped C lacks. Only B runs, after a reboot.
+func startWithLostCommitOfFork(t *testing.T) *testCluster {
 	c, inherited := startParent(t, 1, 3)
 	oldDiskA, oldDiskB := c.copyDisk(nodeA), c.copyDisk(nodeB)
 	c.waitUntil("the fork is acknowledged", c.proposeFork)
@@ -47,9 +48,51 @@ func TestMarkExposesLostCommitOfForkThatTheOldDiskLacks(t *testing.T) {
 	c.stopNode(nodeA, nodeB)
 	c.nodes[nodeA].disk, c.nodes[nodeB].disk = oldDiskA, oldDiskB
 	c.rebootNode(nodeB)
-	c.startNode(nodeA, nodeC)
-	c.waitUntil("the fork reports the loss", func() bool { return c.getStatus(nodeB, forkID).HasStaleMajority })
-	c.requireNoService(forkID, nodeA, nodeB, nodeC)
+	return c
+}
+
+func TestMarkExposesLostCommitOfForkThatTheOldDiskLacks(t *testing.T) {
+	for name, restartNode := range map[string]func(*testCluster){
+		"first start": func(*testCluster) {},
+		"restart":     func(c *testCluster) { c.stopNode(nodeA); c.startNode(nodeA) },
+		"power loss":  func(c *testCluster) { c.cutPower(nodeA); c.startNode(nodeA) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startWithLostCommitOfFork(t)
+			c.startNode(nodeA)
+			restartNode(c)
+			c.startNode(nodeC)
+			c.waitUntil("the fork reports the loss", func() bool { return c.getStatus(nodeB, forkID).HasStaleMajority })
+			c.requireNoService(forkID, nodeA, nodeB, nodeC)
+		})
+	}
+}
+
+func TestCommitFileExposesDamagedTailBesideOldDisk(t *testing.T) {
+	for name, isOtherDiskOld := range map[string]bool{"the other disk is old": true, "the other disk is current": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, 1, 3, 3, 1, nil)
+			c.lastValue.Store(0x0123456789abcdef)
+			c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+			oldDisk := c.copyDisk(nodeB)
+			c.stopNode(nodeC)
+			acknowledged := c.appendValues(1, 1, 0)
+			c.requireValues(1, acknowledged, nodeA)
+			c.stopNode(nodeA, nodeB)
+			if c.damageLog(nodeA, acknowledged[0], invertTail); isOtherDiskOld {
+				c.nodes[nodeB].disk = oldDisk
+			}
+			c.rebootNode(nodeA)
+			c.rebootNode(nodeB)
+			if c.startNode(nodeC); isOtherDiskOld {
+				c.requireNoService(1, nodeA, nodeB, nodeC)
+				c.waitUntil("the status names the cause", func() bool { return c.getStatus(nodeB, 1).HasStaleMajority })
+			} else {
+				c.requireValues(1, acknowledged, nodeA, nodeB, nodeC)
+			}
+		})
+	}
 }
 
 func TestMarkExposesDiskThatIsRestoredDuringCatchUp(t *testing.T) {

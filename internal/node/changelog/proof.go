@@ -62,9 +62,7 @@ func (replicas replayedReplicas) markUnproven(isStale bool, markedCommits map[Gr
 			replica.state = newTombstone(replica.state, pb.RaftReplicaState_LIFECYCLE_REMOVED)
 		default:
 			replica.state.Unproven, replica.state.Stale = true, replica.state.Stale || isStale
-			if isStale {
-				replica.state.MarkedCommit = cmp.Or(markedCommits[groupID], replica.state.MarkedCommit)
-			}
+			replica.state.MarkedCommit = selectLaterCommit(replica.state.MarkedCommit, markedCommits[groupID])
 		}
 		records = append(records, encodeStateRecord(groupID, replica.state))
 	}
@@ -159,9 +157,6 @@ func (g *Group) sendStateQuery(query *pb.RaftStateQuery) {
 func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	group, tombstone := h.findReplica(GroupID(query.GroupId))
 	sender, reply := newMemberID(h.config.NodeID, 0), &pb.RaftStateReply{Membership: h.attachIncarnations(tombstone.GetMembership()), IsStale: true}
-	if h.isDiskStale {
-		reply.MarkedCommit = h.markedCommits[GroupID(query.GroupId)]
-	}
 	asker, holder := memberID(query.FromMemberId), memberID(query.GetQuery().TokenHolderMemberId)
 	isHolderAwaited := holder == 0
 	if group != nil && !group.update(func() {
@@ -170,6 +165,9 @@ func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 		group.countBlockedQuery(asker, query.GetQuery())
 	}) {
 		return
+	}
+	if reply.LastIndex == 0 {
+		reply.MarkedCommit = h.commits.getCommit(GroupID(query.GroupId))
 	}
 	if token := query.GetQuery().Token; NodeID(token.GetHolderNodeId()) == h.config.NodeID {
 		// If a start may have skipped this holder, only the asker's own mark shows that none has.

@@ -42,13 +42,18 @@ func SalvageLog(filesystem vfs.FS, directory, markDirectory string, nodeID NodeI
 	}
 	defer func() { err = errors.Join(err, mark.closeFile()) }()
 	age, _ := mark.classifyDisk(nodeID, log, func(marked wal.Position) bool {
-		return marked.Segment == end.Segment && marked.Salt == end.Salt && marked.Length <= end.Length
+		return marked.Segment == end.Segment && uint32(marked.Salt) == uint32(end.Salt) && marked.Length <= end.Length
 	})
 	if age == diskStale {
 		return nil, fmt.Errorf("the log in %s is known to be old", directory)
 	}
+	commits, err := mark.readCommits()
+	if err := errors.Join(err, mergeCommitFile(filesystem, directory, commits)); err != nil {
+		return nil, err
+	}
 	salvaged := &pb.RaftSalvagedLog{Owner: &pb.RaftIncarnation{NodeId: uint64(nodeID), Value: uint64(log.ownIncarnation)}}
 	for groupID, bound := range bounds {
+		bound.MarkedCommit = selectLaterCommit(commits[groupID], log.replicas[groupID].state.MarkedCommit)
 		member := log.replicas[groupID].state.MemberId
 		salvaged.Replicas = append(salvaged.Replicas, &pb.RaftSalvagedReplica{GroupId: uint32(groupID), MemberId: member, Reply: bound})
 	}

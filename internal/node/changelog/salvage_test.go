@@ -3,46 +3,60 @@ package changelog
 import (
 	"bytes"
 	"io"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// damageLog inverts the bytes that selectBytes takes from a node's first segment, from the entry of value on.
-func (c *testCluster) damageLog(nodeIndex int, value uint64, selectBytes func([]byte) []byte) {
+// logDamage modifies a segment, in which entryOffset is inside the last acknowledged entry.
+type logDamage func(data []byte, entryOffset int)
+
+func invertBytes(data []byte) {
+	for i := range data {
+		data[i] ^= 0xff
+	}
+}
+
+func invertTail(data []byte, entryOffset int) { invertBytes(data[entryOffset:]) }
+
+func clearTail(data []byte, entryOffset int) { clear(data[entryOffset:]) }
+
+// damageLog applies damage to a node's first segment, which has the entry of value.
+func (c *testCluster) damageLog(nodeIndex int, value uint64, damage logDamage) {
 	file, err := c.nodes[nodeIndex].disk.OpenReadWrite("/log/0000000000000001.wal", vfs.WriteCategoryUnspecified)
 	c.requireNoError(err)
 	data, err := io.ReadAll(file)
 	c.requireNoError(err)
-	offset := bytes.Index(data, encodeValue(value, 0))
-	damaged := selectBytes(data[offset:])
-	for i := range damaged {
-		damaged[i] ^= 0xff
-	}
-	_, err = file.WriteAt(data[offset:], int64(offset))
+	damage(data, bytes.Index(data, encodeValue(value, 0)))
+	_, err = file.WriteAt(data, 0)
 	c.requireNoError(err)
 	c.requireNoError(file.Close())
 }
 
 func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
-	selectFirstByte := func(data []byte) []byte { return data[:1] }
+	invertEntry := func(data []byte, entryOffset int) { invertBytes(data[entryOffset:][:1]) }
+	invertHeader := func(data []byte, _ int) { invertBytes(data[:44]) }
 	findLastRecord := func(data []byte) int {
 		const recordHeaderBytes = 21
 		return bytes.LastIndex(data, append(encodeIncarnationRecord(1).Prefix, encodeIncarnationRecord(1).Data[0])) - recordHeaderBytes
 	}
-	selectAllButLastRecord := func(data []byte) []byte { return data[:findLastRecord(data)] }
-	selectLastRecord := func(data []byte) []byte { return data[findLastRecord(data):] }
+	invertAllButLastRecord := func(data []byte, entryOffset int) { invertBytes(data[entryOffset:findLastRecord(data)]) }
+	clearLastRecord := func(data []byte, _ int) { clear(data[findLastRecord(data)+10:]) }
 	for name, scenario := range map[string]struct {
-		selectDamagedBytes       func([]byte) []byte
-		isOtherDiskOld, isServed bool
+		damage                                    logDamage
+		isOtherDiskOld, lacksCommitFile, isServed bool
 	}{
-		"one damaged record":             {selectFirstByte, false, true},
-		"a torn tail":                    {slices.Clip[[]byte], false, true},
-		"damage up to the group's end":   {selectAllButLastRecord, false, false},
-		"the other holder's disk is old": {selectFirstByte, true, false},
-		"a torn tail and an old disk":    {selectLastRecord, true, false},
+		"one damaged record":               {damage: invertEntry, isServed: true},
+		"a torn tail":                      {damage: clearTail, isServed: true},
+		"a torn record header":             {damage: clearLastRecord, isServed: true},
+		"a damaged segment header":         {damage: invertHeader, isServed: true},
+		"damage up to the group's end":     {damage: invertAllButLastRecord},
+		"the other holder's disk is old":   {damage: invertEntry, isOtherDiskOld: true, lacksCommitFile: true},
+		"a torn tail and an old disk":      {damage: clearLastRecord, isOtherDiskOld: true, lacksCommitFile: true},
+		"a damaged header and an old disk": {damage: invertHeader, isOtherDiskOld: true, lacksCommitFile: true},
+		"a damaged tail and an old disk":   {damage: invertTail, isOtherDiskOld: true, lacksCommitFile: true},
+		"a zeroed tail and an old disk":    {damage: clearTail, isOtherDiskOld: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -52,13 +66,17 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 			oldDisk := c.copyDisk(nodeB)
 			c.stopNode(nodeC)
 			acknowledged := c.appendValues(1, 1, 0)
+			c.requireValues(1, acknowledged, nodeA)
 			// A later record of no group shows that the last entry was synced.
 			c.stopReplica(nodeA, 1)
 			c.requireNoError(c.getHost(nodeA).waitUntilDurable(c.getHost(nodeA).appendRecords()))
 			c.getHost(nodeA).incarnations.rewriteRecord()
 			c.requireNoError(c.getHost(nodeA).waitUntilDurable(c.getHost(nodeA).appendRecords()))
 			c.stopNode(nodeA, nodeB)
-			c.damageLog(nodeA, acknowledged[0], scenario.selectDamagedBytes)
+			c.damageLog(nodeA, acknowledged[0], scenario.damage)
+			if scenario.lacksCommitFile {
+				c.requireNoError(c.nodes[nodeA].disk.Remove("/log/" + commitFileName))
+			}
 			c.requireNoError(RemoveMark(c.markDirectory, c.nodes[nodeA].id))
 			salvaged, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id)
 			c.requireNoError(err)
@@ -81,13 +99,21 @@ func TestSalvagedLogAnswersProofUnlessAWriteMayBeLost(t *testing.T) {
 
 // Such a log would end before an acknowledged entry, and let an old disk prove itself without it.
 func TestTornTailBeforeTheMarkIsNotSalvaged(t *testing.T) {
+	requireSalvageError(t, invertTail, "known to be old")
+}
+
+func TestLogWithoutHeaderAndFirstRecordIsNotSalvaged(t *testing.T) {
+	requireSalvageError(t, func(data []byte, _ int) { invertBytes(data[:100]) }, "invalid header")
+}
+
+func requireSalvageError(t *testing.T, damage logDamage, expected string) {
 	t.Parallel()
 	c := startCluster(t, 1, 1, 1, 1, nil)
 	c.lastValue.Store(0x0123456789abcdef)
 	acknowledged := c.appendValues(1, 1, 0)
 	c.stopNode(nodeA)
-	c.damageLog(nodeA, acknowledged[0], slices.Clip[[]byte])
-	if _, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id); err == nil || !strings.Contains(err.Error(), "known to be old") {
-		t.Fatalf("SalvageLog returned %v, expected a log that is known to be old", err)
+	c.damageLog(nodeA, acknowledged[0], damage)
+	if _, err := SalvageLog(c.nodes[nodeA].disk, "/log", c.markDirectory, c.nodes[nodeA].id); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Fatalf("SalvageLog returned %v, expected %q", err, expected)
 	}
 }

@@ -189,7 +189,7 @@ func (g *Group) settleToken(sender memberID, reply *pb.RaftStateReply) {
 	g.state.ShutdownToken, g.state.Unproven = nil, g.state.Unproven || g.state.Stale || g.proof.acceptsLoss
 	if !g.state.Unproven {
 		g.logger.Info("replica is proven by its shutdown token")
-		g.proof, g.leaderContactTick = nil, g.tick
+		g.proof, g.state.MarkedCommit, g.leaderContactTick = nil, nil, g.tick
 	}
 	g.writeState(nil)
 }

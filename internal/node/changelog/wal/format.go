@@ -24,6 +24,8 @@ const (
 // ErrCorrupt means that data that had been synced is damaged or missing.
 var ErrCorrupt = errors.New("change log is corrupt")
 
+var errInvalidHeader = errors.New("invalid header")
+
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // Sequence numbers segments consecutively from 1.
@@ -78,7 +80,7 @@ func decodeSegmentHeader(data *[segmentHeaderBytes]byte, sequence Sequence) (seg
 		return segmentHeader{}, fmt.Errorf("segment %d has format version %d, expected at most %d", sequence, version, formatVersion)
 	}
 	if checksummedVersion == 0 || checksummedVersion != version {
-		return segmentHeader{}, fmt.Errorf("%w: segment %d has an invalid header", ErrCorrupt, sequence)
+		return segmentHeader{}, fmt.Errorf("%w: segment %d has an %w", ErrCorrupt, sequence, errInvalidHeader)
 	}
 	header := segmentHeader{
 		sequence:       Sequence(binary.LittleEndian.Uint64(data[8:])),

@@ -14,7 +14,7 @@ import (
 type Visitor func(location Location, payload []byte) error
 
 // openSegments opens the segments that the newest one requires, and deletes older ones.
-func (l *Log) openSegments() error {
+func (l *Log) openSegments(openSegment func(Sequence) (*segment, error)) error {
 	names, err := l.config.FS.List(l.config.Directory)
 	if err != nil {
 		return err
@@ -33,7 +33,7 @@ func (l *Log) openSegments() error {
 		return err
 	}
 	for sequence := slices.Max(sequences); sequence >= l.firstSequence; sequence-- {
-		opened, err := l.openSegment(sequence)
+		opened, err := openSegment(sequence)
 		if err != nil {
 			return err
 		}

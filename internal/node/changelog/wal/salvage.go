@@ -1,20 +1,23 @@
 package wal
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// Salvage visits every intact record of a log that may be corrupt, and returns the end of the last one.
-// It skips a single damaged record silently, and calls onGap where more than one may be missing. Damage
-// that Open would take for a torn tail is no gap: if it had been synced after all, the log equals an old disk.
+// Salvage visits every intact record of a log that may be corrupt, and returns the end of the last one, of whose Salt
+// only the low 32 bits are reliable. It skips a single damaged record silently, and calls onGap where more than one may be missing.
 func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (end Position, err error) {
 	l := &Log{config: Config{FS: filesystem, Directory: directory}, firstSequence: 1}
 	defer func() { err = errors.Join(err, l.closeFiles()) }()
-	if err := l.openSegments(); err != nil {
+	if err := l.openSegments(l.openDamagedSegment); err != nil {
 		return end, err
 	}
 	var data []byte
@@ -23,14 +26,12 @@ func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (
 			return end, err
 		}
 		end = Position{current.sequence, current.salt, segmentHeaderBytes}
-		isLast := i == len(l.segments)-1
-		isTorn := func() bool { return isLast && !current.wasSyncedPast(data, end.Length) }
 		for offset := end.Length; offset < int64(len(data)); offset = max(offset+1, end.Length) {
 			_, payload, isValid := current.parseRecord(data, offset)
 			if !isValid {
 				continue
 			}
-			if offset > end.Length && !isSingleRecord(data[end.Length:offset]) && !isTorn() {
+			if offset > end.Length && !isSingleRecord(data[end.Length:offset]) {
 				onGap()
 			}
 			if err := visit(Location{current.sequence, offset}, payload); err != nil {
@@ -38,11 +39,65 @@ func Salvage(filesystem vfs.FS, directory string, visit Visitor, onGap func()) (
 			}
 			end.Length = offset + recordHeaderBytes + int64(len(payload))
 		}
-		if end.Length < int64(len(data)) && !isTorn() {
+		hasKnownLength := i < len(l.segments)-1 && !l.segments[i+1].hasDamagedHeader
+		if end.Length < int64(len(data)) && (hasKnownLength || !current.isInterruptedWrite(data, end.Length)) {
 			onGap()
 		}
 	}
 	return end, nil
+}
+
+// isInterruptedWrite reports whether data holds, from offset on, only zeros and a part of one record. Open takes more
+// for a torn tail, but this disk is known to damage data, so anything longer may have been an acknowledged append.
+func (s *segment) isInterruptedWrite(data []byte, offset int64) bool {
+	remainder := bytes.TrimRight(data[offset:], "\x00")
+	if header, isValid := decodeRecordHeader(data[offset:], s.salt, offset); isValid {
+		return len(remainder) < recordHeaderBytes+int(header.payloadLength)
+	}
+	return len(bytes.TrimLeft(remainder, "\x00")) < recordHeaderBytes
+}
+
+// openDamagedSegment is openSegment, but rebuilds an invalid header from the first record, if that is intact, and the earlier files.
+func (l *Log) openDamagedSegment(sequence Sequence) (*segment, error) {
+	opened, headerErr := l.openSegment(sequence)
+	if !errors.Is(headerErr, errInvalidHeader) {
+		return opened, headerErr
+	}
+	file, err := l.config.FS.Open(l.getSegmentPath(sequence))
+	if err != nil {
+		return nil, err
+	}
+	data, err := io.ReadAll(file)
+	if err != nil || len(data) < segmentHeaderBytes+recordHeaderBytes {
+		return nil, errors.Join(headerErr, err, file.Close())
+	}
+	opened = &segment{segmentHeader: segmentHeader{sequence: sequence, salt: recoverSalt(data[segmentHeaderBytes:], segmentHeaderBytes)}, file: file, hasDamagedHeader: true}
+	if _, _, isValid := opened.parseRecord(data, segmentHeaderBytes); !isValid {
+		return nil, errors.Join(headerErr, file.Close())
+	}
+	for opened.firstSequence = sequence; ; opened.firstSequence-- {
+		previous, err := l.config.FS.Stat(l.getSegmentPath(opened.firstSequence - 1))
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return opened, nil
+		case err != nil:
+			return nil, errors.Join(err, file.Close())
+		case opened.firstSequence == sequence:
+			opened.previousLength = previous.Size()
+		}
+	}
+}
+
+// recoverSalt returns the low 32 bits of the salt with which the header of record is valid, by reversing computeHeaderChecksum.
+func recoverSalt(record []byte, offset int64) uint64 {
+	const fieldBytes = recordHeaderBytes - 4
+	state := ^binary.LittleEndian.Uint32(record[fieldBytes:])
+	for _, field := range slices.Backward(record[:fieldBytes]) {
+		// The high bytes of a CRC table's values are distinct.
+		index := slices.IndexFunc(castagnoliTable[:], func(value uint32) bool { return value>>24 == state>>24 })
+		state = (state^castagnoliTable[index])<<8 | uint32(byte(index)^field)
+	}
+	return uint64(^state ^ uint32(offset))
 }
 
 // isSingleRecord reports whether the length or the payload checksum at the start of damaged matches all of it.

@@ -19,6 +19,8 @@ type segment struct {
 	recoveredLength int64
 	// syncedLength is the part of that prefix whose sync is known to have succeeded.
 	syncedLength int64
+	// hasDamagedHeader is set only by Salvage. previousLength then includes any padding and torn tail.
+	hasDamagedHeader bool
 }
 
 func (l *Log) getSegmentPath(sequence Sequence) string {

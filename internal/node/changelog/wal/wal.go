@@ -84,7 +84,7 @@ func (l *Log) recoverSegments(visit Visitor) error {
 	if err := statefile.CreateDirectory(l.config.FS, l.config.Directory); err != nil {
 		return err
 	}
-	if err := l.openSegments(); err != nil {
+	if err := l.openSegments(l.openSegment); err != nil {
 		return err
 	}
 	if err := l.replaySegments(visit); err != nil {
