@@ -120,8 +120,10 @@ EDITS: list[tuple[str, Callable[[Record], None]]] = [
     ("feed is ordered", lambda record: record["feed"]["response"]["changes"].reverse()),
     ("no process exits by itself", edit_response("fault", exited=["node1"])),
     ("documented status", lambda record: record["search"].update(status=500)),
-    ("timing: rollback within 30 s", lambda record: record["rollback"].update(end=record["rollback"]["end"] + 30)),
-    ("timing: not stale without a fault", edit_response("search", stale=True))]
+    ("rollback within 30 s", lambda record: record["rollback"].update(end=record["rollback"]["end"] + 30)),
+    ("503 within 10 s", lambda record: record["refused put"].update(status=503, end=record["refused put"]["end"] + 10)),
+    ("served without a fault", lambda record: record["search"].update(status=503)),
+    ("visible within 5 s", edit_response("search", hits=[], stale=True))]
 
 PAGE_EDITS: list[tuple[str, Callable[[Record], None]]] = [
     ("p: fresh page is exact", edit_response("page 1", hits=make_hits("a", "c"))),

@@ -1,4 +1,4 @@
-"""Checks a record against the promises. No fault excuses anything but the timing promises."""
+"""Checks a record against the promises. No fault excuses anything but the time bounds and availability."""
 
 import itertools
 import math
@@ -6,11 +6,12 @@ import math
 from http_client import Json
 from reference_search import Query, analyze_text
 from registers import INITIAL_RANK, Model, Rank, RegisterKey, split_line
-from verdict import TIMING_PREFIX, Verdict
+from verdict import Verdict
 
 SCORE_TOLERANCE = 1e-4
 MAX_CONTENT_STATES = 8
 RECOVERY_SECONDS = 1
+VISIBILITY_SECONDS = 5
 ALLOWED_STATUSES = {"write": {200}, "get": {200, 404}, "search": {200}, "page": {200}, "feed": {200}, "route": {200},
                     "admin": {200, 201, 202, 409}}
 
@@ -50,9 +51,9 @@ class RecordChecker:
         self.verdict.add_check("documented status", is_not_ready or status in ALLOWED_STATUSES[event["kind"]]
                                or status in (0, 429, 503), event)
         if status == 503 and not self.overlaps_fault(event, "pause_router"):
-            self.verdict.add_check(TIMING_PREFIX + "503 within 10 s", event["end"] - event["start"] <= 10, event)
+            self.verdict.add_check("503 within 10 s", event["end"] - event["start"] <= 10, event)
         if not self.overlaps_fault(event):
-            self.verdict.add_check(TIMING_PREFIX + "served without a fault", status not in (0, 429, 503), event)
+            self.verdict.add_check("served without a fault", status not in (0, 429, 503), event)
 
     def check_fault(self, event: Json) -> None:
         self.verdict.add_check("no process exits by itself", not event["response"]["exited"], event)
@@ -67,7 +68,7 @@ class RecordChecker:
         if event["status"] == 200 and not event["request"]["orgs"]:
             self.verdict.add_check("route", event["response"]["active"] == event["request"]["target"], event)
         if event["request"]["path"] == "/v1/rollback":
-            self.verdict.add_check(TIMING_PREFIX + "rollback within 30 s", event["end"] - event["start"] <= 30, event)
+            self.verdict.add_check("rollback within 30 s", event["end"] - event["start"] <= 30, event)
 
     def get_possible_generations(self, org: str | None, event: Json) -> set[str]:
         generations = {"g1"}
@@ -166,15 +167,18 @@ class RecordChecker:
         order = [(-hit["score"], hit["id"].encode()) for hit in hits]
         self.verdict.add_check("hits are ordered and distinct", order == sorted(order)
                                and len({hit["id"] for hit in hits}) == len(hits) <= request["limit"], event)
-        if not self.overlaps_fault(event):
-            self.verdict.add_check(TIMING_PREFIX + "not stale without a fault", not response["stale"], request)
         query = Query(generation, request)
         for hit in hits:
             key, rank = ("content", org, hit["id"]), (hit["version"], False)
             if self.check_value(key, rank, event):
                 self.check_permission(hit["id"], rank, event)
                 self.check_hit(query, hit, self.model.registers[key].values[rank] or {})
-        if not response["stale"] and "cursor" not in request:
+        if "cursor" in request:
+            return
+        extended_event = event | {"start": event["start"] - VISIBILITY_SECONDS}
+        if not self.overlaps_fault(extended_event):
+            self.check_completeness("visible within 5 s", query, extended_event)
+        if not response["stale"]:
             self.check_ranking(query, event)
 
     def check_texts(self, hit: Json, content: Json) -> None:
@@ -193,17 +197,23 @@ class RecordChecker:
             self.verdict.add_check("highlights mark query terms", 0 <= start < end <= len(encoded) and (
                 is_partial or query.scored_terms.intersection(analyze_text(query.generation, words))), query.request, hit)
 
-    def check_ranking(self, query: Query, event: Json) -> None:
+    def check_completeness(self, promise: str, query: Query, event: Json) -> tuple[dict[str, list[Json | None]], list[str]]:
+        """Returns the possible contents of each document during event, and the certain matches that its page omits."""
         org, interval = event["request"]["org"], (event["start"], event["end"])
         principals = self.model.resolve_principals(org, event["request"]["user"], *interval)
-        hits = {hit["id"]: hit for hit in event["response"]["hits"]}
+        hits = {hit["id"] for hit in event["response"]["hits"]}
         contents = {document_id: self.model.registers["content", org, document_id].get_possible_values(*interval)
                     for document_id in self.model.document_ids[org]}
         omitted = [document_id for document_id, values in contents.items() if document_id not in hits
                    and all(map(query.matches_document, values))
                    and self.model.must_read(org, document_id, principals, *interval)]
         has_more = len(hits) == event["request"]["limit"] and event["response"].get("next_cursor")
-        self.verdict.add_check("fresh answer is complete", has_more or not omitted, omitted, event)
+        self.verdict.add_check(promise, has_more or not omitted, omitted, event)
+        return contents, omitted
+
+    def check_ranking(self, query: Query, event: Json) -> None:
+        org, hits = event["request"]["org"], {hit["id"]: hit for hit in event["response"]["hits"]}
+        contents, omitted = self.check_completeness("fresh answer is complete", query, event)
         state_count = math.prod(map(len, contents.values()))
         if not hits or not 1 <= state_count <= MAX_CONTENT_STATES:
             return

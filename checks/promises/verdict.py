@@ -2,9 +2,6 @@
 
 from collections import Counter, defaultdict
 
-# A saturated machine can break these without any wrong answer, so they do not change the exit code.
-TIMING_PREFIX = "timing: "
-
 
 class Verdict:
     def __init__(self) -> None:
@@ -18,7 +15,7 @@ class Verdict:
         return bool(has_passed)
 
     def has_failed(self) -> bool:
-        return any(not promise.startswith(TIMING_PREFIX) for promise in self.violations)
+        return bool(self.violations)
 
     def print_report(self, example_count: int = 2) -> None:
         print(f"  {'promise':48}{'checks':>9}{'violations':>12}")

@@ -69,6 +69,7 @@ func TestEachBrokenGuardRemovesTheRate(t *testing.T) {
 		{"guard revocation_p99", func(r *Result) { r.Report.Phases[1].Revocations.P99 = 2 * time.Second }},
 		{"guard load_revocation_p99", func(r *Result) { r.Load.Revocations.P99 = 2 * time.Second }},
 		{"guard rollback", func(r *Result) { r.Job.Rollback = 31 * time.Second }},
+		{"guard rollback", func(r *Result) { r.Job.RouterWaits = []time.Duration{0, 30 * time.Second, 0} }},
 		{"no live traffic", func(r *Result) { r.HasTraffic = false }},
 		{"3.00 times the loaded text", func(r *Result) { r.Job.SnapshotBytes *= 3 }},
 		{"shared the cluster's cores", func(r *Result) { r.recordCores(coreAssignment{}) }},
