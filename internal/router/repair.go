@@ -84,6 +84,11 @@ func newRepairRequiredError(result *pb.WriteResult) error {
 		"if that is the same mistake, repair the register here too, and repeat the line", field, result.Version)
 }
 
+func newDiscardedWriteError(result *pb.WriteResult) error {
+	return apierror.New(apierror.VersionConflict, "an imported repair has discarded this write of version %d: "+
+		"replay a line of the feed with its position, or if the write is correct, send it with the next version", result.LostVersion)
+}
+
 // getFeedTimestamp returns 0 for a write of the source system: a line without a position, or with one that is not from a feed.
 func (l *lineJSON) getFeedTimestamp() uint64 {
 	if l.Position != nil {

@@ -40,6 +40,8 @@ func formatWriteResult(partition keyspace.PartitionID, operation *pb.Operation, 
 		return api.WriteResult{}, newRepairRequiredError(result)
 	case result.Outcome == conflict && operation.StuckVersion != 0:
 		return api.WriteResult{}, apierror.New(apierror.VersionConflict, "the register has version %d, expected stuck_version %d", result.Version, operation.StuckVersion)
+	case result.Outcome == conflict && result.LostVersion != 0 && operation.FeedTimestamp == 0 && operation.Repair == nil:
+		return api.WriteResult{}, newDiscardedWriteError(result)
 	case result.AclOutcome == conflict || result.Outcome == conflict && operation.Kind == kindSetACL:
 		return api.WriteResult{}, apierror.New(apierror.VersionConflict, "the document has a different acl with version %d", operation.Acl.GetVersion())
 	case result.Outcome == conflict:

@@ -8,10 +8,10 @@
 
 **Fix** A register stores each replayed write's position, and a reset of 0.1.0 discards only those before it, so all six orders agree. An upgraded target applies a delete or an empty ACL
 with the very next version, since a mistake skips versions. It reports any other plausible line with `lost_version`, and learns the source's position when the reset is imported again.
-A register also remembers the version that a replayed repair discarded, and supersedes a direct write of it while that version is implausible.
+A register also [remembers the writes](small_mistake_replayed_without_position.md) that a replayed repair discarded.
 
 **Test** `TestBackupsWithoutRepairCountsImportInAnyOrder`, `TestUpgradedStandbyFollowsUnmarkedIncrements`, `TestImportedMistakeStaysRepairedWithoutItsPosition`.
 
-**Cost** Up to 9 bytes for each remembered replayed write. A line with a plausible version and no `position` still equals a new write of the source, and wins. An old mistaken delete that is exactly one above a value from before the upgrade is applied too.
+**Cost** Up to 9 bytes for each remembered replayed write. An old mistaken delete that is exactly one above a value from before the upgrade is applied too.
 
 **Failed attempts** Applying every such delete on an upgraded target was considered. An old backup of a mistaken delete would then undo its repair.

@@ -17,9 +17,7 @@ interval. Any other line that would win has `lost_version`; [the API's reference
 `TestRestoreDiscardsAnEarlierMistakeThatTheRepairDidNotKnow` guards what the wide interval was for.
 
 **Cost** A primary's write from before the repair makes `import` exit with 5, even if it is a delete that applies. So does a later ACL in a full backup, once, because
-the document's older put carries it too. A mistake that the operator did not name, and that is plausible
-and far below the stuck version (1,000 before a timestamp), cannot be told from the primary's write. It is reported if its position precedes the repair, and otherwise applied silently.
-A `min_stuck_version` that includes it prevents both.
+the document's older put carries it too. The narrower interval also let [a copy spread a mistake](copy_spreads_unnamed_mistake.md) that the operator had not named.
 
 **Failed attempts** With a flag in place of `min_unknown_version`, a restore compared an earlier mistake with the version of the line that carried the repair, which can be a
 mistake itself. `TestRandomHistoriesAcrossUpgrades` showed that with 240 seeds.

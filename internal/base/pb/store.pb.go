@@ -306,10 +306,10 @@ type RegisterHistory struct {
 	RepairFeedTimestamp uint64 `protobuf:"fixed64,8,opt,name=repair_feed_timestamp,json=repairFeedTimestamp,proto3" json:"repair_feed_timestamp,omitempty"`
 	// A reset from a feed of release 0.1.0, with its position there, that the register's next change applies.
 	PendingReset *StoredReset `protobuf:"bytes,9,opt,name=pending_reset,json=pendingReset,proto3" json:"pending_reset,omitempty"`
-	// The highest version that a replayed repair has discarded here.
-	DiscardedVersion int64 `protobuf:"varint,10,opt,name=discarded_version,json=discardedVersion,proto3" json:"discarded_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Hashes of the last writes that replayed repairs have discarded here.
+	DiscardedHashes []uint64 `protobuf:"fixed64,10,rep,packed,name=discarded_hashes,json=discardedHashes,proto3" json:"discarded_hashes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RegisterHistory) Reset() {
@@ -405,11 +405,11 @@ func (x *RegisterHistory) GetPendingReset() *StoredReset {
 	return nil
 }
 
-func (x *RegisterHistory) GetDiscardedVersion() int64 {
+func (x *RegisterHistory) GetDiscardedHashes() []uint64 {
 	if x != nil {
-		return x.DiscardedVersion
+		return x.DiscardedHashes
 	}
-	return 0
+	return nil
 }
 
 // The payload of a put, an attribute update or an ACL.
@@ -619,9 +619,11 @@ type StoredPartition struct {
 	// A hash chain over the applied records and their results.
 	Digest uint64 `protobuf:"fixed64,13,opt,name=digest,proto3" json:"digest,omitempty"`
 	// Only formats before 4 set this. It moves to RaftReplicaState.diverged.
-	IsDiverged    bool `protobuf:"varint,14,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDiverged bool `protobuf:"varint,14,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
+	// Whether digest covers the registers that earlier releases wrote.
+	HasDigestedRegisters bool `protobuf:"varint,15,opt,name=has_digested_registers,json=hasDigestedRegisters,proto3" json:"has_digested_registers,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *StoredPartition) Reset() {
@@ -706,6 +708,13 @@ func (x *StoredPartition) GetDigest() uint64 {
 func (x *StoredPartition) GetIsDiverged() bool {
 	if x != nil {
 		return x.IsDiverged
+	}
+	return false
+}
+
+func (x *StoredPartition) GetHasDigestedRegisters() bool {
+	if x != nil {
+		return x.HasDigestedRegisters
 	}
 	return false
 }
@@ -805,7 +814,7 @@ const file_store_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12\x18\n" +
 	"\aremoved\x18\x03 \x01(\bR\aremoved\x127\n" +
-	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xd1\x03\n" +
+	"\ahistory\x18\x04 \x01(\v2\x1d.genswitch.v1.RegisterHistoryR\ahistory\"\xcf\x03\n" +
 	"\x0fRegisterHistory\x12\x1f\n" +
 	"\vpast_writes\x18\x01 \x01(\fR\n" +
 	"pastWrites\x12\x1f\n" +
@@ -817,9 +826,9 @@ const file_store_proto_rawDesc = "" +
 	"\x06writes\x18\x06 \x01(\fR\x06writes\x12>\n" +
 	"\fdirect_value\x18\a \x01(\v2\x1b.genswitch.v1.RegisterValueR\vdirectValue\x122\n" +
 	"\x15repair_feed_timestamp\x18\b \x01(\x06R\x13repairFeedTimestamp\x12>\n" +
-	"\rpending_reset\x18\t \x01(\v2\x19.genswitch.v1.StoredResetR\fpendingReset\x12+\n" +
-	"\x11discarded_version\x18\n" +
-	" \x01(\x03R\x10discardedVersion\"\xa6\x01\n" +
+	"\rpending_reset\x18\t \x01(\v2\x19.genswitch.v1.StoredResetR\fpendingReset\x12)\n" +
+	"\x10discarded_hashes\x18\n" +
+	" \x03(\x06R\x0fdiscardedHashes\"\xa6\x01\n" +
 	"\rRegisterValue\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x03R\aversion\x12/\n" +
 	"\acontent\x18\x02 \x01(\v2\x15.genswitch.v1.ContentR\acontent\x12%\n" +
@@ -832,7 +841,7 @@ const file_store_proto_rawDesc = "" +
 	"\x03org\x18\x01 \x01(\tR\x03org\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x12,\n" +
 	"\x05range\x18\x03 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x120\n" +
-	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xc9\x02\n" +
+	"\awriters\x18\x04 \x03(\v2\x16.genswitch.v1.AncestorR\awriters\"\xff\x02\n" +
 	"\x0fStoredPartition\x12#\n" +
 	"\rapplied_index\x18\x01 \x01(\x04R\fappliedIndex\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12,\n" +
@@ -843,7 +852,8 @@ const file_store_proto_rawDesc = "" +
 	"\berasures\x18\f \x03(\v2\x15.genswitch.v1.ErasureR\berasures\x12\x16\n" +
 	"\x06digest\x18\r \x01(\x06R\x06digest\x12\x1f\n" +
 	"\vis_diverged\x18\x0e \x01(\bR\n" +
-	"isDiverged\"\xb7\x01\n" +
+	"isDiverged\x124\n" +
+	"\x16has_digested_registers\x18\x0f \x01(\bR\x14hasDigestedRegisters\"\xb7\x01\n" +
 	"\x0eSnapshotHeader\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12;\n" +
 	"\tpartition\x18\x02 \x01(\v2\x1d.genswitch.v1.StoredPartitionR\tpartition\x12A\n" +

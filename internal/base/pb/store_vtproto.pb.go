@@ -112,7 +112,6 @@ func (m *RegisterHistory) CloneVT() *RegisterHistory {
 	r.DirectValue = m.DirectValue.CloneVT()
 	r.RepairFeedTimestamp = m.RepairFeedTimestamp
 	r.PendingReset = m.PendingReset.CloneVT()
-	r.DiscardedVersion = m.DiscardedVersion
 	if rhs := m.PastWrites; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -122,6 +121,11 @@ func (m *RegisterHistory) CloneVT() *RegisterHistory {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Writes = tmpBytes
+	}
+	if rhs := m.DiscardedHashes; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.DiscardedHashes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -208,6 +212,7 @@ func (m *StoredPartition) CloneVT() *StoredPartition {
 	r.Range = m.Range.CloneVT()
 	r.Digest = m.Digest
 	r.IsDiverged = m.IsDiverged
+	r.HasDigestedRegisters = m.HasDigestedRegisters
 	if rhs := m.Ancestors; rhs != nil {
 		tmpContainer := make([]*Ancestor, len(rhs))
 		for k, v := range rhs {
@@ -397,8 +402,14 @@ func (this *RegisterHistory) EqualVT(that *RegisterHistory) bool {
 	if !this.PendingReset.EqualVT(that.PendingReset) {
 		return false
 	}
-	if this.DiscardedVersion != that.DiscardedVersion {
+	if len(this.DiscardedHashes) != len(that.DiscardedHashes) {
 		return false
+	}
+	for i, vx := range this.DiscardedHashes {
+		vy := that.DiscardedHashes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -572,6 +583,9 @@ func (this *StoredPartition) EqualVT(that *StoredPartition) bool {
 		return false
 	}
 	if this.IsDiverged != that.IsDiverged {
+		return false
+	}
+	if this.HasDigestedRegisters != that.HasDigestedRegisters {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -879,10 +893,14 @@ func (m *RegisterHistory) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DiscardedVersion != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedVersion))
+	if len(m.DiscardedHashes) > 0 {
+		for iNdEx := len(m.DiscardedHashes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= 8
+			binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiscardedHashes[iNdEx]))
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiscardedHashes)*8))
 		i--
-		dAtA[i] = 0x50
+		dAtA[i] = 0x52
 	}
 	if m.PendingReset != nil {
 		size, err := m.PendingReset.MarshalToSizedBufferVT(dAtA[:i])
@@ -1169,6 +1187,16 @@ func (m *StoredPartition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasDigestedRegisters {
+		i--
+		if m.HasDigestedRegisters {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.IsDiverged {
 		i--
 		if m.IsDiverged {
@@ -1437,8 +1465,8 @@ func (m *RegisterHistory) SizeVT() (n int) {
 		l = m.PendingReset.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.DiscardedVersion != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiscardedVersion))
+	if len(m.DiscardedHashes) > 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.DiscardedHashes)*8)) + len(m.DiscardedHashes)*8
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1549,6 +1577,9 @@ func (m *StoredPartition) SizeVT() (n int) {
 		n += 9
 	}
 	if m.IsDiverged {
+		n += 2
+	}
+	if m.HasDigestedRegisters {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2459,23 +2490,56 @@ func (m *RegisterHistory) UnmarshalVT(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedVersion", wireType)
-			}
-			m.DiscardedVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DiscardedVersion |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiscardedHashes = append(m.DiscardedHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiscardedHashes) == 0 {
+					m.DiscardedHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiscardedHashes = append(m.DiscardedHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -3120,6 +3184,26 @@ func (m *StoredPartition) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDigestedRegisters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDigestedRegisters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4152,23 +4236,56 @@ func (m *RegisterHistory) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			iNdEx = postIndex
 		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedVersion", wireType)
-			}
-			m.DiscardedVersion = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
+			if wireType == 1 {
+				var v uint64
+				if (iNdEx + 8) > l {
 					return io.ErrUnexpectedEOF
 				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DiscardedVersion |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
+				v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+				iNdEx += 8
+				m.DiscardedHashes = append(m.DiscardedHashes, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
 				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				elementCount = packedLen / 8
+				if elementCount != 0 && len(m.DiscardedHashes) == 0 {
+					m.DiscardedHashes = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					if (iNdEx + 8) > l {
+						return io.ErrUnexpectedEOF
+					}
+					v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+					iNdEx += 8
+					m.DiscardedHashes = append(m.DiscardedHashes, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedHashes", wireType)
 			}
 		default:
 			iNdEx = preIndex
@@ -4817,6 +4934,26 @@ func (m *StoredPartition) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasDigestedRegisters", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasDigestedRegisters = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

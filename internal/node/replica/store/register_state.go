@@ -20,7 +20,7 @@ type registerState struct {
 	minFeedTimestamp, repairFeedTimestamp uint64
 	precedesRepair                        bool
 	pendingReset                          *pb.StoredReset
-	discardedVersion                      int64
+	discardedHashes                       []uint64
 
 	// These tell what needs a new position: the value, the attribute update, and the reset.
 	hasNewValue, hasNewUpdate, hasNewRepairs bool
@@ -50,7 +50,7 @@ func (r Reader) loadRegister(id registerID, stored register, value *pb.RegisterV
 	state := &registerState{
 		id: id, repairs: decodeRepairs(stored.history.GetRepair()), repairFeedTimestamp: stored.history.GetRepairFeedTimestamp(),
 		minFeedTimestamp: stored.history.GetMinFeedTimestamp(), precedesRepair: stored.history.GetPrecedesRepair(),
-		pendingReset: stored.history.GetPendingReset(), discardedVersion: stored.history.GetDiscardedVersion(),
+		pendingReset: stored.history.GetPendingReset(), discardedHashes: stored.history.GetDiscardedHashes(),
 	}
 	var err error
 	if state.writes, err = loadWrites(stored, value); err == nil && len(state.repairs) > 0 {
@@ -93,7 +93,7 @@ func (r register) findRemovedVersion() (int64, error) {
 func (r *registerState) buildHistory() *pb.RegisterHistory {
 	history := &pb.RegisterHistory{
 		Repair: r.repairs.encodeRepairs(), RepairFeedTimestamp: r.repairFeedTimestamp, MinFeedTimestamp: r.minFeedTimestamp, PrecedesRepair: r.precedesRepair,
-		PendingReset: r.pendingReset, DiscardedVersion: r.discardedVersion,
+		PendingReset: r.pendingReset, DiscardedHashes: r.discardedHashes,
 	}
 	if current, direct := r.writes.getHighest(), r.writes.getHighestDirect(); current.isReplayed &&
 		(r.id.resetKind != resetContent || !r.getVisibleWrite().isRemoval || isImplausibleVersion(current.version, direct.version)) {
@@ -141,19 +141,13 @@ func (r *registerState) decideChange(operation *pb.Operation, change registerCha
 		return r.repairRegister(operation, change, fenceTimestamp)
 	case change.isReplayed:
 		return r.replayChange(change)
-	case !change.isRemoval && r.isRelayedMistake(change.version):
-		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_SUPERSEDED, LostVersion: change.version}
+	case r.repeatsDiscardedWrite(change.knownWrite):
+		return r.refuseDiscardedWrite(change.knownWrite)
 	case r.isFenced(change.version, fenceTimestamp):
 		return &pb.WriteResult{Outcome: pb.Outcome_OUTCOME_FENCED}
 	default:
 		return &pb.WriteResult{Outcome: r.mergeChange(change, pb.Outcome_OUTCOME_VERSION_CONFLICT)}
 	}
-}
-
-// isRelayedMistake reports whether a direct write repeats a mistake that the register knows only from a feed, as a
-// line of that feed does without its position.
-func (r *registerState) isRelayedMistake(version int64) bool {
-	return version == r.discardedVersion && isImplausibleVersion(version, r.getHighestVersion())
 }
 
 // isSafeRemoval reports whether a write can only hide a document. The removal of a member can lift a denial.

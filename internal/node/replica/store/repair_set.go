@@ -25,6 +25,13 @@ func (r repairInterval) containsVersion(version int64) bool {
 	return r.minVersion <= version && version <= r.stuckVersion
 }
 
+// mayOmitMistake reports whether r has record format version 1 or an unknown history, and version is below its interval.
+// Such an interval omits the mistakes that its register did not know.
+func (r repairInterval) mayOmitMistake(version int64) bool {
+	isUnknown := r.minUnknownVersion != 0 && version >= r.minUnknownVersion
+	return (isUnknown || r.stuckVersion == math.MaxInt64) && version < r.minVersion
+}
+
 // coversRepair reports whether r corrected the mistake of other, and not before it. Two clusters may name different
 // intervals for one mistake.
 func (r repairInterval) coversRepair(other repairInterval) bool {
@@ -79,6 +86,17 @@ func (s repairSet) containsVersion(version int64) bool {
 
 func (s repairSet) hasStuckVersion(version int64) bool {
 	return slices.ContainsFunc(s, func(repair repairInterval) bool { return repair.stuckVersion == version })
+}
+
+func (s repairSet) mayOmitMistake(version int64) bool {
+	return slices.ContainsFunc(s, func(repair repairInterval) bool { return repair.mayOmitMistake(version) })
+}
+
+// isLikelyOmittedMistake reports whether version may be an omitted mistake, and more than doubles correctVersion.
+// Its position is no evidence, since an outdated copy gives an old write a new one.
+func (s repairSet) isLikelyOmittedMistake(version, correctVersion int64) bool {
+	const maxUsualVersionGap = 50
+	return correctVersion != 0 && version-correctVersion > max(correctVersion, maxUsualVersionGap) && s.mayOmitMistake(version)
 }
 
 // isNearStuckVersion reports whether version is below the interval of a repair with an unknown history, and is nearer

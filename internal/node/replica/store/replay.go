@@ -35,7 +35,9 @@ func (r *registerState) replayChange(change registerChange) *pb.WriteResult {
 		competingVersion = r.getHighestVersion()
 	}
 	isNearStuck := lacked.isNearStuckVersion(change.version, competingVersion)
-	mayBeMistake := isNearStuck || competingVersion != 0 && change.version > competingVersion && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
+	canWin := change.version > competingVersion || change.isRemoval && compareWrites(change.knownWrite, r.writes.getHighest()) > 0
+	mayBeMistake := isNearStuck || lacked.isLikelyOmittedMistake(change.version, r.getHighestVersion()) ||
+		competingVersion != 0 && canWin && mayBeForgottenMistake(change.knownWrite, lacked, repairTimestamp)
 	if mayBeMistake && !lacked.containsVersion(change.version) {
 		doubtfulVersion = competingVersion
 	}
@@ -90,8 +92,9 @@ func (r *registerState) mayBeStuck(repairs repairSet, change knownWrite) bool {
 	return r.precedesRepair && slices.ContainsFunc([]knownWrite{r.writes.getHighest(), r.updates.getHighest()}, func(current knownWrite) bool {
 		mayBeDirectMistake := !current.isReplayed && repairs.containsVersion(current.version) &&
 			(!current.isRemoval || current.hasUnknownOrigin || !repairs.containsVersion(change.version))
-		return current.version > change.version &&
-			(mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp) || repairs.isNearStuckVersion(current.version, change.version))
+		return compareWrites(current, change) > 0 &&
+			(mayBeDirectMistake || mayBeForgottenMistake(current, repairs, change.feedTimestamp) || repairs.isNearStuckVersion(current.version, change.version) ||
+				current.isReplayed && repairs.isLikelyOmittedMistake(current.version, change.version))
 	})
 }
 
@@ -139,7 +142,7 @@ func (r *registerState) replayReset(operation *pb.Operation) *pb.WriteResult {
 
 // addRepairs adds the repairs that change carries. In the intervals of the new ones, it discards the writes that were
 // replayed with a position up to maxFeedTimestamp. A relay that drops positions has turned the mistake into a direct write,
-// so a change without one discards those too. The result is the highest discarded version that mayBeCorrect.
+// so a change without one discards those too. The result is the highest discarded version that may be correct.
 func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeedTimestamp uint64) (lostVersion int64) {
 	added, feedTimestamp := repairs.subtractRepairs(r.repairs), change.feedTimestamp
 	var stuckFeedTimestamp uint64
@@ -152,14 +155,16 @@ func (r *registerState) addRepairs(repairs repairSet, change knownWrite, maxFeed
 		isReplayed := known.isReplayed && known.feedTimestamp <= maxFeedTimestamp || isReplayedMistake(known, added, change.version)
 		// A feed has a lower mistake only before the stuck write.
 		isEarlierMistake := known.isReplayed && known.feedTimestamp < stuckFeedTimestamp && added.isNearStuckVersion(known.version, 0)
-		if !added.containsVersion(known.version) && !isEarlierMistake || feedTimestamp != 0 && !isReplayed {
+		isOmittedMistake := !isEarlierMistake && known.isReplayed && known.feedTimestamp < feedTimestamp && !r.isSafeRemoval(known) &&
+			added.isLikelyOmittedMistake(known.version, change.version)
+		if !added.containsVersion(known.version) && !isEarlierMistake && !isOmittedMistake || feedTimestamp != 0 && !isReplayed {
 			return false
 		}
-		if feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {
+		if isOmittedMistake || feedTimestamp != 0 && mayBeCorrect(known, added, feedTimestamp) {
 			lostVersion = max(lostVersion, known.version)
 		}
-		if feedTimestamp != 0 {
-			r.discardedVersion = max(r.discardedVersion, known.version)
+		if isDirectReset := feedTimestamp == 0 && change.version == 0; !isDirectReset {
+			r.addDiscardedWrite(known)
 		}
 		return true
 	}

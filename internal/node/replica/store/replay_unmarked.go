@@ -64,14 +64,9 @@ func (r *registerState) applyPendingReset(value knownWrite) (lostVersion int64) 
 	return lostVersion
 }
 
-// mayBeForgottenMistake reports whether a replayed write precedes repairTimestamp and a repair of record format version 1,
-// or one with an unknown history. The interval of such a repair omits the mistakes that its register did not know.
+// mayBeForgottenMistake reports whether a replayed write precedes repairTimestamp, and repairs may omit it.
 func mayBeForgottenMistake(known knownWrite, repairs repairSet, repairTimestamp uint64) bool {
-	return known.isReplayed && known.feedTimestamp < repairTimestamp &&
-		slices.ContainsFunc(repairs, func(repair repairInterval) bool {
-			isUnknown := repair.minUnknownVersion != 0 && known.version > repair.minUnknownVersion
-			return (isUnknown || repair.stuckVersion == math.MaxInt64) && known.version < repair.minVersion
-		})
+	return known.isReplayed && known.feedTimestamp < repairTimestamp && repairs.mayOmitMistake(known.version)
 }
 
 // hasLocalResetPosition reports whether release 0.1.0 applied the last reset. If it replayed that, minFeedTimestamp is too late.

@@ -124,19 +124,6 @@ func TestUnmarkedResetDiscardsOnlyAnImplausibleWriteFromBeforeTheUpgrade(t *test
 	})
 }
 
-func TestImportedMistakeStaysRepairedWithoutItsPosition(t *testing.T) {
-	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
-		// The source can reach version 100.
-		for stuckVersion, expectedVersion := range map[int64]int64{hugeVersion: 8, 100: 100} {
-			stuck, repaired := newCopy().exportUnmarkedRepair(stuckVersion)
-			target := newCopy()
-			result := target.applyOperations(slices.Concat(stuck, repaired, removePositions(stuck))...)
-			require.Equal(t, expectedVersion != stuckVersion, result.LostVersion != 0)
-			target.requireValue(expectedVersion)
-		}
-	})
-}
-
 func TestMistakeBelowTheIntervalOfALegacyRepairIsReported(t *testing.T) {
 	runKinds(t, func(t *testing.T, newCopy func() registerCopy) {
 		source := newCopy()

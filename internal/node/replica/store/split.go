@@ -32,7 +32,8 @@ func (b *Batch) CommitSplit(parent *pb.StoredPartition, configuration *pb.Config
 	childID := keyspace.PartitionID(split.ChildId)
 	child := &pb.StoredPartition{
 		AppliedIndex: 1, Clock: split.Clock, Range: split.ChildRange, Digest: parent.Digest, IsDiverged: parent.IsDiverged,
-		Ancestors: append(slices.Clone(parent.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: split.Clock}),
+		Ancestors:            append(slices.Clone(parent.Ancestors), &pb.Ancestor{PartitionId: uint32(b.partition), Clock: split.Clock}),
+		HasDigestedRegisters: parent.HasDigestedRegisters,
 	}
 	remainder, _ := keyspace.DecodeRange(parent.Range).CutSuffix(keyspace.DecodeRange(split.ChildRange))
 	parent.Range, parent.Clock, parent.Splits = remainder.Encode(), split.Clock, append(parent.Splits, split)

@@ -1,0 +1,19 @@
+# An old backup repeats a mistaken delete at the next version
+
+**Found by** the model of random histories across upgrades.
+
+**Symptom** A standby imported a repair to version 8 under 0.1.0, at its own time T. After its upgrade, an older backup with the mistaken delete at 9 deletes the document.
+
+**Cause** 0.1.0 stored neither the stuck version nor the source's position of the reset, so the register holds only the count 1, T and the put at 8.
+
+**Fix** No rule is right for both of these histories of the primary, with the same times 1 < 2 < 3 < T:
+
+| | Time 1 | Time 2 | Time 3 | The delete must |
+| --- | --- | --- | --- | --- |
+| This case | | Mistaken delete at 9, backup B | Repair to 8, backup A | Lose |
+| [The upgraded standby](k16_replay_without_repair_counts.md) | Repair to 8, backup A | Correct delete at 9, backup B | | Win |
+
+The standby imports A, is upgraded, and imports B. Its register is the same in both, and so is B's line, position included. The second history is an ordinary increment and the first needs a mistake that skips no version,
+so the delete applies. That can hide a document, but never revives one. Importing A again before B supplies the reset's position, and decides it.
+
+**Test** `old_backup_repeats_delete_at_next_version`, an expected failure. `TestUpgradedStandbyFollowsUnmarkedIncrements` has the second history.
