@@ -22,8 +22,6 @@ const endOfFileMark = "\x1a"
 var (
 	usualDelimiters = []rune{',', ';', '\t', '|'}
 	quotedText      = regexp.MustCompile(`"[^"]*"`)
-	// columnName matches up to two words without digits.
-	columnName = regexp.MustCompile(`^\s*([\pL_][\pL_.:-]*( [\pL_.:-]+)?)?\s*$`)
 	// rowCountLine matches the last line of psql's output.
 	rowCountLine = regexp.MustCompile(`^\(\d+ rows?\)$`)
 	// footerLine matches the usual first lines of a report's footer.
@@ -40,8 +38,8 @@ type csvSource struct {
 	misplaced []record
 	// previous is the last row that was returned, until a header follows it.
 	previous row
-	// hasRows and hasIDWithoutDigit describe the valid rows so far.
-	hasRows, hasIDWithoutDigit bool
+	// These describe the valid rows so far. A row of names matches columnName in every cell but its ID.
+	hasRows, hasIDWithoutDigit, hasRowOfNames bool
 }
 
 // newCSVSource reads up to the header: the first line with an id column.
@@ -107,26 +105,6 @@ func (s *csvSource) setHeader(header []string, options *SourceOptions) (err erro
 	}
 	s.layout, err = newRowLayout(header, s.rows.delimiter, options)
 	return err
-}
-
-// isHeader reports whether cells are the header of a further export, whose names may be unknown.
-func (s *csvSource) isHeader(cells []string) bool {
-	idIndex := slices.IndexFunc(cells, s.layout.options.isIDColumn)
-	hasOnlyNames := !slices.ContainsFunc(cells, func(cell string) bool { return !columnName.MatchString(cell) })
-	if idIndex < 0 && !hasOnlyNames {
-		return false
-	}
-	switch knownCount, unknownCount := s.layout.options.countColumnNames(cells); {
-	case idIndex >= 0 && knownCount > unknownCount:
-		return true
-	case slices.ContainsFunc(cells, principalList.MatchString):
-		return false
-	case idIndex < 0:
-		return knownCount > max(unknownCount, 1)
-	default:
-		// In another column, "ID" alone can be a value.
-		return idIndex == s.rows.idIndex || hasOnlyNames && (knownCount > 1 || s.hasRows && !s.hasIDWithoutDigit)
-	}
 }
 
 // checkPreviousRow examines the row before a header, or before a title other than the first.
@@ -208,12 +186,39 @@ func (s *csvSource) convertRow(next row, result *record) {
 	if err == nil && s.isFragment(previous) && s.layout.mayHoldLineBreak(0) && (!isQuoted || next.text[0] != '"') {
 		err = newFragmentError("first", previous)
 	}
+	if err == nil {
+		err = s.layout.compareFieldCounts(next.cells, previous.cells, result)
+	}
 	if err != nil {
 		result.setInvalid(err)
 		return
 	}
 	s.hasRows = true
 	s.hasIDWithoutDigit = s.hasIDWithoutDigit || !strings.ContainsFunc(next.cells[s.rows.idIndex], unicode.IsDigit)
+	s.hasRowOfNames = s.hasRowOfNames || areNames(next.cells[:s.rows.idIndex]) && areNames(next.cells[s.rows.idIndex+1:])
+}
+
+// compareFieldCounts refuses a row that is longer than an earlier one, and the first row if it is longer than the second.
+// Under unnamed columns at the end of the header, only that shows an unquoted delimiter.
+func (l *rowLayout) compareFieldCounts(cells, previousCells []string, result *record) error {
+	if l.rowCount++; l.rowCount == 1 || len(cells) < l.minFieldCount {
+		l.minFieldCount = len(cells)
+	}
+	if l.rowCount == 2 {
+		result.previousErr = cmp.Or(result.previousErr, l.checkFieldCount(previousCells))
+	}
+	return l.checkFieldCount(cells)
+}
+
+func (l *rowLayout) checkFieldCount(cells []string) error {
+	// Shifted text is no valid number.
+	isLastNumber := func(column attributeColumn) bool {
+		return column.valueType == "number" && l.indexesByField[attributePrefix+column.name][0] == l.columnCount-1
+	}
+	if len(cells) <= l.minFieldCount || !isBlank(cells[l.columnCount-1]) && slices.ContainsFunc(l.attributes, isLastNumber) {
+		return nil
+	}
+	return fmt.Errorf("the row has %d fields, but another has %d; quote fields that hold %q, or end all rows alike", len(cells), l.minFieldCount, l.delimiter)
 }
 
 func newFragmentError(fieldPosition string, fragment row) error {

@@ -54,6 +54,8 @@ type rowLayout struct {
 	unnamedIndexes []int
 	// columnCount excludes unnamed columns at the end.
 	columnCount int
+	// rowCount and minFieldCount describe the rows that compareFieldCounts has seen.
+	rowCount, minFieldCount int
 	// decimalSeparator is that of the numbers so far, or empty. A comma is final.
 	decimalSeparator string
 }

@@ -17,8 +17,12 @@ var (
 // parsePrincipals takes only a JSON array verbatim.
 func parsePrincipals(field, cell string) ([]string, error) {
 	principals, err := parseList(field, cell)
+	checkPrincipal := CheckPrincipal
+	if field == columnDeny {
+		checkPrincipal = checkDeniedPrincipal
+	}
 	for _, principal := range principals {
-		if err := CheckPrincipal(principal); err != nil && cell[0] != '[' {
+		if err := checkPrincipal(principal); err != nil && cell[0] != '[' {
 			return nil, fmt.Errorf("%s: %w, or write a JSON array", field, err)
 		}
 	}

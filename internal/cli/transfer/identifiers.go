@@ -8,8 +8,11 @@ import (
 
 var (
 	// joinedPrincipals matches two principals with an unsupported separator, such as a comma or semicolon outside ASCII.
-	// Read as one, they would deny nobody. The name of a group may have a word such as "Workgroup:".
+	// Read as one, they would deny nobody.
 	joinedPrincipals = regexp.MustCompile(`(?i)(^user:.*|[^a-z_-]|\\[a-z])(user|group)\s*[:：]|[^\pL\pM\pN:_.@-]everyone$|[，、､﹐﹑；﹔｜،؛\x{37E}]`)
+	// adjacentPrincipals matches two principals with no separator, and compoundKind the usual words that look so.
+	adjacentPrincipals = regexp.MustCompile(`:.+(user|group):.|[\pL\pN]everyone$`)
+	compoundKind       = regexp.MustCompile(`(?i)\b((work|sub|news)group|superuser):|[_-](user|group):`)
 	// escapedPrincipal matches an escaped backslash, and the spaces that look like U+0020. Japanese names have U+3000.
 	escapedPrincipal = regexp.MustCompile(`\\\\|[^\PZ \x{3000}]|\p{Cf}`)
 	// escapedID matches control characters, Excel's escapes of them, and spaces without width.
@@ -34,8 +37,8 @@ func checkIdentifier(identifier string) error {
 
 // CheckPrincipal refuses an item of a list that is probably not the principal that its author meant.
 func CheckPrincipal(principal string) error {
-	if joinedPrincipals.MatchString(principal) {
-		return fmt.Errorf("%.80q may be several principals; separate them with commas", principal)
+	if joinedPrincipals.MatchString(principal) || adjacentPrincipals.MatchString(compoundKind.ReplaceAllString(principal, "_")) {
+		return newJoinedPrincipalsError(principal)
 	} else if escapedPrincipal.MatchString(principal) {
 		return newEscapeError(principal)
 	}
@@ -44,4 +47,16 @@ func CheckPrincipal(principal string) error {
 		return fmt.Errorf("%.80q has a space at an end of its ID; remove it", principal)
 	}
 	return checkIdentifier(id)
+}
+
+// checkDeniedPrincipal is CheckPrincipal without the exception for compoundKind, since a misread denial is a leak.
+func checkDeniedPrincipal(principal string) error {
+	if adjacentPrincipals.MatchString(principal) {
+		return newJoinedPrincipalsError(principal)
+	}
+	return CheckPrincipal(principal)
+}
+
+func newJoinedPrincipalsError(principal string) error {
+	return fmt.Errorf("%.80q may be several principals; separate them with commas", principal)
 }

@@ -40,7 +40,8 @@ func TestFooterDoesNotRefuseTheLastRow(t *testing.T) {
 
 func TestGroupNameMayHaveAWordThatEndsWithAPrincipalKind(t *testing.T) {
 	for _, principal := range []string{"group:Workgroup:Sales", "group:power-user:eu"} {
-		requireLines(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+principal+"\n", formatPutLine("1", `"acl":{"version":1,"deny":["`+principal+`"]}`))
+		requireLines(t, newImportOptions(t, FormatCSV), "id,allow\n1,"+principal+"\n", formatPutLine("1", `"acl":{"version":1,"allow":["`+principal+`"]}`))
+		requireRefusals(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+principal+"\n", "JSON array", 2)
 	}
 	for _, cell := range []string{"user:annuser:bob", `group:a\ngroup:b`, "group:a.group:b", "group:1group:2", "group:営業とgroup:人事"} {
 		requireRefusals(t, newImportOptions(t, FormatCSV), "id,deny\n1,"+cell+"\n", "several principals", 2)

@@ -1,4 +1,5 @@
-"""A concatenated CSV export whose header has no known column name must not be read under the first export's header.
+"""A concatenated CSV export whose header has no usual column name, and resembles an earlier row,
+must not be read under the first export's header.
 
 --control imports the second export by itself.
 """
@@ -7,8 +8,8 @@ import traceback
 
 from local_cluster import log_event, start_cluster
 
-FIRST_EXPORT = "id,title,body\n1,VPN,Reset the token.\n"
-SECOND_EXPORT = "case_number,topic,internal_note\n2,Refund,Suspected fraud\n"
+FIRST_EXPORT = "id,title,body\n1,VPN,Reset the token.\nFAQ,Fragen,Folgt bald\n"
+SECOND_EXPORT = "Fall,Thema,Interne Notiz\n2,Refund,Suspected fraud\n"
 FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 
 
