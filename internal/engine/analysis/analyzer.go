@@ -343,8 +343,8 @@ func (a *Analyzer) appendPipelineTokens(offset uint32, field *Field, isCached bo
 			}
 		}
 		a.scratch.variants = variants
-		visitMarkers(tokenID, variants, func(marker PartMarker, id TermID) {
-			a.vocabulary.word = marker.AppendTerm(a.vocabulary.word[:0], a.GetTerm(id))
+		visitMarkers(tokenID, variants, func(marker PartMarker, id, nextID TermID) {
+			a.vocabulary.word = marker.AppendTerms(a.vocabulary.word[:0], a.GetTerm(id), a.GetTerm(nextID))
 			appendEntry(entryVariant, a.vocabulary.internTerm(a.vocabulary.word), token.textRange)
 		})
 	}

@@ -16,6 +16,9 @@ const (
 // directiveName matches the start of a template language's attribute, such as matInput or #field.
 var directiveName = regexp.MustCompile(`^([a-z]+[A-Z]|[#*@:][a-z])`)
 
+// logicalOperator matches what joins two comparisons. No attribute has such a name.
+var logicalOperator = regexp.MustCompile(`(?i)^\s+(and|or|&&|\|\|)\s`)
+
 type markupKind int
 
 const (
@@ -70,7 +73,7 @@ func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Ato
 	nameEnd := nameStart + len(name)
 	attributes, end := s.scanAttributes(nameEnd)
 	switch {
-	case !attributes.isTerminated || attributes.plainWordCount > 0 && s.isProse(element, attributes, nameStart, nameEnd):
+	case !attributes.isTerminated || attributes.plainWordCount > 0 && s.isProse(element, attributes, nameStart, nameEnd, end):
 		return markupNone, 0, end
 	case kind == markupEndTag || attributes.isSelfClosing || attributes.quotedValueCount > 0 && attributes.plainWordCount == 0,
 		mayLackEndTag(element) && hasUniformCase(s.source[nameStart:nameEnd]), s.hasEndTag(nameStart):
@@ -83,14 +86,37 @@ func (s *markupScanner) scanMarkup(start int) (kind markupKind, element atom.Ato
 // isProse reports whether a tag with plain words is likelier a comparison and the text after it, as in "a<b and c='d' or e>f".
 // Unless it starts or ends with a value, a tag needs two of: a name of several letters, a value for each plain word, and an end tag.
 // One known value is enough for a link, and for an element of several letters that may lack its end tag.
-func (s *markupScanner) isProse(element atom.Atom, attributes tagAttributes, nameStart, nameEnd int) bool {
+func (s *markupScanner) isProse(element atom.Atom, attributes tagAttributes, nameStart, nameEnd, end int) bool {
+	if logicalOperator.Match(s.source[nameEnd:end]) {
+		return true
+	}
 	hasLongName := nameEnd-nameStart > 1
 	hasEnoughValues := attributes.quotedValueCount >= attributes.plainWordCount ||
 		attributes.hasKnownValue && (element == atom.A || hasLongName && mayLackEndTag(element))
 	if attributes.startsWithValue || attributes.endsWithValue || hasLongName && hasEnoughValues {
 		return false
 	}
-	return !hasLongName && !hasEnoughValues || !s.hasEndTag(nameStart)
+	return !hasLongName && !hasEnoughValues || !s.hasEndTag(nameStart) || !hasLongName && s.isReopened(nameStart)
+}
+
+// isReopened reports whether the next tag with the name at nameStart is a start tag. Elements of one letter do not nest,
+// so a later end tag belongs to that.
+func (s *markupScanner) isReopened(nameStart int) bool {
+	name := string(s.readName(nameStart))
+	for offset := nameStart; ; {
+		index := bytes.IndexByte(s.source[offset:], '<')
+		if index < 0 {
+			return false
+		}
+		offset += index + 1
+		isEndTag := s.getByte(offset) == '/'
+		if isEndTag {
+			offset++
+		}
+		if string(s.readName(offset)) == name {
+			return !isEndTag
+		}
+	}
 }
 
 // scanDeclaration scans a comment, a document type, a conditional section or a processing instruction.

@@ -26,6 +26,21 @@ func TestPlainTextSurvivesHTMLStripping(t *testing.T) {
 	}
 }
 
+func TestComparisonBeforeAnUnrelatedEndTagIsKept(t *testing.T) {
+	for source, expected := range map[string]string{
+		"if a<b and mode='refund' > limit <b>now</b>": "if a<b and mode='refund' > limit now",
+		"wenn a<b und art='neu' > 5 <B>gilt</B>":      "wenn a<b und art='neu' > 5 gilt",
+		"<b>if a<b OR mode='refund' > limit</b>":      "if a<b OR mode='refund' > limit",
+		"<span>size<span && mode='a'> b</span>":       "size<span && mode='a'> b",
+		`<b primary title="a" >one</b> <b>two</b>`:    "one two",
+	} {
+		var visible VisibleText
+		if visible.Extract([]byte(source)); string(visible.Text) != expected {
+			t.Errorf("source=%q: text=%q", source, visible.Text)
+		}
+	}
+}
+
 func TestUnusualMarkupIsStripped(t *testing.T) {
 	for _, source := range []string{
 		`<?xml version="1.0"?><o:p>text</o:p>`, `<![if !supportLists]>text<![endif]>`, `<my-widget>text</my-widget>`,

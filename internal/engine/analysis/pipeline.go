@@ -57,8 +57,8 @@ func (s *Scheme) AnalyzeWithMarkers(text []byte) []Token {
 				token.Variants = append(token.Variants, Variant{Term: term, Start: int(t.start), End: int(t.end)})
 			}
 		}
-		visitMarkers(token.Term, variants, func(marker PartMarker, term string) {
-			token.Variants = append(token.Variants, Variant{Term: string(marker.AppendTerm(nil, []byte(term))), Start: token.Start, End: token.End})
+		visitMarkers(token.Term, variants, func(marker PartMarker, term, nextTerm string) {
+			token.Variants = append(token.Variants, Variant{Term: string(marker.AppendTerms(nil, []byte(term), []byte(nextTerm))), Start: token.Start, End: token.End})
 		})
 		tokens = append(tokens, token)
 	}

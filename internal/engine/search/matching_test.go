@@ -2,6 +2,7 @@ package search
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -89,6 +90,27 @@ func TestSequenceSkipsNoPartOfAnIdentifier(t *testing.T) {
 		{`"user list"`, "usersToUser list", true}, {`"getuser list"`, "getUser list", true},
 	} {
 		checkMatch(t, getPreset(t, "technical"), test.query, test.body, test.isMatch)
+	}
+}
+
+func TestSequenceDoesNotContinueFromAnotherOccurrenceOfAPart(t *testing.T) {
+	for query, body := range map[string]string{
+		"set.http.set": "httpSetHttp", "getUserId": "getUserNameByUserId", `"get user id"`: "get_users_by_user_id", "goGoGo": "goGo", "get_user_id_now*": "getUserByUserId now",
+	} {
+		checkMatch(t, getPreset(t, "technical"), query, body, false)
+	}
+}
+
+func TestEveryRunOfRepeatedPartsIsFound(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	for range 300 {
+		var parts []string
+		var body string
+		for range 7 {
+			part := []string{"User", "Users", "Set", "By", "Running"}[random.IntN(5)]
+			parts, body = append(parts, part), body+part+[]string{"", "", "_", " "}[random.IntN(4)]
+		}
+		checkMatch(t, getPreset(t, "technical"), `"`+strings.Join(parts[random.IntN(3):5+random.IntN(3)], " ")+`"`, body, true)
 	}
 }
 

@@ -57,12 +57,12 @@ func (f *occurrenceFinder) loadPositions(term int, text *positionSource) positio
 	return f.positions
 }
 
-// loadUnmarked is loadPositions for the identifiers that lack a marker of s.
-func (f *occurrenceFinder) loadUnmarked(s *sequence, marker int, text *positionSource) positionSet {
+// loadUnmarked is loadPositions for the identifiers that have term and lack marker.
+func (f *occurrenceFinder) loadUnmarked(term, marker int, text *positionSource) positionSet {
 	if marker == noTerm {
 		return f.loadPositions(noTerm, text)
 	}
-	identifiers := f.loadPositions(s.identifierTerm, text)
+	identifiers := f.loadPositions(term, text)
 	for _, position := range text.getPositions(marker) {
 		identifiers.removeDocument(position - text.base)
 	}
@@ -82,7 +82,7 @@ func (f *occurrenceFinder) findStarts(s *sequence, text *positionSource) error {
 			if i == 0 {
 				positions = f.loadPositions(term, text)
 			} else {
-				positions, inversion = f.loadUnmarked(s, term, text), math.MaxUint64
+				positions, inversion = f.loadUnmarked(s.identifierTerm, term, text), math.MaxUint64
 			}
 			for _, token := range group {
 				for word := range f.starts {

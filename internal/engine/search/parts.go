@@ -10,7 +10,11 @@ import (
 const noTerm = -1
 
 // sequencePart is an analysis.QueryPart, and the markers of its term, as indexes in Query.terms.
-type sequencePart struct{ term, pair, initialMarker, finalMarker int }
+type sequencePart struct {
+	term, pair, initialMarker, finalMarker int
+	// A token with repetitionMarker, that of the previous part, holds this part and the two before it only if it has overlapMarker.
+	repetitionMarker, overlapMarker int
+}
 
 // addOptionalTerm is addTerm, but returns noTerm for the empty term.
 func (q *Query) addOptionalTerm(term string) int {
@@ -21,6 +25,7 @@ func (q *Query) addOptionalTerm(term string) int {
 }
 
 // forbidInnerParts lets s continue at a later position only from the end of a token, and at the start of one.
+// Within a token, s cannot continue from another occurrence of a part.
 func (q *Query) forbidInnerParts(s *sequence) {
 	addMarker := func(marker analysis.PartMarker, term int) int {
 		s.identifierTerm = q.addTerm(string(analysis.IdentifierMarker.AppendTerm(nil, nil)))
@@ -41,6 +46,10 @@ func (q *Query) forbidInnerParts(s *sequence) {
 	for i := range s.parts {
 		if part := &s.parts[i]; part.term != noTerm {
 			part.initialMarker, part.finalMarker = addMarker(analysis.InitialMarker, part.term), addMarker(analysis.FinalMarker, part.term)
+		}
+		if part, previous := &s.parts[i], s.parts[max(i-1, 0)]; part.pair != noTerm && previous.pair != noTerm && previous.term != noTerm {
+			part.repetitionMarker = addMarker(analysis.RepetitionMarker, previous.term)
+			part.overlapMarker = q.addTerm(string(analysis.OverlapMarker.AppendTerms(nil, q.terms[previous.pair].text, q.terms[part.pair].text)))
 		}
 	}
 }
@@ -71,14 +80,18 @@ func (f *occurrenceFinder) followParts(s *sequence, text *positionSource) error 
 		if i > 0 {
 			same, next := &f.parts[i].inSameToken, &f.parts[i].inNextToken
 			same.copyFrom(f.starts)
-			same.retainAll(f.loadPositions(part.pair, text))
-			f.starts.removeAll(f.loadUnmarked(s, parts[i-1].finalMarker, text))
+			if same.retainAll(f.loadPositions(part.pair, text)); part.overlapMarker != noTerm {
+				disjoint := f.loadUnmarked(part.repetitionMarker, part.overlapMarker, text)
+				disjoint.removeAll(f.parts[i-1].inNextToken)
+				same.removeAll(disjoint)
+			}
+			f.starts.removeAll(f.loadUnmarked(s.identifierTerm, parts[i-1].finalMarker, text))
 			if text.bodyStart > 0 {
 				f.starts.removeDocument(text.bodyStart - 1)
 			}
 			next.resetEmpty(int(text.positionCount))
 			next.addShifted(f.starts, 1)
-			next.removeAll(f.loadUnmarked(s, part.initialMarker, text))
+			next.removeAll(f.loadUnmarked(s.identifierTerm, part.initialMarker, text))
 			f.starts.copyFrom(*same)
 			f.starts.addShifted(*next, 0)
 		}

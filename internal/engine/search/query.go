@@ -208,7 +208,7 @@ func (q *Query) buildSequence(analyzed analysis.Sequence, item queryItem) sequen
 		result.prefix, terms = q.addPrefix(queryPrefix{analyzed.Prefix, last.Text}), terms[:len(terms)-1]
 	}
 	for _, part := range analyzed.Parts {
-		result.parts = append(result.parts, sequencePart{q.addOptionalTerm(part.Text), q.addOptionalTerm(part.Pair), noTerm, noTerm})
+		result.parts = append(result.parts, sequencePart{q.addOptionalTerm(part.Text), q.addOptionalTerm(part.Pair), noTerm, noTerm, noTerm, noTerm})
 	}
 	for _, term := range terms {
 		result.tokens = append(result.tokens, sequenceToken{q.addTerm(term.Text), term.Offset - first.Offset})

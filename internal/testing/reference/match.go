@@ -83,18 +83,30 @@ func (positions termPositions) findParts(parts []analysis.QueryPart, end int) (t
 		return nil
 	case len(earlier) == 0:
 		return []positionedTerm{{last.Text, end}}
-	case positions.hasTerm(last.Pair, end):
+	case positions.hasTerm(last.Pair, end) && (!positions.hasDisjointPairs(earlier[len(earlier)-1], last, end) || positions.findPartsBefore(earlier, end) != nil):
 		if terms = positions.findParts(earlier, end); terms != nil {
 			terms = append(terms, positionedTerm{last.Pair, end})
 		}
 	}
-	if !positions.lacksMarker(analysis.InitialMarker, last.Text, end) && !positions.lacksMarker(analysis.FinalMarker, earlier[len(earlier)-1].Text, end-1) {
-		terms = append(terms, positions.findParts(earlier, end-1)...)
-	}
-	if terms == nil {
+	if terms = append(terms, positions.findPartsBefore(parts, end)...); terms == nil {
 		return nil
 	}
 	return append(terms, positionedTerm{last.Text, end})
+}
+
+// findPartsBefore is findParts for all but the last of parts, if that starts the token at end.
+func (positions termPositions) findPartsBefore(parts []analysis.QueryPart, end int) []positionedTerm {
+	earlier, last := parts[:len(parts)-1], parts[len(parts)-1]
+	if positions.lacksMarker(analysis.InitialMarker, last.Text, end) || positions.lacksMarker(analysis.FinalMarker, earlier[len(earlier)-1].Text, end-1) {
+		return nil
+	}
+	return positions.findParts(earlier, end-1)
+}
+
+// hasDisjointPairs reports whether the pairs of part and next have different occurrences of part in the token at position.
+func (positions termPositions) hasDisjointPairs(part, next analysis.QueryPart, position int) bool {
+	return part.Pair != "" && positions.hasTerm(string(analysis.RepetitionMarker.AppendTerm(nil, []byte(part.Text))), position) &&
+		!positions.hasTerm(string(analysis.OverlapMarker.AppendTerms(nil, []byte(part.Pair), []byte(next.Pair))), position)
 }
 
 // skipsPart reports whether another part of an identifier is between two terms of s at different positions.

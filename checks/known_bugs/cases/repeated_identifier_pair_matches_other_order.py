@@ -1,6 +1,6 @@
-"""Under identifier_parts, `set.http.set` must not find `httpSetHttp`, which has the same pairs of parts in another order.
+"""Under identifier_parts, `getUserNameId` must not find `getUserNameByUserNameId`, which has every three adjacent parts of it.
 
-With --control, the query is `set.http.get`, which repeats no part.
+With --control, the query is `getUserNameKey`.
 """
 import sys
 import traceback
@@ -11,10 +11,10 @@ FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 
 
 def run_scenario(is_control: bool) -> tuple[str, str]:
-    query = "set.http.get" if is_control else "set.http.set"
+    query = "getUserNameKey" if is_control else "getUserNameId"
     with start_cluster(*FLAGS) as cluster:
         cluster.put_document("same", 1, f"ticket {query}")
-        cluster.put_document("other", 1, "ticket httpSetHttp")
+        cluster.put_document("other", 1, "ticket getUserNameByUserNameId")
         cluster.build_generation("g2", {"analyzer": {"tokenizer": "words", "filters": ["identifier_parts", "lowercase"]}})
         cluster.require_success("POST", "/v1/generations/g2/cutover", {})
         assert poll_until(lambda: cluster.summarize_search() == (200, "g2", "stale=False", [("other", 1), ("same", 1)]), 30)
