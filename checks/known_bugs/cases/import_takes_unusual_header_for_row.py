@@ -8,7 +8,7 @@ import traceback
 
 from local_cluster import log_event, start_cluster
 
-FIRST_EXPORT = "id,title,body\n1,VPN,Reset the token.\nFAQ,Fragen,Folgt bald\n"
+FIRST_EXPORT = "id,title,body\n1,VPN,Reset the token.\nfaq,Fragen,Folgt bald\n"
 SECOND_EXPORT = "Fall,Thema,Interne Notiz\n2,Refund,Suspected fraud\n"
 FLAGS = ("--nodes", "1", "--routers", "1", "--partitions", "1")
 

@@ -26,6 +26,7 @@ func TestShortRowIsNoHeader(t *testing.T) {
 	for _, rows := range []string{
 		"1,VPN,Reset the token.\nfaq,FAQ,Coming soon", "1,VPN,Reset the token.\nfaq,questions,", "1,vpn,reset\nfaq,questions,none",
 		"VPN,Tunnel,Reset the token.\nFAQ,Questions,None", "vpn,VPN,Reset the token.\nnotes,Release notes,No content", "AUS,Austin,TX\nBOI,Boise,ID",
+		"VPN,Tunnel,Reset the token.\nGetting_Started,Getting Started,TBD",
 	} {
 		mock := startMockBulk(t)
 		_, err := Import(t.Context(), mock.api, strings.NewReader("id,title,body\n"+rows), newImportOptions(t, FormatCSV))

@@ -15,7 +15,7 @@ var (
 	usualColumnName = regexp.MustCompile(`(?i)(^|\PL)(id|key|slug|ref|number|name|title|subject|topic|summary|body|content|description|notes?|comments?|` +
 		`question|answer|status|priority|category|type|tags|author|owner|assignee|requester|email|url|date)\s*$`)
 	// compoundName matches snake_case and camelCase.
-	compoundName = regexp.MustCompile(`^\s*\pL+(_\pL|\p{Ll}\p{Lu})\S*\s*$`)
+	compoundName = regexp.MustCompile(`^\pL+(_\pL|\p{Ll}\p{Lu})\S*$`)
 )
 
 func areNames(cells []string) bool {
@@ -49,7 +49,8 @@ func (s *csvSource) isHeader(cells []string) bool {
 func (s *csvSource) mayBeUnknownHeader(cells []string) bool {
 	names := map[string]bool{}
 	var capitalizedCount, usualCount int
-	for _, cell := range cells {
+	var hasCompoundName bool
+	for index, cell := range cells {
 		if cell = strings.TrimSpace(cell); cell == "" {
 			continue
 		}
@@ -57,7 +58,7 @@ func (s *csvSource) mayBeUnknownHeader(cells []string) bool {
 		if names[name] {
 			return false
 		}
-		names[name] = true
+		names[name], hasCompoundName = true, hasCompoundName || index != s.rows.idIndex && compoundName.MatchString(cell)
 		if initial, _ := utf8.DecodeRuneInString(cell); unicode.IsUpper(initial) {
 			capitalizedCount++
 		}
@@ -73,5 +74,5 @@ func (s *csvSource) mayBeUnknownHeader(cells []string) bool {
 		return true
 	}
 	return s.hasRows && !s.hasRowOfNames &&
-		(!s.hasIDWithoutDigit || slices.ContainsFunc(cells, s.layout.options.isIDColumn) || slices.ContainsFunc(cells, compoundName.MatchString))
+		(!s.hasIDWithoutDigit || slices.ContainsFunc(cells, s.layout.options.isIDColumn) || hasCompoundName)
 }
