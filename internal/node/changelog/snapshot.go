@@ -124,7 +124,7 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 		return err
 	}
 	if err = stream.Send(&pb.RaftSnapshotChunk{Header: header}); err == nil {
-		err = encodeSnapshot(chunkWriter{stream, g.host.snapshotLimiter, func() {
+		err = encodeSnapshot(chunkWriter{stream, snapshot, g.host.snapshotLimiter, func() {
 			stallTimer.Reset(stallTimeout)
 			progress.hasSentChunk.Store(true)
 		}}, snapshot)
@@ -136,17 +136,23 @@ func (g *Group) sendSnapshot(recipient memberID, progress *snapshotProgress) (er
 	return err
 }
 
+// UrgentSnapshot is a Snapshot that is exempt from Config.SnapshotBytesPerSecond while IsUrgent returns true.
+type UrgentSnapshot interface{ IsUrgent() bool }
+
 // chunkWriter sends what is written to it as snapshot chunks.
 type chunkWriter struct {
-	stream  pb.Raft_InstallSnapshotClient
-	limiter *rate.Limiter
-	onSent  func()
+	stream   pb.Raft_InstallSnapshotClient
+	snapshot Snapshot
+	limiter  *rate.Limiter
+	onSent   func()
 }
 
 func (w chunkWriter) Write(data []byte) (int, error) {
 	for chunk := range slices.Chunk(data, snapshotChunkBytes) {
-		if err := w.limiter.WaitN(w.stream.Context(), len(chunk)); err != nil {
-			return 0, err
+		if urgent, canBeUrgent := w.snapshot.(UrgentSnapshot); !canBeUrgent || !urgent.IsUrgent() {
+			if err := w.limiter.WaitN(w.stream.Context(), len(chunk)); err != nil {
+				return 0, err
+			}
 		}
 		// gRPC forbids changing a message after Send, and the caller reuses data.
 		if err := w.stream.Send(&pb.RaftSnapshotChunk{Data: bytes.Clone(chunk)}); err != nil {

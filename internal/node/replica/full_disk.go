@@ -12,8 +12,10 @@ import (
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 	"github.com/genswitch/genswitch/internal/node/changelog"
 	"github.com/genswitch/genswitch/internal/node/replica/generation"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
 )
 
 // A replica under half of its disk reserve, or without space for the snapshot that it needs, receives no records, so
@@ -30,9 +32,11 @@ var errNoMissedErasure = errors.New("the peer has no further erasure")
 // replication, until ctx ends. It must return before Close is called.
 func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
 	var fullSinceTimes map[*replica]time.Time
+	s.config.adjustBallast(s.ballast, s.store.GetTableBytes(), false)
 	for ctxtime.TrySleep(ctx, fullDiskInterval) {
 		current, previousTimes := s.config.GetMap(), fullSinceTimes
 		fullSinceTimes = map[*replica]time.Time{}
+		hasErasedData := s.store.IsScrubPending()
 		for _, r := range s.getReplicas() {
 			group := s.config.GetGroup(changelog.GroupID(r.id))
 			if group == nil || current == nil || !group.LacksSpace() {
@@ -45,8 +49,16 @@ func (s *Service) FollowRemovalsWhileFull(ctx context.Context) {
 			r.dropGenerationsEarly(current.Encoded.Configuration)
 			if time.Since(fullSinceTimes[r]) >= minFullDiskDuration && r.hasMissedErasure(ctx, current) {
 				group.RequestRecreation()
+				hasErasedData = true
 			}
 		}
+		s.config.adjustBallast(s.ballast, s.store.GetTableBytes(), hasErasedData)
+	}
+}
+
+func (c *Config) adjustBallast(ballast *diskspace.Ballast, workBytes uint64, isNeeded bool) {
+	if err := ballast.AdjustAllocation(workBytes, isNeeded); err != nil {
+		c.Logger.Warn("cannot allocate or free the disk space that is kept for erasures", "error", err)
 	}
 }
 
@@ -111,4 +123,7 @@ func (r *replica) MeasureStoredBytes(ctx context.Context) (int64, error) {
 	return 0, nil
 }
 
-var _ changelog.SizedStateMachine = (*replica)(nil)
+var (
+	_ changelog.SizedStateMachine = (*replica)(nil)
+	_ changelog.UrgentSnapshot    = (*store.Snapshot)(nil)
+)

@@ -28,8 +28,9 @@ func (x *Indexer) writeIfAllowed(byteCount int, isAllowed func(diskspace.Usage) 
 }
 
 // shrinkFiles replaces, one at a time, those of obsolete that have a dead segment. It may use the reserve, since it
-// frees space, and since an erasure depends on it.
-func (g *Generation) shrinkFiles(obsolete []*storedFile, byFile map[*segment.File][]ownedSegment) error {
+// frees space, and since an erasure depends on it. A file with a removed organization whose replacement does not fit is
+// unlinked. It stays mapped until a later pass replaces it, and a restart before that indexes its documents again.
+func (g *Generation) shrinkFiles(obsolete []*storedFile, byFile map[*segment.File][]ownedSegment) (firstErr error) {
 	slices.SortFunc(obsolete, func(a, b *storedFile) int { return cmp.Compare(sumSizes(byFile[a.File]), sumSizes(byFile[b.File])) })
 	for _, file := range obsolete {
 		live := byFile[file.File]
@@ -37,11 +38,12 @@ func (g *Generation) shrinkFiles(obsolete []*storedFile, byFile map[*segment.Fil
 			continue
 		}
 		err := g.indexer.writeIfAllowed(sumSizes(live), diskspace.Usage.AllowsRewrites, func() error { return g.replaceFiles(live, []*storedFile{file}) })
-		if err != nil {
-			return err
+		if errors.Is(err, diskspace.ErrReserved) && slices.ContainsFunc(file.entries, g.isOrgGone) {
+			err = cmp.Or(g.indexer.FS.RemoveAll(file.path), err)
 		}
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return nil
+	return firstErr
 }
 
 // DeletePartitions deletes the directories of the partitions that isDeleted selects, which must have no open generation.

@@ -45,21 +45,31 @@ func (f *fixture) persistUntilStored(expectedOrgs ...string) {
 	}, testTimeout, 10*time.Millisecond)
 }
 
-func TestReserveTakesNoNewSegmentButAllowsAnErasure(t *testing.T) {
+// newFixtureWithSharedFile has the organizations "erased" and "kept" in one file.
+func newFixtureWithSharedFile(t *testing.T) (*fixture, *sizedFS) {
 	f, filesystem := newFixture(t), &sizedFS{FS: vfs.Default}
 	filesystem.availableBytes.Store(1 << 30)
 	f.indexer.space = diskspace.NewLedger(filesystem, f.indexer.Directory)
 	f.applyOperation(storetest.NewPut("erased", "d", 1, "text", nil))
 	f.applyOperation(storetest.NewPut("kept", "d", 1, "text", nil))
 	f.reopenGeneration(false)
+	f.waitUntilBuilt()
 	f.persistUntilStored("erased", "kept")
+	return f, filesystem
+}
 
+func (f *fixture) eraseOrg(name string) {
+	f.applyOperation(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: name, Version: 1, Range: keyspace.GetOrgRange(name).Encode()})
+}
+
+func TestReserveTakesNoNewSegmentButAllowsAnErasure(t *testing.T) {
+	f, filesystem := newFixtureWithSharedFile(t)
 	filesystem.availableBytes.Store(200 << 20)
 	for index := range 2000 {
 		f.applyOperation(storetest.NewPut(org, fmt.Sprint(index), 1, strings.Repeat(fmt.Sprint("word", index, " "), 200), nil))
 	}
 	f.requireIndexEqualsStore()
-	f.applyOperation(&pb.Operation{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: "erased", Version: 1, Range: keyspace.GetOrgRange("erased").Encode()})
+	f.eraseOrg("erased")
 	f.persistUntilStored("kept")
 	// A restart indexes in memory what it has lost.
 	f.reopenGeneration(false)
@@ -119,4 +129,17 @@ func TestUnitOfBuildWaitsUntilItFitsOutsideTheReserve(t *testing.T) {
 	f.requireIndexEqualsStore()
 	require.Equal(t, []string{org}, f.listStoredOrgs())
 	f.waitUntil("all claims are released", func() bool { return f.indexer.space.ClaimSpace(768<<20-1, diskspace.Usage.AllowsEdits) == nil })
+}
+
+func TestErasedOrgLeavesTheFilesOfADiskWithoutFreeSpace(t *testing.T) {
+	f, filesystem := newFixtureWithSharedFile(t)
+	filesystem.availableBytes.Store(0)
+	f.eraseOrg("erased")
+	f.waitUntil("no file has the erased organization", func() bool {
+		f.generation.startPersist(0)
+		return !f.hasFileWith("erased")
+	})
+	filesystem.availableBytes.Store(1 << 30)
+	f.persistUntilStored("kept")
+	require.True(t, f.hasFileWith("kept"))
 }

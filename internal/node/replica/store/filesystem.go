@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,6 +16,10 @@ import (
 const (
 	writeRetryInterval = 100 * time.Millisecond
 	manifestPrefix     = "MANIFEST-"
+	// A table leaves minFreeBytes to the change log and the manifest, which a flush that fails and is
+	// repeated would otherwise starve. It measures the disk after every spaceCheckBytes.
+	minFreeBytes    = 2 << 20
+	spaceCheckBytes = 256 << 10
 )
 
 // pebbleFilesystem is the filesystem as Pebble sees it. Pebble flushes when it likes, and a flush
@@ -38,7 +43,7 @@ func (f pebbleFilesystem) Create(name string, category vfs.DiskWriteCategory) (v
 		case err != nil:
 			return nil, err
 		case isTable:
-			return tableFile{file}, nil
+			return &tableFile{File: file, filesystem: f.FS, directory: f.PathDir(name)}, nil
 		case strings.HasPrefix(f.PathBase(name), manifestPrefix):
 			// Pebble does not sync the directory before it creates the marker that names this file.
 			if err := statefile.SyncDirectory(f.FS, f.PathDir(name)); err != nil {
@@ -71,16 +76,27 @@ func delayError(err error) error {
 	return err
 }
 
-type tableFile struct{ vfs.File }
+type tableFile struct {
+	vfs.File
+	filesystem     vfs.FS
+	directory      string
+	uncheckedBytes int
+}
 
-func (f tableFile) Write(data []byte) (int, error) {
+func (f *tableFile) Write(data []byte) (int, error) {
+	if f.uncheckedBytes += len(data); f.uncheckedBytes >= spaceCheckBytes {
+		f.uncheckedBytes = 0
+		if usage, err := diskspace.Measure(f.filesystem, f.directory); err == nil && usage.AvailableBytes < minFreeBytes+uint64(len(data)) {
+			return 0, delayError(syscall.ENOSPC)
+		}
+	}
 	count, err := f.File.Write(data)
 	return count, delayError(err)
 }
 
-func (f tableFile) SyncData() error { return delayError(f.File.SyncData()) }
+func (f *tableFile) SyncData() error { return delayError(f.File.SyncData()) }
 
-func (f tableFile) SyncTo(length int64) (isComplete bool, err error) {
+func (f *tableFile) SyncTo(length int64) (isComplete bool, err error) {
 	isComplete, err = f.File.SyncTo(length)
 	return isComplete, delayError(err)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -43,3 +44,7 @@ func (s *Store) VerifyAllTexts(ctx context.Context) (err error) {
 }
 
 func (s *Store) CompactTables(ctx context.Context) error { return s.compactTables(ctx) }
+
+func (s *Snapshot) IsAwaited() bool { return s.number <= s.store.transfers.lastAwaitedNumber.Load() }
+
+func WrapAsFull(filesystem vfs.FS) vfs.FS { return fixedUsageFS{filesystem, 0} }

@@ -123,16 +123,20 @@ func TestUpgradeRequestsScrub(t *testing.T) {
 	}
 }
 
-func TestScrubInterruptsSnapshotButNotItsRepetition(t *testing.T) {
+func TestScrubInterruptsEveryOverdueSnapshotAndMakesRepetitionsUrgent(t *testing.T) {
 	writer := openIdleWriter(t, vfs.NewMem())
 	writer.ApplyOperation(newLongPut(1, 1))
-	for attempt, isInterrupted := range []bool{true, false, true} {
+	wasInterrupted := false
+	for attempt, timeout := range []time.Duration{0, 0, time.Hour, 0} {
 		snapshot := writer.NewSnapshot(storetest.Partition)
-		areClosed := writer.WatchSnapshots(0)
+		require.False(t, snapshot.IsUrgent())
+		areClosed := writer.WatchSnapshots(timeout)
 		later := writer.NewSnapshot(storetest.Partition + 1)
 		require.False(t, areClosed())
+		require.Equal(t, wasInterrupted, snapshot.IsUrgent(), "attempt=%d", attempt)
 		_, err := snapshot.WriteTo(io.Discard)
-		require.Equal(t, isInterrupted, errors.Is(err, store.ErrSnapshotInterrupted), "attempt=%d, error=%v", attempt, err)
+		wasInterrupted = errors.Is(err, store.ErrSnapshotInterrupted)
+		require.Equal(t, timeout == 0, wasInterrupted, "attempt=%d, error=%v", attempt, err)
 		require.NoError(t, snapshot.Close())
 		require.True(t, areClosed())
 		require.NoError(t, later.Close())

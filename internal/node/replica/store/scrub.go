@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/load/diskspace"
 )
 
 // Erased data leaves a node in two steps, each recorded in the store until it is complete. A purge deletes the
@@ -25,7 +27,9 @@ const (
 	// A scrub starts after the time that rewriting all texts would take at this rate, which bounds its average cost.
 	scrubBytesPerSecond = 2 << 20
 	maxScrubDelay       = 24 * time.Hour
-	scrubPollInterval   = 100 * time.Millisecond
+	// The tables of one span of a scrub have 1/compactionSpaceDivisor of the free disk space.
+	compactionSpaceDivisor = 4
+	scrubPollInterval      = 100 * time.Millisecond
 )
 
 // PurgeErasures deletes the registers of erased organizations, whose texts become garbage. The store calls it in the background.
@@ -127,6 +131,12 @@ func (s *Store) readScrubRequest() (requestedAt time.Time, err error) {
 	return requestedAt, err
 }
 
+// IsScrubPending reports whether deleted data has yet to leave the files.
+func (s *Store) IsScrubPending() bool {
+	requestedAt, _ := s.readScrubRequest() // runScrubber logs the error.
+	return !requestedAt.IsZero()
+}
+
 func (s *Store) runScrubber(ctx context.Context) {
 	repeatUntilCanceled(ctx, collectorInterval, func(time.Time) {
 		requestedAt, err := s.readScrubRequest()
@@ -151,16 +161,21 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 		return err
 	}
 	lastFile := s.texts.SealFiles()
+	var gaps textGaps
 	for hasMore := true; hasMore; {
 		var err error
-		if hasMore, err = s.collectTexts(ctx, start, lastFile); err != nil {
+		if hasMore, err = s.collectTexts(ctx, start, lastFile); diskspace.IsFull(err) {
+			gaps, err = s.findTextGaps(ctx, lastFile)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	if err := pollUntil(ctx, s.watchSnapshots(snapshotTimeout)); err != nil {
 		return err
 	}
-	if err := errors.Join(s.texts.DeleteRetiredFiles(), s.compactTables(ctx), s.replaceManifests(ctx), s.config.PurgeLog(ctx)); err != nil {
+	err := errors.Join(s.texts.DeleteRetiredFiles(), s.overwriteTextGaps(ctx, gaps), s.compactTables(ctx), s.replaceManifests(ctx), s.config.PurgeLog(ctx))
+	if err != nil {
 		return err
 	}
 	s.config.Logger.Info("removed deleted data from the store's files and the log", "duration", time.Since(start))
@@ -174,14 +189,23 @@ func (s *Store) ScrubFiles(ctx context.Context) error {
 
 // compactTables rewrites every table into the last level, which drops each tombstone with the key that it names. Pebble rewrites
 // only tables that overlap, and a last-level table can hold both if a snapshot was open. So a tombstone for range keys, of which the
-// store has none, is flushed over the whole key space.
+// store has none, is flushed over each span. A compaction frees its inputs only at its end, so a low disk takes several spans.
 func (s *Store) compactTables(ctx context.Context) error {
-	first, last := []byte{0}, []byte{0xff}
-	err := errors.Join(s.syncUnlessCanceled(ctx), s.db.RangeKeyDelete(first, last, pebble.NoSync), s.syncUnlessCanceled(ctx))
-	if err != nil {
+	if err := s.syncUnlessCanceled(ctx); err != nil {
 		return err
 	}
-	return s.db.Compact(ctx, first, last, false)
+	spanBytes := uint64(math.MaxUint64)
+	if usage, err := diskspace.Measure(s.config.FS, s.config.Directory); err == nil {
+		spanBytes = usage.AvailableBytes / compactionSpaceDivisor
+	}
+	spans, err := s.divideTables(spanBytes)
+	for ; err == nil && len(spans) > 0; spans = spans[1:] {
+		span := spans[0]
+		if err = errors.Join(s.db.RangeKeyDelete(span.Start, span.End, pebble.NoSync), s.syncUnlessCanceled(ctx)); err == nil {
+			err = s.db.Compact(ctx, span.Start, span.End, false)
+		}
+	}
+	return err
 }
 
 // replaceManifests flushes until Pebble has deleted the present manifests, which have the first and last key of former tables.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,11 +13,35 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Small tables give a megabyte as many levels as a store of gigabytes has.
+type fixedUsageFS struct {
+	vfs.FS
+	availableBytes uint64
+}
+
+func (f fixedUsageFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: f.availableBytes, TotalBytes: 1 << 30}, nil
+}
+
 func TestScrubRewritesTableThatSnapshotHasFilledWithDeletedKeys(t *testing.T) {
+	checkTableScrub(t, 1<<30)
+}
+
+func TestScrubRewritesTablesThatExceedTheFreeSpace(t *testing.T) { checkTableScrub(t, 600<<10) }
+
+// Small tables give a megabyte as many levels as a store of gigabytes has.
+func checkTableScrub(t *testing.T, availableBytes uint64) {
 	s := &Store{failure: newFailure(func(err error) { t.Error(err) })}
 	options := buildOptions(Config{Logger: slog.New(slog.DiscardHandler)}, nil, s.failure)
 	options.FS, options.TargetFileSizes[0], options.LBaseMaxBytes, options.DisableAutomaticCompactions = vfs.NewMem(), 8<<10, 32<<10, true
+	s.config.FS = fixedUsageFS{options.FS, availableBytes}
+	var hasExceededSpace atomic.Bool
+	options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) {
+		var outputBytes uint64
+		for _, table := range info.Output.Tables {
+			outputBytes += table.Size
+		}
+		hasExceededSpace.CompareAndSwap(false, outputBytes > availableBytes)
+	}
 	var err error
 	s.db, err = pebble.Open("store", options)
 	require.NoError(t, err)
@@ -40,6 +65,8 @@ func TestScrubRewritesTableThatSnapshotHasFilledWithDeletedKeys(t *testing.T) {
 	require.NoError(t, errors.Join(s.db.Delete([]byte{tableDocuments, keyCount / 2}, pebble.NoSync),
 		s.db.Compact(t.Context(), []byte{0}, []byte{0xff}, false), snapshot.Close()))
 	require.EqualValues(t, keyCount+1, countStoredEntries())
+	hasExceededSpace.Store(false)
 	require.NoError(t, s.compactTables(t.Context()))
+	require.False(t, hasExceededSpace.Load())
 	require.EqualValues(t, keyCount-1, countStoredEntries())
 }

@@ -12,17 +12,18 @@ const snapshotTimeout = 30 * time.Second
 
 var errSnapshotInterrupted = errors.New("the snapshot retains deleted data that must leave the disk")
 
-// transferState lets a scrub end Snapshot.WriteTo. It spares the transfers of a partition from one that it has ended
-// until one completes, so frequent erasures cannot keep a replica from being replaced.
+// transferState lets a scrub end Snapshot.WriteTo.
 type transferState struct {
-	lastNumber, lastInterruptedNumber atomic.Uint64
-	// interruptedPartitions is a set of keyspace.PartitionID.
+	// lastAwaitedNumber is the last snapshot that a scrub has had to wait for.
+	lastNumber, lastAwaitedNumber, lastInterruptedNumber atomic.Uint64
+	// interruptedPartitions is the set of each keyspace.PartitionID with no complete transfer since an interrupted one.
 	interruptedPartitions sync.Map
 }
 
 // watchSnapshots returns a function that reports whether the snapshots from before the call are closed. After timeout, it interrupts them.
 func (s *Store) watchSnapshots(timeout time.Duration) (areClosed func() bool) {
 	areReleased, lastNumber, start := s.texts.WatchPins(), s.transfers.lastNumber.Load(), time.Now()
+	s.transfers.lastAwaitedNumber.Store(lastNumber)
 	return func() bool {
 		if time.Since(start) >= timeout {
 			s.transfers.lastInterruptedNumber.Store(lastNumber)
@@ -36,8 +37,14 @@ func (s *Snapshot) IsBlockingScrub() bool {
 	return s.number <= s.store.transfers.lastInterruptedNumber.Load()
 }
 
+// IsUrgent implements changelog.UrgentSnapshot. It holds for a repeated transfer that a scrub is about to interrupt
+// again, so that a low rate limit and frequent erasures cannot keep a replica from being replaced.
+func (s *Snapshot) IsUrgent() bool {
+	return s.isRepetition && s.number <= s.store.transfers.lastAwaitedNumber.Load()
+}
+
 func (s *Snapshot) checkInterruption() error {
-	if s.isRepetition || !s.IsBlockingScrub() {
+	if !s.IsBlockingScrub() {
 		return nil
 	}
 	s.store.transfers.interruptedPartitions.Store(s.partition, true)

@@ -1,0 +1,84 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
+)
+
+// textGaps is the garbage that a scrub overwrites in place, because the disk has no space for a copy of the live texts.
+type textGaps map[textfile.Number][]textfile.Location
+
+// findTextGaps returns the garbage of the files up to lastFile. Only snapshots from before its return can refer to it.
+func (s *Store) findTextGaps(ctx context.Context, lastFile textfile.Number) (textGaps, error) {
+	s.collectMutex.Lock()
+	defer s.collectMutex.Unlock()
+	usages, err := s.measureFiles(ctx)
+	if err != nil {
+		return nil, err
+	}
+	live := map[textfile.Number][]textfile.Location{}
+	for _, usage := range usages {
+		// A file that cannot be sealed has been deleted.
+		if usage.Number <= lastFile && usage.liveBytes < usage.RecordBytes && s.texts.SealFile(usage.Number) == nil {
+			live[usage.Number] = nil
+		}
+	}
+	err = s.scanLocations(ctx, getRangeSpan(tableTexts, keyspace.FullRange), func(_ []byte, location textfile.Location) error {
+		if locations, isSelected := live[location.File]; isSelected {
+			live[location.File] = append(locations, location)
+		}
+		return nil
+	})
+	// The sweeps and relocations that left the gaps must survive a crash before the gaps are overwritten.
+	if err := errors.Join(err, s.texts.Sync(), s.syncUnlessCanceled(ctx)); err != nil {
+		return nil, err
+	}
+	gaps := textGaps{}
+	for _, file := range s.texts.ListFiles() {
+		if locations, isSelected := live[file.Number]; isSelected {
+			gaps[file.Number] = file.FindGaps(locations)
+		}
+	}
+	return gaps, nil
+}
+
+func (s *Store) overwriteTextGaps(ctx context.Context, gaps textGaps) error {
+	for number, fileGaps := range gaps {
+		if err := errors.Join(s.texts.OverwriteGaps(number, fileGaps), ctx.Err()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// divideTables returns spans that cover all keys. The tables that start in one have about spanBytes.
+func (s *Store) divideTables(spanBytes uint64) ([]pebble.KeyRange, error) {
+	levels, err := s.db.SSTables()
+	tables := slices.Concat(levels...)
+	slices.SortFunc(tables, func(a, b pebble.SSTableInfo) int { return bytes.Compare(a.Smallest.UserKey, b.Smallest.UserKey) })
+	spans := []pebble.KeyRange{{Start: []byte{0}, End: []byte{0xff}}}
+	var byteCount uint64
+	for _, table := range tables {
+		last, key := &spans[len(spans)-1], table.Smallest.UserKey
+		if byteCount > 0 && byteCount+table.Size > spanBytes && bytes.Compare(key, last.Start) > 0 {
+			next := pebble.KeyRange{Start: key, End: last.End}
+			last.End, byteCount = key, 0
+			spans = append(spans, next)
+		}
+		byteCount += table.Size
+	}
+	return spans, err
+}
+
+// GetTableBytes returns the size of the tables and memtables, all of which a scrub writes.
+func (s *Store) GetTableBytes() uint64 {
+	metrics := s.db.Metrics()
+	return uint64(metrics.Total().TablesSize) + metrics.MemTable.Size
+}
