@@ -7,11 +7,11 @@
 **Cause.** A snapshot pins all text files and Pebble's deleted keys, and the scrub waited for it without a limit. The purge of the log refused while
 any snapshot was being received.
 
-**Fix.** After 30 s the scrub interrupts the transfer, and Raft starts it again. The repetitions are spared until one completes, since frequent
-erasures would otherwise starve a replacement. So a second scrub during that repetition still waits for it. The purge no longer looks at incoming
+**Fix.** After 30 s the scrub interrupts the transfer, and Raft starts it again. So does [every later scrub](second_erasure_waits_for_repeated_snapshot.md).
+The purge no longer looks at incoming
 snapshots: their files are deleted anyway, and a restored erasure is purged again.
 
-**Test.** `TestScrubInterruptsSnapshotButNotItsRepetition`. `TestPurgeRemovesAppliedEntriesFromAllFiles` had retried every error because of the
+**Test.** `TestScrubInterruptsEveryOverdueSnapshotAndMakesRepetitionsUrgent`. `TestPurgeRemovesAppliedEntriesFromAllFiles` had retried every error because of the
 refusal, and now retries none.
 
 **Cost.** A transfer can take twice as long.

@@ -10,4 +10,4 @@
 
 **Test** `TestScrubUsesOverHalfOfTheFreeSpaceForOneFile`.
 
-**Cost** During the copy, less of the reserve is left for revocations. With under 96 MiB free, a complete file still cannot be rewritten.
+**Cost** During the copy, less of the reserve is left for revocations. With under 96 MiB free, the text is [overwritten in place](erasure_waits_for_disk_without_free_byte.md).

@@ -13,7 +13,7 @@ empty successor gets a snapshot once that fits.
 **Test.** `TestFullNodeFreesDroppedGenerationAndErasedOrg` and `TestFullReplicaIsRecreatedOnlyIfNoMajorityNeedsIt`.
 
 **Cost.** The partition has two voters until the snapshot fits or the replica has moved. Before, the full node could stand in for a failed one if its
-backlog fitted in half of the reserve. A node without any free byte cannot record the removal, and keeps the data until it has space.
+backlog fitted in half of the reserve. A node without any free byte needs [its ballast](erasure_waits_for_disk_without_free_byte.md) to record the removal.
 
 **Failed attempts.** Two designs were rejected on paper. Sending the backlog needs more space than the node has. Applying the erasure out of order
 changes the outcomes of the records before it, and so the digest.
