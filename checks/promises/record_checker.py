@@ -141,7 +141,8 @@ class RecordChecker:
         if not after:
             self.feed_ranks = {}
         positions = [after] + [change["position"] for change in page["changes"]]
-        self.verdict.add_check("feed is ordered", positions == sorted(set(positions)) and page["next"] >= positions[-1], event)
+        last_passed_position = after if page["caught_up"] else positions[-1]
+        self.verdict.add_check("feed is ordered", positions == sorted(set(positions)) and page["next"] >= last_passed_position, event)
         for change in page["changes"]:
             for key, rank, value in split_line(change):
                 register = self.model.registers[key]

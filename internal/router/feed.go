@@ -26,6 +26,8 @@ const (
 	maxPageBytes = 8 << 20
 	// A page also ends after this long, for example in a long stretch of other organizations.
 	pageTimeout = 2 * time.Second
+	// feedRequestTimeout covers about ten successive calls on slow links. An unavailable partition fails its call earlier.
+	feedRequestTimeout = 45 * time.Second
 	// The first read of a partition asks for its share of the page, or at least this much.
 	minReadLimit = 8
 	minReadBytes = 32 << 10
@@ -67,6 +69,8 @@ func (s *server) handleChanges(ctx context.Context, x *exchange) (_ response, er
 	case request.org != "":
 		request.keys = keyspace.GetOrgRange(request.org)
 	}
+	ctx, cancel := context.WithTimeout(ctx, feedRequestTimeout)
+	defer cancel()
 	return followSplits(ctx, s, request.keys, func(current *clustermap.Map) (response, error) {
 		page, historyID := request, formatHistoryID(current)
 		if hasHistoryID && afterHistoryID != historyID {
@@ -104,12 +108,10 @@ type feedSource struct {
 	// isComplete means that a read reached the partition's clock. The changes up to there are its
 	// whole state at one instant: none is missing for having been superseded later.
 	isComplete bool
-	// readTime and membershipTimestamp are of the last reply. readDuration is that of the slowest read of a present state.
-	readTime            time.Time
-	membershipTimestamp uint64
-	readDuration        time.Duration
-	// membershipBaseline is the clock of a split organization's home partition before the page read an instant.
-	membershipBaseline uint64
+	// groupFilter is of the last read.
+	groupFilter []byte
+	// revocations are the membership writes after clock that must follow the state of a split organization's home partition.
+	revocations []*pb.Change
 	// hasDeferredChange means that the last read ended before a change of over maxBytes.
 	hasDeferredChange bool
 	// limit and maxBytes size the next read. They double with each one.
@@ -140,9 +142,9 @@ type feedPage struct {
 	limit  int
 	// keys holds whole organizations. A partition may also have others, which the page skips.
 	keys keyspace.Range
-	// snapshotAction is that of the page's next reads. With readSnapshot, they read the state at snapshotInstant.
-	snapshotAction  pb.SnapshotAction
-	snapshotInstant uint64
+	// snapshotAction is that of the page's next reads.
+	snapshotAction pb.SnapshotAction
+	snapshot       snapshotCursor
 
 	sources []*feedSource
 	// horizon is the latest clock that a read of an incomplete source returned. No source is read
@@ -156,7 +158,7 @@ type feedPage struct {
 	hasPassedChange bool
 }
 
-// fill reports whether the page ends with each organization's state at an instant during the call, or at that of its snapshot.
+// fill reports whether the page ends with a cut, which is taken during the call or is that of its snapshot.
 // No later change has a position up to next or, if the page is not caught up, up to horizon.
 func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp bool, err error) {
 	partitions, after := current.FindPartitions(p.keys), p.next
@@ -170,13 +172,13 @@ func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp 
 	}
 	if p.snapshotAction == readSnapshot {
 		if caughtUp, err = p.mergeSnapshot(ctx, partitions); p.snapshotAction == readSnapshot {
-			// Every partition is closed up to the snapshot's instant.
+			// Every partition is closed up to the snapshot's closedTimestamp.
 			return caughtUp, err
 		}
 	}
 	p.addSources(partitions)
 	if caughtUp, err = p.mergeSources(ctx); caughtUp {
-		caughtUp, err = p.endAtInstant(ctx)
+		caughtUp, err = p.appendTail(ctx)
 	}
 	if err != nil {
 		return false, err
@@ -185,7 +187,11 @@ func (p *feedPage) fill(ctx context.Context, current *clustermap.Map) (caughtUp 
 	if !caughtUp {
 		closedTimestamp = max(closedTimestamp, p.horizon)
 	}
-	return caughtUp, forEachSource(ctx, p.sources, func(ctx context.Context, source *feedSource) error {
+	return caughtUp, p.closeUpTo(ctx, closedTimestamp)
+}
+
+func (p *feedPage) closeUpTo(ctx context.Context, closedTimestamp uint64) error {
+	return forEachSource(ctx, p.sources, func(ctx context.Context, source *feedSource) error {
 		if source.clock >= closedTimestamp {
 			return nil
 		}
@@ -226,9 +232,21 @@ func (p *feedPage) mergeSources(ctx context.Context) (hasReachedEnd bool, err er
 		if hasAdvanced := p.hasPassedChange || first == nil && p.next != after; p.isFull() || hasAdvanced && time.Now().After(deadline) {
 			return false, nil
 		}
-		err = p.readSources(ctx, blockers)
+		err = p.readSources(ctx, p.addUnclosedSources(blockers))
 	}
 	return false, err
+}
+
+// addUnclosedSources lets all partitions be closed in one round trip, once one of blockers must be.
+func (p *feedPage) addUnclosedSources(blockers []*feedSource) []*feedSource {
+	if !slices.ContainsFunc(blockers, p.isUnclosed) {
+		return blockers
+	}
+	return slices.DeleteFunc(slices.Clone(p.sources), func(source *feedSource) bool { return !p.isUnclosed(source) && !slices.Contains(blockers, source) })
+}
+
+func (p *feedPage) isUnclosed(source *feedSource) bool {
+	return source.isComplete && source.scanned < p.horizon && source.clock < p.horizon
 }
 
 // moveChanges fills the page with the buffered changes that no source can precede.
@@ -306,12 +324,12 @@ func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error
 	sources = slices.DeleteFunc(sources, func(source *feedSource) bool { return source.hasDeferredChange && source != earliest })
 	incomplete := slices.DeleteFunc(slices.Clone(sources), func(source *feedSource) bool { return source.isComplete })
 	err := forEachSource(ctx, sources, func(ctx context.Context, source *feedSource) error {
-		if source.isComplete && source.clock < p.horizon {
+		if p.isUnclosed(source) {
 			if err := p.server.closePartition(ctx, source.partition.ID, p.horizon); err != nil {
 				return err
 			}
 		}
-		return p.readSource(ctx, source, math.MaxUint64, source != earliest)
+		return p.readSource(ctx, source, source != earliest)
 	})
 	for _, source := range incomplete {
 		p.horizon = max(p.horizon, source.clock)
@@ -319,24 +337,19 @@ func (p *feedPage) readSources(ctx context.Context, sources []*feedSource) error
 	return err
 }
 
-// readSource extends the buffer of source from its state at the timestamp instant, or from its
-// present state if instant is math.MaxUint64.
-func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant uint64, defersLargeChange bool) error {
-	startTime := time.Now()
-	request := &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes), SnapshotAction: p.snapshotAction,
-		FirstTimestamp: source.scanned + 1, LastTimestamp: instant, WaitsForLastTimestamp: instant != math.MaxUint64, DefersLargeChange: defersLargeChange}
+// readSource extends the buffer of source.
+func (p *feedPage) readSource(ctx context.Context, source *feedSource, defersLargeChange bool) error {
+	request := &pb.ReadChangesRequest{Org: p.org, Limit: uint32(source.limit), MaxBytes: uint32(source.maxBytes), SnapshotAction: p.snapshotAction, SnapshotId: p.snapshot.id,
+		FirstTimestamp: source.scanned + 1, LastTimestamp: math.MaxUint64, DefersLargeChange: defersLargeChange}
 	readChanges := p.server.readChanges
 	if p.snapshotAction == readSnapshot {
 		readChanges = p.readKeptChanges
-	}
-	if p.snapshotAction == keepSnapshot {
-		request.Limit = 0
 	}
 	reply, err := readChanges(ctx, source.partition, request)
 	if err := cmp.Or(err, p.ticket.ReserveBytes(int64(reply.SizeVT()))); err != nil {
 		return err
 	}
-	if request.Limit > 0 && reply.ScannedTimestamp <= source.scanned && source.scanned < min(reply.Clock, instant) && !reply.HasDeferredChange {
+	if request.Limit > 0 && reply.ScannedTimestamp <= source.scanned && source.scanned < reply.Clock && !reply.HasDeferredChange {
 		return apierror.New(apierror.Unavailable, "partition %d scanned no changes after timestamp %d", source.partition.ID, source.scanned)
 	}
 	source.buffer, source.clock, source.scanned = append(source.buffer, reply.Changes...), reply.Clock, max(source.scanned, reply.ScannedTimestamp)
@@ -344,8 +357,8 @@ func (p *feedPage) readSource(ctx context.Context, source *feedSource, instant u
 		source.buffer = source.buffer[1:]
 	}
 	source.isComplete, source.hasDeferredChange = source.isComplete || source.scanned >= source.clock, reply.HasDeferredChange
-	if source.readTime, source.membershipTimestamp = time.Now(), reply.MembershipTimestamp; instant == math.MaxUint64 {
-		source.readDuration = max(source.readDuration, time.Since(startTime))
+	if source.groupFilter = reply.GroupFilter; source.isComplete && p.snapshotAction == readSnapshot {
+		source.scanned = math.MaxUint64
 	}
 	source.limit, source.maxBytes = min(2*source.limit, maxPageLimit), min(2*source.maxBytes, maxPageBytes/2)
 	return nil
@@ -364,13 +377,9 @@ func (s *server) readChanges(ctx context.Context, partition *clustermap.Partitio
 
 // closePartition makes every later change of the partition have a greater timestamp.
 func (s *server) closePartition(ctx context.Context, id keyspace.PartitionID, timestamp uint64) error {
-	_, err := s.appendRecord(ctx, id, &pb.AppendRequest{CloseTimestamp: timestamp})
-	return err
-}
-
-func (s *server) appendRecord(ctx context.Context, id keyspace.PartitionID, request *pb.AppendRequest) (*pb.AppendResponse, error) {
-	request.PartitionId = uint32(id)
-	return dispatch.CallLeader(ctx, s.dispatcher, id, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
+	request := &pb.AppendRequest{PartitionId: uint32(id), CloseTimestamp: timestamp}
+	_, err := dispatch.CallLeader(ctx, s.dispatcher, id, transport.InteractiveTraffic, func(ctx context.Context, client pb.DataClient) (*pb.AppendResponse, error) {
 		return client.Append(ctx, request)
 	})
+	return err
 }

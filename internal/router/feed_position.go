@@ -11,7 +11,7 @@ import (
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 )
 
-// maxClockSkew is less than a recovery or a restore takes, and more than maxInstantMargin.
+// maxClockSkew is less than a recovery or a restore takes.
 const maxClockSkew = 2 * time.Second
 
 // formatHistoryID names the sequence of positions that the cluster continues. Another cluster can

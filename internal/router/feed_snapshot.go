@@ -2,22 +2,27 @@ package router
 
 import (
 	"context"
-	"strconv"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/cluster/dispatch"
 	"github.com/genswitch/genswitch/internal/router/coordinator"
 )
 
-// A snapshot of the feed is the state of its partitions at one instant, which is also its name. One
-// replica of each partition keeps it. Routers store nothing, so any of them can serve the next page.
+// A snapshot of the feed is a cut of which one replica of each partition keeps its part. Routers store
+// nothing, so any of them can serve the next page.
 const (
 	noSnapshot      = pb.SnapshotAction_SNAPSHOT_ACTION_NONE
 	keepSnapshot    = pb.SnapshotAction_SNAPSHOT_ACTION_KEEP
+	confirmSnapshot = pb.SnapshotAction_SNAPSHOT_ACTION_CONFIRM
 	readSnapshot    = pb.SnapshotAction_SNAPSHOT_ACTION_READ
 	releaseSnapshot = pb.SnapshotAction_SNAPSHOT_ACTION_RELEASE
 
@@ -27,16 +32,39 @@ const (
 	snapshotReleaseTimeout = time.Second
 )
 
+// snapshotCursor is the snapshot parameter.
+type snapshotCursor struct {
+	id uint64
+	// closedTimestamp is at most the clock of every partition of the snapshot.
+	closedTimestamp uint64
+	// position is how far the snapshot has been read.
+	position keyspace.Position
+}
+
+const snapshotCursorFormat = "%x-%x-%s"
+
+// getNext returns the position from which a reader can continue without the snapshot.
+func (c snapshotCursor) getNext() keyspace.Position {
+	if uint64(c.position.Timestamp) > c.closedTimestamp {
+		return keyspace.Position{Timestamp: keyspace.Timestamp(c.closedTimestamp), Partition: math.MaxUint32}
+	}
+	return c.position
+}
+
 // parseSnapshot requires that next is set.
-func (p *feedPage) parseSnapshot(text string) (err error) {
+func (p *feedPage) parseSnapshot(text string) error {
 	switch text {
 	case "":
 	case "new":
 		p.snapshotAction = keepSnapshot
 	default:
-		p.snapshotAction = readSnapshot
-		if p.snapshotInstant, err = strconv.ParseUint(text, 16, 64); err != nil || p.snapshotInstant < uint64(p.next.Timestamp) {
-			return newInvalidError(`snapshot is %.40q, expected "new" or the snapshot of the page whose next is after`, text)
+		var position string
+		_, err := fmt.Sscanf(text, snapshotCursorFormat, &p.snapshot.id, &p.snapshot.closedTimestamp, &position)
+		if err == nil {
+			p.snapshot.position, err = keyspace.ParsePosition(position)
+		}
+		if p.snapshotAction = readSnapshot; err != nil || p.snapshot.getNext() != p.next {
+			return newInvalidError(`snapshot is %.80q, expected "new" or the snapshot of the page whose next is after`, text)
 		}
 	}
 	return nil
@@ -47,31 +75,59 @@ func (p *feedPage) formatSnapshot() string {
 	if p.snapshotAction != readSnapshot {
 		return ""
 	}
-	return strconv.FormatUint(p.snapshotInstant, 16)
+	return fmt.Sprintf(snapshotCursorFormat, p.snapshot.id, p.snapshot.closedTimestamp, p.snapshot.position)
 }
 
-// openSnapshot has the partitions keep their states at one instant. If it finds none, the page reads their present states.
+// openSnapshot has the partitions keep a cut. If it finds none, the page reads their present states.
 func (p *feedPage) openSnapshot(ctx context.Context, partitions []*clustermap.Partition) error {
+	p.snapshotAction = noSnapshot
 	probe := *p
 	probe.addSources(partitions)
-	if err := probe.readSources(ctx, probe.sources); err != nil {
+	if err := probe.closeSources(ctx); err != nil {
 		return err
 	}
-	homes, _ := probe.findSplitSources()
-	isOpen, err := probe.findInstant(ctx, homes, probe.hasPassedHorizon)
-	if p.snapshotAction = noSnapshot; isOpen {
-		p.snapshotAction, p.snapshotInstant = readSnapshot, probe.horizon
+	probe.snapshotAction, probe.snapshot = keepSnapshot, snapshotCursor{rand.Uint64(), probe.horizon, p.next}
+	err := probe.readCut(ctx)
+	if err == nil {
+		err = forEachSource(ctx, probe.sources, func(ctx context.Context, source *feedSource) error {
+			_, err := probe.readKeptChanges(ctx, source.partition, &pb.ReadChangesRequest{SnapshotAction: confirmSnapshot, LastTimestamp: source.clock, Revocations: source.revocations})
+			return err
+		})
 	}
-	return err
+	if err == nil {
+		p.snapshotAction, p.snapshot = readSnapshot, probe.snapshot
+	} else if !errors.Is(err, errNoCut) && !apierror.HasCode(err, apierror.NotFound) {
+		return err
+	}
+	return nil
+}
+
+// closeSources sets horizon to the latest clock, and closes every source up to it without reading changes.
+func (p *feedPage) closeSources(ctx context.Context) error {
+	err := forEachSource(ctx, p.sources, func(ctx context.Context, source *feedSource) error {
+		source.limit = 0
+		return p.readSource(ctx, source, false)
+	})
+	if err != nil {
+		return err
+	}
+	for _, source := range p.sources {
+		source.scanned, p.horizon = source.clock, max(p.horizon, source.clock, uint64(p.next.Timestamp))
+	}
+	return p.closeUpTo(ctx, p.horizon)
 }
 
 // mergeSnapshot reports whether the page reaches the end of its snapshot, and releases it then.
 // If a part of the snapshot is lost or unreachable, it resets the page to read the present state: next is valid in every later state.
 func (p *feedPage) mergeSnapshot(ctx context.Context, partitions []*clustermap.Partition) (hasReachedEnd bool, err error) {
 	emptyPage := *p
+	p.next = p.snapshot.position
 	p.addSources(partitions)
 	sources := p.sources
-	if hasReachedEnd, err = p.mergeSources(ctx); apierror.HasCode(err, apierror.NotFound) || apierror.HasCode(err, apierror.Unavailable) {
+	hasReachedEnd, err = p.mergeSources(ctx)
+	p.snapshot.position = p.next
+	p.next, p.horizon = p.snapshot.getNext(), p.snapshot.closedTimestamp
+	if apierror.HasCode(err, apierror.NotFound) || apierror.HasCode(err, apierror.Unavailable) {
 		*p = emptyPage
 		p.snapshotAction, err = noSnapshot, nil
 	}
@@ -88,7 +144,7 @@ func (p *feedPage) mergeSnapshot(ctx context.Context, partitions []*clustermap.P
 
 // readKeptChanges sends request to the replica that keeps the page's snapshot. The error is NotFound if no reachable one does.
 func (p *feedPage) readKeptChanges(ctx context.Context, partition *clustermap.Partition, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
-	request.PartitionId, request.LastTimestamp, request.WaitsForLastTimestamp = uint32(partition.ID), p.snapshotInstant, true
+	request.PartitionId, request.SnapshotId = uint32(partition.ID), p.snapshot.id
 	var runningCount, missCount atomic.Int64
 	reply, err := dispatch.CallAnyReplica(ctx, p.server.dispatcher, partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.ReadChangesResponse, error) {
 		runningCount.Add(1)
@@ -103,7 +159,7 @@ func (p *feedPage) readKeptChanges(ctx context.Context, partition *clustermap.Pa
 		}
 		return reply, err
 	})
-	if err != nil {
+	if err != nil || request.SnapshotAction != readSnapshot {
 		return nil, err
 	}
 	return reply, coordinator.CheckRange(partition, reply.Range)

@@ -24,27 +24,21 @@ type feedModel struct {
 	versions         map[string]int64
 	maxWritesPerCall int
 	appendCount      int
-	// org has the documents. splitOrg also has the memberships, whose IDs are those of partition 1.
+	// org has the documents. splitOrg also has the memberships, whose IDs are those of partition 1. Their even versions are removals.
 	org string
-	// writes lists the ID of each write, and membershipTimestamp is that of the last one in partition 1.
-	writes              []string
-	membershipTimestamp uint64
-	holdsMemberships    bool
-	idsPerPartition     int
+	// writes includes the superseded ones.
+	writes          []*pb.Change
+	idsPerPartition int
 }
 
 func newFeedModel(seed uint64) *feedModel {
 	m := &feedModel{random: rand.New(rand.NewPCG(seed, 0)), versions: map[string]int64{}, org: "o", idsPerPartition: 40}
-	m.onReadChanges = m.answerRead
+	m.onReadChanges, m.onReadRevocations = m.answerRead, m.answerReadRevocations
 	m.onAppend = func(request *pb.AppendRequest) (*pb.AppendResponse, error) {
 		m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
 		m.appendCount++
 		// The leader's wall clock is usually past the timestamp to close.
 		m.clocks[request.PartitionId] = max(m.clocks[request.PartitionId], request.CloseTimestamp) + m.random.Uint64N(3)
-		if request.MembershipHoldNanoseconds != nil {
-			// A hold is lost with its leader.
-			m.holdsMemberships = *request.MembershipHoldNanoseconds > 0 && m.random.IntN(4) > 0
-		}
 		return &pb.AppendResponse{Timestamp: m.clocks[request.PartitionId]}, nil
 	}
 	return m
@@ -53,30 +47,19 @@ func newFeedModel(seed uint64) *feedModel {
 func (m *feedModel) writeDocuments(count int) {
 	for range count {
 		partition := 1 + min(m.random.IntN(partitionCount), m.random.IntN(partitionCount))
-		if partition == 1 && m.holdsMemberships && m.org == splitOrg {
-			continue
-		}
 		id := fmt.Sprint(partition, "-", m.random.IntN(m.idsPerPartition))
-		m.writes = append(m.writes, id)
 		m.versions[id]++
 		m.clocks[partition] += 1 + m.random.Uint64N(2)
 		log := slices.DeleteFunc(m.logs[partition], func(change *pb.Change) bool { return change.Operation.Id == id })
 		m.logs[partition] = append(log, &pb.Change{Timestamp: m.clocks[partition], Operation: &pb.Operation{Kind: kindDelete, Org: m.org, Id: id, Version: m.versions[id]}})
-		if partition == 1 && m.org == splitOrg {
-			m.membershipTimestamp = m.clocks[partition]
-		}
+		m.writes = append(m.writes, m.logs[partition][len(log)])
 	}
 }
 
 func (m *feedModel) answerRead(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 	m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
-	if request.WaitsForLastTimestamp {
-		// Some requests arrive after the clock has passed.
-		m.clocks[request.PartitionId] = max(m.clocks[request.PartitionId], request.LastTimestamp+m.random.Uint64N(20)/19)
-	}
 	clock := m.clocks[request.PartitionId]
-	reply := &pb.ReadChangesResponse{Range: getPartitionRange(request.PartitionId), Clock: clock, ScannedTimestamp: min(clock, request.LastTimestamp),
-		MembershipTimestamp: m.membershipTimestamp}
+	reply := &pb.ReadChangesResponse{Range: getPartitionRange(request.PartitionId), Clock: clock, ScannedTimestamp: min(clock, request.LastTimestamp), GroupFilter: []byte{byte(request.PartitionId)}}
 	for _, change := range m.logs[request.PartitionId] {
 		if change.Timestamp < request.FirstTimestamp || change.Timestamp > request.LastTimestamp {
 			continue
@@ -89,29 +72,54 @@ func (m *feedModel) answerRead(request *pb.ReadChangesRequest) (*pb.ReadChangesR
 	return reply, nil
 }
 
+// deniedMembershipID is in a group that documents of the last partition both allow and deny.
+const deniedMembershipID = "1-0"
+
+func (m *feedModel) answerReadRevocations(request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
+	m.writeDocuments(m.random.IntN(m.maxWritesPerCall + 1))
+	reply := &pb.ReadRevocationsResponse{Range: getPartitionRange(request.PartitionId), IsSufficient: true}
+	for _, change := range m.writes {
+		if m.org != splitOrg || change.Operation.Id[0] != '1' || change.Timestamp <= request.AfterTimestamp {
+			continue
+		}
+		if reply.HasChanged = true; change.Operation.Version%2 == 0 {
+			reply.Revocations = append(reply.Revocations, change)
+		}
+		if change.Operation.Id == deniedMembershipID && slices.Contains(slices.Concat(request.GroupFilters...), partitionCount) {
+			reply.IsSufficient = false
+		}
+	}
+	return reply, nil
+}
+
 func TestFeedMissesNothing(t *testing.T) {
 	for seed := range uint64(10) {
 		m := newFeedModel(seed)
 		m.writeDocuments(300)
 		m.maxWritesPerCall = 2
 		f := startFixture(t, &m.fakeNode)
-		seen, after, caughtUpCount := map[string]int64{}, "", 0
+		seen, tailPositions, after, caughtUpCount := map[string]int64{}, map[string]bool{}, "", 0
 		readPage := func(limit int) *client.ChangesResponse {
 			var acknowledged map[string]int64
 			m.runLocked(func() { acknowledged = maps.Clone(m.versions) })
 			page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{After: after, Limit: limit})
 			require.NoError(t, err)
+			lastPosition := after
 			for _, change := range page.Changes {
-				if change.Position <= after || change.Version <= seen[change.ID] {
-					t.Fatalf("seed %d: change %+v follows position %s and version %d", seed, change, after, seen[change.ID])
+				isRepeated := change.Version == seen[change.ID] && tailPositions[change.Position]
+				if change.Position <= lastPosition || change.Version <= seen[change.ID] && !isRepeated {
+					t.Fatalf("seed %d: change %+v follows position %s and version %d", seed, change, lastPosition, seen[change.ID])
 				}
-				after, seen[change.ID] = change.Position, change.Version
+				lastPosition, seen[change.ID], tailPositions[change.Position] = change.Position, change.Version, change.Position > page.Next
+				if change.Position > page.Next && (!page.CaughtUp || change.Version <= acknowledged[change.ID]) {
+					t.Fatalf("seed %d: change %+v is after next %s, expected only concurrent writes there", seed, change, page.Next)
+				}
 			}
 			if page.Next < after || len(page.Changes) > limit {
 				t.Fatalf("seed %d: page has %d changes and next %s after %s", seed, len(page.Changes), page.Next, after)
 			}
-			if page.Latest < after {
-				t.Fatalf("seed %d: latest is %q, expected at least %s", seed, page.Latest, after)
+			if page.Latest < page.Next {
+				t.Fatalf("seed %d: latest is %q, expected at least %s", seed, page.Latest, page.Next)
 			}
 			after = page.Next
 			for id, version := range acknowledged {

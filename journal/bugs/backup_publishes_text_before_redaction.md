@@ -8,16 +8,13 @@ and ended a backup with a reset whose value was missing (`backup_ends_with_reset
 **Cause.** A page read each partition up to a common horizon, which was in the past of a busy one. The feed has only a register's last write, so a register that was written before the
 horizon and again after it was missing, while later changes of other registers were present.
 
-**Fix.** If a partition has changes beyond the horizon, the router chooses an instant slightly ahead of every clock. Each replica takes a store snapshot just before it applies the first record
-past that instant, and answers from it. With skewed clocks those are different moments, so the router also checks that no membership of a split organization changed meanwhile. If one did,
-it repeats the read while the home partition's leader holds such writes. The hold only gives progress; the check gives safety, also if the hold is lost with its leader.
+**Fix.** A page that is caught up ends with a *cut*: the whole state of each partition, at a moment of its own. The changes beyond the horizon are its *tail*. `next` does not pass them, so the
+following page repeats them. A split organization's memberships are read before its other partitions; [feed_readers_starve_export](feed_readers_starve_export.md) explains what happens if both change meanwhile.
 
-**Test.** `router.TestCaughtUpFeedHoldsStateThatExisted` runs one sequential writer between all of a page's calls, with late requests and lost holds.
-`e2e.TestBackupUnderWritesHoldsStateThatExisted` exports under six writers with a skewed clock.
+**Test.** `router.TestCaughtUpFeedGrantsOnlyAccessThatExisted` runs one sequential writer between all of a page's calls.
+`e2e.TestBackupUnderWritesGrantsOnlyAccessThatExisted` exports under six writers with a skewed clock.
 
-**Cost.** Under writes, a caught-up page of several partitions takes about four more round trips, and appends one record to each idle partition. A hold delays one organization's membership writes by
-about as much, and by at most 4.3 s.
+**Cost.** Changes can repeat, and positions rise only within a page. A caught-up page of a split organization takes two or three more round trips, or more under membership writes.
 
-**Failed attempts.** On paper: refusing `caught_up` whenever a register has moved never ends under steady edits. Delivering the changes beyond the horizon without advancing `next` needs nothing
-from the nodes, but repeats changes, which readers and two of the history checkers rely on not happening. Pushing the clocks to the instant, instead of waiting for it, lets concurrent readers
-drive them ahead of real time.
+**Failed attempts.** On paper: refusing `caught_up` whenever a register has moved never ends under steady edits. Built and removed: reading every partition as its clock passed an instant
+slightly in the future, while the home partition's leader held membership writes. That repeated no change, but delayed revocations and failed on slow links.

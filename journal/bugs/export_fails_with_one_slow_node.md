@@ -6,8 +6,10 @@
 
 **Cause.** Every page first chose its instant 20 ms ahead, and ran out of time before the margin had grown past the latency.
 
-**Fix.** The margin starts from the page's slowest read, and the hold of memberships grows with it. The first attempt holds them already if one changed recently.
+**Fix.** Pages [no longer choose an instant](feed_readers_starve_export.md).
 
 **Test.** `router.TestFeedCatchesUpOverSlowLink`.
 
-**Cost.** On such a link, a page can delay a split organization's membership writes by up to 4.3 s.
+**Cost.** See that entry.
+
+**Failed attempts.** Starting the margin from the page's slowest read only moved the failure to 300 ms.

@@ -143,17 +143,19 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_data_proto_rawDescGZIP(), []int{1}
 }
 
-// SnapshotAction applies to the replica's snapshot of the instant last_timestamp.
+// SnapshotAction applies to the replica's snapshot with snapshot_id. The error is not_found if it has none.
 type SnapshotAction int32
 
 const (
 	SnapshotAction_SNAPSHOT_ACTION_NONE SnapshotAction = 0
-	// Keep the state that waits_for_last_timestamp reads, unless the clock has passed the instant.
+	// Keep the state that the request reads. Hedges and retries can keep several states with one ID.
 	SnapshotAction_SNAPSHOT_ACTION_KEEP SnapshotAction = 1
-	// Read the kept state. The error is not_found if this replica has none.
+	// Read the confirmed state.
 	SnapshotAction_SNAPSHOT_ACTION_READ SnapshotAction = 2
-	// Like READ, and then discard it.
+	// Discard it. The response is empty.
 	SnapshotAction_SNAPSHOT_ACTION_RELEASE SnapshotAction = 3
+	// Confirm the kept state whose clock is last_timestamp. The response is empty.
+	SnapshotAction_SNAPSHOT_ACTION_CONFIRM SnapshotAction = 4
 )
 
 // Enum value maps for SnapshotAction.
@@ -163,12 +165,14 @@ var (
 		1: "SNAPSHOT_ACTION_KEEP",
 		2: "SNAPSHOT_ACTION_READ",
 		3: "SNAPSHOT_ACTION_RELEASE",
+		4: "SNAPSHOT_ACTION_CONFIRM",
 	}
 	SnapshotAction_value = map[string]int32{
 		"SNAPSHOT_ACTION_NONE":    0,
 		"SNAPSHOT_ACTION_KEEP":    1,
 		"SNAPSHOT_ACTION_READ":    2,
 		"SNAPSHOT_ACTION_RELEASE": 3,
+		"SNAPSHOT_ACTION_CONFIRM": 4,
 	}
 )
 
@@ -429,12 +433,9 @@ type AppendRequest struct {
 	Configuration  *Configuration `protobuf:"bytes,3,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	VerificationId uint64         `protobuf:"fixed64,4,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
 	// Initializes the partition if it has no range yet. Must come with a configuration.
-	InitialRange *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
-	// The leader delays membership writes of the organization that continues in the next partition by
-	// at most this long. 0 ends the delay.
-	MembershipHoldNanoseconds *int64 `protobuf:"varint,20,opt,name=membership_hold_nanoseconds,json=membershipHoldNanoseconds,proto3,oneof" json:"membership_hold_nanoseconds,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	InitialRange  *KeyRange `protobuf:"bytes,5,opt,name=initial_range,json=initialRange,proto3" json:"initial_range,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AppendRequest) Reset() {
@@ -500,13 +501,6 @@ func (x *AppendRequest) GetInitialRange() *KeyRange {
 		return x.InitialRange
 	}
 	return nil
-}
-
-func (x *AppendRequest) GetMembershipHoldNanoseconds() int64 {
-	if x != nil && x.MembershipHoldNanoseconds != nil {
-		return *x.MembershipHoldNanoseconds
-	}
-	return 0
 }
 
 type AppendResponse struct {
@@ -874,14 +868,14 @@ type ReadChangesRequest struct {
 	Limit uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	// The reply ends after the change that brings it past this size.
 	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	// Wait until the clock reaches last_timestamp, and read the state of that instant. If the clock
-	// has passed it already, the reply's clock is greater.
-	WaitsForLastTimestamp bool `protobuf:"varint,7,opt,name=waits_for_last_timestamp,json=waitsForLastTimestamp,proto3" json:"waits_for_last_timestamp,omitempty"`
 	// End the reply before a change that alone exceeds max_bytes.
 	DefersLargeChange bool           `protobuf:"varint,8,opt,name=defers_large_change,json=defersLargeChange,proto3" json:"defers_large_change,omitempty"`
 	SnapshotAction    SnapshotAction `protobuf:"varint,9,opt,name=snapshot_action,json=snapshotAction,proto3,enum=genswitch.v1.SnapshotAction" json:"snapshot_action,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	SnapshotId        uint64         `protobuf:"fixed64,10,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// For SNAPSHOT_ACTION_CONFIRM: changes after last_timestamp, with which reads of the snapshot end.
+	Revocations   []*Change `protobuf:"bytes,11,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadChangesRequest) Reset() {
@@ -956,13 +950,6 @@ func (x *ReadChangesRequest) GetMaxBytes() uint32 {
 	return 0
 }
 
-func (x *ReadChangesRequest) GetWaitsForLastTimestamp() bool {
-	if x != nil {
-		return x.WaitsForLastTimestamp
-	}
-	return false
-}
-
 func (x *ReadChangesRequest) GetDefersLargeChange() bool {
 	if x != nil {
 		return x.DefersLargeChange
@@ -975,6 +962,20 @@ func (x *ReadChangesRequest) GetSnapshotAction() SnapshotAction {
 		return x.SnapshotAction
 	}
 	return SnapshotAction_SNAPSHOT_ACTION_NONE
+}
+
+func (x *ReadChangesRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
+}
+
+func (x *ReadChangesRequest) GetRevocations() []*Change {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 type Change struct {
@@ -1046,12 +1047,13 @@ type ReadChangesResponse struct {
 	Changes []*Change `protobuf:"bytes,3,rep,name=changes,proto3" json:"changes,omitempty"`
 	// changes is complete up to this timestamp, which is at most clock and last_timestamp.
 	ScannedTimestamp uint64 `protobuf:"fixed64,4,opt,name=scanned_timestamp,json=scannedTimestamp,proto3" json:"scanned_timestamp,omitempty"`
-	// No membership of the organization that continues in the next partition has changed after this.
-	MembershipTimestamp uint64 `protobuf:"fixed64,5,opt,name=membership_timestamp,json=membershipTimestamp,proto3" json:"membership_timestamp,omitempty"`
 	// defers_large_change has omitted the change at scanned_timestamp + 1.
 	HasDeferredChange bool `protobuf:"varint,6,opt,name=has_deferred_change,json=hasDeferredChange,proto3" json:"has_deferred_change,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The groups in the ACLs of the organization that continues from the previous partition, as a
+	// serialized catalog.GetGroupFilter. Not set for a kept snapshot.
+	GroupFilter   []byte `protobuf:"bytes,7,opt,name=group_filter,json=groupFilter,proto3" json:"group_filter,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadChangesResponse) Reset() {
@@ -1112,18 +1114,149 @@ func (x *ReadChangesResponse) GetScannedTimestamp() uint64 {
 	return 0
 }
 
-func (x *ReadChangesResponse) GetMembershipTimestamp() uint64 {
-	if x != nil {
-		return x.MembershipTimestamp
-	}
-	return 0
-}
-
 func (x *ReadChangesResponse) GetHasDeferredChange() bool {
 	if x != nil {
 		return x.HasDeferredChange
 	}
 	return false
+}
+
+func (x *ReadChangesResponse) GetGroupFilter() []byte {
+	if x != nil {
+		return x.GroupFilter
+	}
+	return nil
+}
+
+type ReadRevocationsRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId    uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	AfterTimestamp uint64                 `protobuf:"fixed64,2,opt,name=after_timestamp,json=afterTimestamp,proto3" json:"after_timestamp,omitempty"`
+	// From the organization's other partitions.
+	GroupFilters  [][]byte `protobuf:"bytes,3,rep,name=group_filters,json=groupFilters,proto3" json:"group_filters,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRevocationsRequest) Reset() {
+	*x = ReadRevocationsRequest{}
+	mi := &file_data_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRevocationsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRevocationsRequest) ProtoMessage() {}
+
+func (x *ReadRevocationsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRevocationsRequest.ProtoReflect.Descriptor instead.
+func (*ReadRevocationsRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ReadRevocationsRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *ReadRevocationsRequest) GetAfterTimestamp() uint64 {
+	if x != nil {
+		return x.AfterTimestamp
+	}
+	return 0
+}
+
+func (x *ReadRevocationsRequest) GetGroupFilters() [][]byte {
+	if x != nil {
+		return x.GroupFilters
+	}
+	return nil
+}
+
+type ReadRevocationsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// A membership was written after after_timestamp.
+	HasChanged bool `protobuf:"varint,2,opt,name=has_changed,json=hasChanged,proto3" json:"has_changed,omitempty"`
+	// The memberships of after_timestamp, followed by revocations, grant only what those of every moment since did.
+	IsSufficient  bool      `protobuf:"varint,3,opt,name=is_sufficient,json=isSufficient,proto3" json:"is_sufficient,omitempty"`
+	Revocations   []*Change `protobuf:"bytes,4,rep,name=revocations,proto3" json:"revocations,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadRevocationsResponse) Reset() {
+	*x = ReadRevocationsResponse{}
+	mi := &file_data_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadRevocationsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadRevocationsResponse) ProtoMessage() {}
+
+func (x *ReadRevocationsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadRevocationsResponse.ProtoReflect.Descriptor instead.
+func (*ReadRevocationsResponse) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadRevocationsResponse) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *ReadRevocationsResponse) GetHasChanged() bool {
+	if x != nil {
+		return x.HasChanged
+	}
+	return false
+}
+
+func (x *ReadRevocationsResponse) GetIsSufficient() bool {
+	if x != nil {
+		return x.IsSufficient
+	}
+	return false
+}
+
+func (x *ReadRevocationsResponse) GetRevocations() []*Change {
+	if x != nil {
+		return x.Revocations
+	}
+	return nil
 }
 
 type SplitPartitionRequest struct {
@@ -1144,7 +1277,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1289,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1302,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -1230,7 +1363,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1375,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1388,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -1275,7 +1408,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1420,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1433,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -1327,7 +1460,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1339,7 +1472,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1352,7 +1485,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -1415,7 +1548,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1560,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1573,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -1500,7 +1633,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1645,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1658,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 type GenerationStatus struct {
@@ -1548,7 +1681,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1693,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1706,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -1660,7 +1793,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1805,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1818,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -1769,7 +1902,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1914,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1927,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -1821,7 +1954,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1833,7 +1966,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1846,7 +1979,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *GetErasureRequest) GetPartitionId() uint32 {
@@ -1872,7 +2005,7 @@ type GetErasureResponse struct {
 
 func (x *GetErasureResponse) Reset() {
 	*x = GetErasureResponse{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2017,7 @@ func (x *GetErasureResponse) String() string {
 func (*GetErasureResponse) ProtoMessage() {}
 
 func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2030,7 @@ func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
 func (*GetErasureResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetErasureResponse) GetIsErased() bool {
@@ -1933,15 +2066,13 @@ const file_data_proto_rawDesc = "" +
 	" \x01(\rR\n" +
 	"ancestorId\"D\n" +
 	"\rWriteResponse\x123\n" +
-	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\xe9\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x19.genswitch.v1.WriteResultR\aresults\"\x84\x02\n" +
 	"\rAppendRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0fclose_timestamp\x18\x02 \x01(\x06R\x0ecloseTimestamp\x12A\n" +
 	"\rconfiguration\x18\x03 \x01(\v2\x1b.genswitch.v1.ConfigurationR\rconfiguration\x12'\n" +
 	"\x0fverification_id\x18\x04 \x01(\x06R\x0everificationId\x12;\n" +
-	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\x12C\n" +
-	"\x1bmembership_hold_nanoseconds\x18\x14 \x01(\x03H\x00R\x19membershipHoldNanoseconds\x88\x01\x01B\x1e\n" +
-	"\x1c_membership_hold_nanoseconds\"\x93\x01\n" +
+	"\rinitial_range\x18\x05 \x01(\v2\x16.genswitch.v1.KeyRangeR\finitialRange\"\x93\x01\n" +
 	"\x0eAppendResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1c\n" +
 	"\ttimestamp\x18\x02 \x01(\x06R\ttimestamp\x125\n" +
@@ -1968,29 +2099,42 @@ const file_data_proto_rawDesc = "" +
 	"\x13ResolveUserResponse\x128\n" +
 	"\n" +
 	"principals\x18\x01 \x01(\v2\x18.genswitch.v1.PrincipalsR\n" +
-	"principals\"\xfc\x02\n" +
+	"principals\"\x9c\x03\n" +
 	"\x12ReadChangesRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
 	"\x0ffirst_timestamp\x18\x02 \x01(\x06R\x0efirstTimestamp\x12%\n" +
 	"\x0elast_timestamp\x18\x03 \x01(\x06R\rlastTimestamp\x12\x10\n" +
 	"\x03org\x18\x04 \x01(\tR\x03org\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
-	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x127\n" +
-	"\x18waits_for_last_timestamp\x18\a \x01(\bR\x15waitsForLastTimestamp\x12.\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12.\n" +
 	"\x13defers_large_change\x18\b \x01(\bR\x11defersLargeChange\x12E\n" +
-	"\x0fsnapshot_action\x18\t \x01(\x0e2\x1c.genswitch.v1.SnapshotActionR\x0esnapshotAction\"~\n" +
+	"\x0fsnapshot_action\x18\t \x01(\x0e2\x1c.genswitch.v1.SnapshotActionR\x0esnapshotAction\x12\x1f\n" +
+	"\vsnapshot_id\x18\n" +
+	" \x01(\x06R\n" +
+	"snapshotId\x126\n" +
+	"\vrevocations\x18\v \x03(\v2\x14.genswitch.v1.ChangeR\vrevocations\"~\n" +
 	"\x06Change\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x06R\ttimestamp\x125\n" +
 	"\toperation\x18\x02 \x01(\v2\x17.genswitch.v1.OperationR\toperation\x12\x1f\n" +
 	"\vancestor_id\x18\x03 \x01(\rR\n" +
-	"ancestorId\"\x99\x02\n" +
+	"ancestorId\"\x89\x02\n" +
 	"\x13ReadChangesResponse\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x06R\x05clock\x12.\n" +
 	"\achanges\x18\x03 \x03(\v2\x14.genswitch.v1.ChangeR\achanges\x12+\n" +
-	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\x121\n" +
-	"\x14membership_timestamp\x18\x05 \x01(\x06R\x13membershipTimestamp\x12.\n" +
-	"\x13has_deferred_change\x18\x06 \x01(\bR\x11hasDeferredChange\"\xa5\x02\n" +
+	"\x11scanned_timestamp\x18\x04 \x01(\x06R\x10scannedTimestamp\x12.\n" +
+	"\x13has_deferred_change\x18\x06 \x01(\bR\x11hasDeferredChange\x12!\n" +
+	"\fgroup_filter\x18\a \x01(\fR\vgroupFilter\"\x89\x01\n" +
+	"\x16ReadRevocationsRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12'\n" +
+	"\x0fafter_timestamp\x18\x02 \x01(\x06R\x0eafterTimestamp\x12#\n" +
+	"\rgroup_filters\x18\x03 \x03(\fR\fgroupFilters\"\xc5\x01\n" +
+	"\x17ReadRevocationsResponse\x12,\n" +
+	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12\x1f\n" +
+	"\vhas_changed\x18\x02 \x01(\bR\n" +
+	"hasChanged\x12#\n" +
+	"\ris_sufficient\x18\x03 \x01(\bR\fisSufficient\x126\n" +
+	"\vrevocations\x18\x04 \x03(\v2\x14.genswitch.v1.ChangeR\vrevocations\"\xa5\x02\n" +
 	"\x15SplitPartitionRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12=\n" +
 	"\x0eexpected_range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\rexpectedRange\x12\x19\n" +
@@ -2070,18 +2214,20 @@ const file_data_proto_rawDesc = "" +
 	"\x12OUTCOME_ORG_ERASED\x10\x05\x12\x1b\n" +
 	"\x17OUTCOME_REPAIR_OUTDATED\x10\x06\x12\x1b\n" +
 	"\x17OUTCOME_REPAIR_REQUIRED\x10\a\x12\x12\n" +
-	"\x0eOUTCOME_FENCED\x10\b*{\n" +
+	"\x0eOUTCOME_FENCED\x10\b*\x98\x01\n" +
 	"\x0eSnapshotAction\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_NONE\x10\x00\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_READ\x10\x02\x12\x1b\n" +
-	"\x17SNAPSHOT_ACTION_RELEASE\x10\x032\xf2\a\n" +
+	"\x17SNAPSHOT_ACTION_RELEASE\x10\x03\x12\x1b\n" +
+	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\xd2\b\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
 	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12R\n" +
 	"\vResolveUser\x12 .genswitch.v1.ResolveUserRequest\x1a!.genswitch.v1.ResolveUserResponse\x12R\n" +
-	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12N\n" +
+	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12^\n" +
+	"\x0fReadRevocations\x12$.genswitch.v1.ReadRevocationsRequest\x1a%.genswitch.v1.ReadRevocationsResponse\x12N\n" +
 	"\x0eSplitPartition\x12#.genswitch.v1.SplitPartitionRequest\x1a\x17.genswitch.v1.SplitList\x12F\n" +
 	"\n" +
 	"ListSplits\x12\x1f.genswitch.v1.ListSplitsRequest\x1a\x17.genswitch.v1.SplitList\x12R\n" +
@@ -2106,101 +2252,108 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_data_proto_goTypes = []any{
-	(WriteClass)(0),               // 0: genswitch.v1.WriteClass
-	(Outcome)(0),                  // 1: genswitch.v1.Outcome
-	(SnapshotAction)(0),           // 2: genswitch.v1.SnapshotAction
-	(*WriteRequest)(nil),          // 3: genswitch.v1.WriteRequest
-	(*WriteResult)(nil),           // 4: genswitch.v1.WriteResult
-	(*WriteResponse)(nil),         // 5: genswitch.v1.WriteResponse
-	(*AppendRequest)(nil),         // 6: genswitch.v1.AppendRequest
-	(*AppendResponse)(nil),        // 7: genswitch.v1.AppendResponse
-	(*Principals)(nil),            // 8: genswitch.v1.Principals
-	(*GetDocumentRequest)(nil),    // 9: genswitch.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),   // 10: genswitch.v1.GetDocumentResponse
-	(*ResolveUserRequest)(nil),    // 11: genswitch.v1.ResolveUserRequest
-	(*ResolveUserResponse)(nil),   // 12: genswitch.v1.ResolveUserResponse
-	(*ReadChangesRequest)(nil),    // 13: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                // 14: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),   // 15: genswitch.v1.ReadChangesResponse
-	(*SplitPartitionRequest)(nil), // 16: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),     // 17: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),             // 18: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),         // 19: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),        // 20: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),      // 21: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),      // 22: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),         // 23: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),     // 24: genswitch.v1.GetStatusResponse
-	(*GetErasureRequest)(nil),     // 25: genswitch.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),    // 26: genswitch.v1.GetErasureResponse
-	(*Operation)(nil),             // 27: genswitch.v1.Operation
-	(*Configuration)(nil),         // 28: genswitch.v1.Configuration
-	(*KeyRange)(nil),              // 29: genswitch.v1.KeyRange
-	(*Key)(nil),                   // 30: genswitch.v1.Key
-	(*Split)(nil),                 // 31: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),    // 32: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),         // 33: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),    // 34: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),   // 35: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),        // 36: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),   // 37: genswitch.v1.ListMembersResponse
+	(WriteClass)(0),                 // 0: genswitch.v1.WriteClass
+	(Outcome)(0),                    // 1: genswitch.v1.Outcome
+	(SnapshotAction)(0),             // 2: genswitch.v1.SnapshotAction
+	(*WriteRequest)(nil),            // 3: genswitch.v1.WriteRequest
+	(*WriteResult)(nil),             // 4: genswitch.v1.WriteResult
+	(*WriteResponse)(nil),           // 5: genswitch.v1.WriteResponse
+	(*AppendRequest)(nil),           // 6: genswitch.v1.AppendRequest
+	(*AppendResponse)(nil),          // 7: genswitch.v1.AppendResponse
+	(*Principals)(nil),              // 8: genswitch.v1.Principals
+	(*GetDocumentRequest)(nil),      // 9: genswitch.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),     // 10: genswitch.v1.GetDocumentResponse
+	(*ResolveUserRequest)(nil),      // 11: genswitch.v1.ResolveUserRequest
+	(*ResolveUserResponse)(nil),     // 12: genswitch.v1.ResolveUserResponse
+	(*ReadChangesRequest)(nil),      // 13: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                  // 14: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),     // 15: genswitch.v1.ReadChangesResponse
+	(*ReadRevocationsRequest)(nil),  // 16: genswitch.v1.ReadRevocationsRequest
+	(*ReadRevocationsResponse)(nil), // 17: genswitch.v1.ReadRevocationsResponse
+	(*SplitPartitionRequest)(nil),   // 18: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),       // 19: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),               // 20: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),           // 21: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),          // 22: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),        // 23: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),        // 24: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),           // 25: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),       // 26: genswitch.v1.GetStatusResponse
+	(*GetErasureRequest)(nil),       // 27: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),      // 28: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),               // 29: genswitch.v1.Operation
+	(*Configuration)(nil),           // 30: genswitch.v1.Configuration
+	(*KeyRange)(nil),                // 31: genswitch.v1.KeyRange
+	(*Key)(nil),                     // 32: genswitch.v1.Key
+	(*Split)(nil),                   // 33: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),      // 34: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),           // 35: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),      // 36: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),     // 37: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),          // 38: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),     // 39: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	27, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	29, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	4,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	28, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	29, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	29, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	30, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	31, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	31, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	8,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	27, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	29, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
 	8,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
 	2,  // 11: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	27, // 12: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	29, // 13: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	14, // 14: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	29, // 15: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	30, // 16: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	31, // 17: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	29, // 18: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	29, // 19: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	22, // 20: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	23, // 21: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	3,  // 22: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	6,  // 23: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	9,  // 24: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	11, // 25: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	13, // 26: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	16, // 27: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	17, // 28: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	32, // 29: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	25, // 30: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	33, // 31: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	34, // 32: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	19, // 33: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	21, // 34: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	5,  // 35: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	7,  // 36: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	10, // 37: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	12, // 38: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	15, // 39: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	18, // 40: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	18, // 41: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	35, // 42: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	26, // 43: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	36, // 44: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	37, // 45: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	20, // 46: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	24, // 47: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	35, // [35:48] is the sub-list for method output_type
-	22, // [22:35] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	14, // 12: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	29, // 13: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	31, // 14: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 15: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	31, // 16: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	14, // 17: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	31, // 18: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	32, // 19: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	33, // 20: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	31, // 21: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	31, // 22: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	24, // 23: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	25, // 24: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	3,  // 25: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	6,  // 26: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	9,  // 27: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	11, // 28: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	13, // 29: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	16, // 30: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	18, // 31: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	19, // 32: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	34, // 33: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	27, // 34: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	35, // 35: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	36, // 36: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	21, // 37: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	23, // 38: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	5,  // 39: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	7,  // 40: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	10, // 41: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	12, // 42: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	15, // 43: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	17, // 44: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	20, // 45: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	20, // 46: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	37, // 47: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	28, // 48: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	38, // 49: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	39, // 50: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	22, // 51: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	26, // 52: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2211,14 +2364,13 @@ func file_data_proto_init() {
 	file_permission_proto_init()
 	file_record_proto_init()
 	file_token_proto_init()
-	file_data_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,19 +19,20 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Data_Write_FullMethodName          = "/genswitch.v1.Data/Write"
-	Data_Append_FullMethodName         = "/genswitch.v1.Data/Append"
-	Data_GetDocument_FullMethodName    = "/genswitch.v1.Data/GetDocument"
-	Data_ResolveUser_FullMethodName    = "/genswitch.v1.Data/ResolveUser"
-	Data_ReadChanges_FullMethodName    = "/genswitch.v1.Data/ReadChanges"
-	Data_SplitPartition_FullMethodName = "/genswitch.v1.Data/SplitPartition"
-	Data_ListSplits_FullMethodName     = "/genswitch.v1.Data/ListSplits"
-	Data_GetRevision_FullMethodName    = "/genswitch.v1.Data/GetRevision"
-	Data_GetErasure_FullMethodName     = "/genswitch.v1.Data/GetErasure"
-	Data_GetACL_FullMethodName         = "/genswitch.v1.Data/GetACL"
-	Data_ListMembers_FullMethodName    = "/genswitch.v1.Data/ListMembers"
-	Data_Verify_FullMethodName         = "/genswitch.v1.Data/Verify"
-	Data_GetStatus_FullMethodName      = "/genswitch.v1.Data/GetStatus"
+	Data_Write_FullMethodName           = "/genswitch.v1.Data/Write"
+	Data_Append_FullMethodName          = "/genswitch.v1.Data/Append"
+	Data_GetDocument_FullMethodName     = "/genswitch.v1.Data/GetDocument"
+	Data_ResolveUser_FullMethodName     = "/genswitch.v1.Data/ResolveUser"
+	Data_ReadChanges_FullMethodName     = "/genswitch.v1.Data/ReadChanges"
+	Data_ReadRevocations_FullMethodName = "/genswitch.v1.Data/ReadRevocations"
+	Data_SplitPartition_FullMethodName  = "/genswitch.v1.Data/SplitPartition"
+	Data_ListSplits_FullMethodName      = "/genswitch.v1.Data/ListSplits"
+	Data_GetRevision_FullMethodName     = "/genswitch.v1.Data/GetRevision"
+	Data_GetErasure_FullMethodName      = "/genswitch.v1.Data/GetErasure"
+	Data_GetACL_FullMethodName          = "/genswitch.v1.Data/GetACL"
+	Data_ListMembers_FullMethodName     = "/genswitch.v1.Data/ListMembers"
+	Data_Verify_FullMethodName          = "/genswitch.v1.Data/Verify"
+	Data_GetStatus_FullMethodName       = "/genswitch.v1.Data/GetStatus"
 )
 
 // DataClient is the client API for Data service.
@@ -51,6 +52,9 @@ type DataClient interface {
 	ResolveUser(ctx context.Context, in *ResolveUserRequest, opts ...grpc.CallOption) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
 	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
+	// Returns the recent membership writes that take access away, of the organization that continues in the
+	// next partition, including superseded ones. Any replica, behind the read barrier.
+	ReadRevocations(ctx context.Context, in *ReadRevocationsRequest, opts ...grpc.CallOption) (*ReadRevocationsResponse, error)
 	// Leader only. Appends a split record, unless the partition has left the expected range.
 	SplitPartition(ctx context.Context, in *SplitPartitionRequest, opts ...grpc.CallOption) (*SplitList, error)
 	// Any replica, behind the read barrier.
@@ -121,6 +125,16 @@ func (c *dataClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ReadChangesResponse)
 	err := c.cc.Invoke(ctx, Data_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) ReadRevocations(ctx context.Context, in *ReadRevocationsRequest, opts ...grpc.CallOption) (*ReadRevocationsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadRevocationsResponse)
+	err := c.cc.Invoke(ctx, Data_ReadRevocations_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -224,6 +238,9 @@ type DataServer interface {
 	ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
 	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
+	// Returns the recent membership writes that take access away, of the organization that continues in the
+	// next partition, including superseded ones. Any replica, behind the read barrier.
+	ReadRevocations(context.Context, *ReadRevocationsRequest) (*ReadRevocationsResponse, error)
 	// Leader only. Appends a split record, unless the partition has left the expected range.
 	SplitPartition(context.Context, *SplitPartitionRequest) (*SplitList, error)
 	// Any replica, behind the read barrier.
@@ -264,6 +281,9 @@ func (UnimplementedDataServer) ResolveUser(context.Context, *ResolveUserRequest)
 }
 func (UnimplementedDataServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
+}
+func (UnimplementedDataServer) ReadRevocations(context.Context, *ReadRevocationsRequest) (*ReadRevocationsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadRevocations not implemented")
 }
 func (UnimplementedDataServer) SplitPartition(context.Context, *SplitPartitionRequest) (*SplitList, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitPartition not implemented")
@@ -396,6 +416,24 @@ func _Data_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DataServer).ReadChanges(ctx, req.(*ReadChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_ReadRevocations_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadRevocationsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).ReadRevocations(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_ReadRevocations_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).ReadRevocations(ctx, req.(*ReadRevocationsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -570,6 +608,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ReadChanges",
 			Handler:    _Data_ReadChanges_Handler,
+		},
+		{
+			MethodName: "ReadRevocations",
+			Handler:    _Data_ReadRevocations_Handler,
 		},
 		{
 			MethodName: "SplitPartition",

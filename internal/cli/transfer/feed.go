@@ -118,7 +118,7 @@ func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.C
 		if firstPassEnd = cmp.Or(firstPassEnd, page.Latest); cursor.After < min(firstPassEnd, page.formatNext()) {
 			firstPassDuration = time.Since(start)
 		}
-		isStalled := cursor.After == page.formatNext() || cursor.After >= firstPassEnd && page.Snapshot == ""
+		isStalled := cursor.After == page.formatNext() && (page.Snapshot == "" || page.Snapshot == cursor.Snapshot) || cursor.After >= firstPassEnd && page.Snapshot == ""
 		if cursor.After, cursor.Snapshot = page.formatNext(), page.Snapshot; page.CaughtUp {
 			return nil
 		}
@@ -131,7 +131,7 @@ func readUntilCaughtUp(ctx context.Context, api *client.Client, cursor *client.C
 		}
 		stalledPageCount++
 		if timeout := max(catchUpFactor*firstPassDuration, minCatchUpTimeout); stalledPageCount > maxStalledPageCount && time.Since(start)-firstPassDuration > timeout {
-			return fmt.Errorf("the export did not catch up with new writes%s within %s, and the nodes kept no snapshot for it: check their health and free disk space, or raise --catch-up-timeout",
+			return fmt.Errorf("the export did not catch up with new writes%s within %s, and the nodes kept no snapshot for it: check their health, their free disk space and the rate of changes to groups that are both allowed and denied, or raise --catch-up-timeout",
 				describeMostWrittenOrg(page), timeout.Round(time.Second))
 		}
 	}

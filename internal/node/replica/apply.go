@@ -85,13 +85,10 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 
 	next := *previous
 	result = &applyResult{state: &next}
-	r.serveFeedWaiters(max(previous.clock, keyspace.Timestamp(record.Timestamp)))
 	if err := r.writeRecord(batch, record, result); err != nil {
 		return nil, err
 	}
-	if next.hasSplitOrgMembership(record.Operations) {
-		next.membershipTimestamp = next.clock
-	}
+	r.recentMemberships.addUpdates(next.keys, batch)
 	if result.changedTexts, err = updateCatalog(next.catalog, batch); err != nil {
 		return nil, err
 	}

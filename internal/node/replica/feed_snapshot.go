@@ -27,12 +27,15 @@ const (
 // feedSnapshot is closed with its last reference. Each running read has one, and so has a feedSnapshotSet.
 type feedSnapshot struct {
 	snapshot       *store.Snapshot
-	instant        uint64
+	id, clock      uint64
 	logger         *slog.Logger
 	referenceCount atomic.Int32
 	// epoch is that of the set before the snapshot was taken. The set's mutex guards expiryTime.
 	epoch      uint64
 	expiryTime time.Time
+	// revocations is constant once isConfirmed is set.
+	isConfirmed bool
+	revocations []*pb.Change
 }
 
 func (f *feedSnapshot) releaseReference() {
@@ -70,17 +73,23 @@ func (s *feedSnapshotSet) keepSnapshot(added *feedSnapshot) {
 }
 
 // acquireSnapshot returns a reference that the caller must release.
-func (s *feedSnapshotSet) acquireSnapshot(instant uint64) (*feedSnapshot, error) {
+func (s *feedSnapshotSet) acquireSnapshot(request *pb.ReadChangesRequest) (*feedSnapshot, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, kept := range s.kept {
-		if kept.instant == instant {
+		if kept.id != request.SnapshotId {
+			continue
+		}
+		if !kept.isConfirmed && request.SnapshotAction == pb.SnapshotAction_SNAPSHOT_ACTION_CONFIRM && kept.clock == request.LastTimestamp {
+			kept.isConfirmed, kept.revocations = true, request.Revocations
+		}
+		if kept.isConfirmed {
 			kept.referenceCount.Add(1)
 			kept.expiryTime = time.Now().Add(feedSnapshotIdleTimeout)
 			return kept, nil
 		}
 	}
-	return nil, apierror.New(apierror.NotFound, "the replica has no snapshot of timestamp %d", instant)
+	return nil, apierror.New(apierror.NotFound, "the replica has no snapshot %x", request.SnapshotId)
 }
 
 func (s *feedSnapshotSet) discardSnapshots(isDiscarded func(*feedSnapshot) bool) {
@@ -105,22 +114,60 @@ func isErasure(operation *pb.Operation) bool {
 	return operation.Kind == pb.OperationKind_OPERATION_KIND_ERASE_ORG
 }
 
-func readsKeptSnapshot(action pb.SnapshotAction) bool {
-	return action == pb.SnapshotAction_SNAPSHOT_ACTION_READ || action == pb.SnapshotAction_SNAPSHOT_ACTION_RELEASE
+// takeFeedSnapshot returns a reference that the caller must release. The catalog of current covers the snapshot's changes.
+func (r *replica) takeFeedSnapshot(current *state, id uint64) (*feedSnapshot, error) {
+	r.applyMutex.RLock()
+	defer r.applyMutex.RUnlock()
+	if err := r.checkCatalog(current); err != nil {
+		return nil, err
+	}
+	taken := &feedSnapshot{snapshot: r.registry.store.NewSnapshot(r.id), id: id, clock: r.stored.Clock, logger: r.registry.config.Logger, epoch: r.feedSnapshots.epoch.Load()}
+	taken.referenceCount.Store(1)
+	return taken, nil
 }
 
-// acquireFeedSnapshot returns a reference to a kept snapshot, or to the result of waitForSnapshot. The caller must release it.
-func (r *replica) acquireFeedSnapshot(ctx context.Context, instant uint64, action pb.SnapshotAction) (_ *feedSnapshot, err error) {
-	if action == pb.SnapshotAction_SNAPSHOT_ACTION_RELEASE {
-		defer r.feedSnapshots.discardSnapshots(func(kept *feedSnapshot) bool { return kept.instant == instant })
+// readKeptChanges finds the snapshot before the read barrier, so that a replica without it answers at once, and again after
+// the barrier, because an erasure discards it.
+func (s *Service) readKeptChanges(ctx context.Context, request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
+	if r := s.getReplica(keyspace.PartitionID(request.PartitionId)); r != nil {
+		kept, err := r.feedSnapshots.acquireSnapshot(request)
+		if err != nil {
+			return nil, err
+		}
+		kept.releaseReference()
+		if request.SnapshotAction == pb.SnapshotAction_SNAPSHOT_ACTION_RELEASE {
+			r.feedSnapshots.discardSnapshots(func(kept *feedSnapshot) bool { return kept.id == request.SnapshotId })
+		}
+		if request.SnapshotAction != pb.SnapshotAction_SNAPSHOT_ACTION_READ {
+			return &pb.ReadChangesResponse{}, nil
+		}
 	}
-	if readsKeptSnapshot(action) {
-		return r.feedSnapshots.acquireSnapshot(instant)
+	return serveRead(ctx, s, request.PartitionId, func(r *replica, _ *state) (*pb.ReadChangesResponse, error) {
+		kept, err := r.feedSnapshots.acquireSnapshot(request)
+		if err != nil {
+			return nil, err
+		}
+		defer kept.releaseReference()
+		response, err := s.readSnapshotChanges(ctx, kept, request)
+		if err == nil && len(kept.revocations) > 0 {
+			kept.appendRevocations(request, response)
+		}
+		return response, err
+	})
+}
+
+func (f *feedSnapshot) appendRevocations(request *pb.ReadChangesRequest, response *pb.ReadChangesResponse) {
+	if response.Clock = f.revocations[len(f.revocations)-1].Timestamp; response.ScannedTimestamp < f.clock {
+		return
 	}
-	taken := &feedSnapshot{instant: instant, logger: r.registry.config.Logger, epoch: r.feedSnapshots.epoch.Load()}
-	taken.referenceCount.Store(1)
-	taken.snapshot, err = r.waitForSnapshot(ctx, keyspace.Timestamp(instant))
-	return taken, err
+	for _, revocation := range f.revocations {
+		if len(response.Changes) >= int(request.Limit) {
+			return
+		}
+		if response.ScannedTimestamp = revocation.Timestamp; revocation.Timestamp >= request.FirstTimestamp {
+			response.Changes = append(response.Changes, revocation)
+		}
+	}
 }
 
 // runFeedSnapshotExpiry is separate from runSweeper, whose writes block on a full disk.
@@ -136,6 +183,7 @@ func (s *Service) runFeedSnapshotExpiry() {
 			})
 			for _, r := range s.getReplicas() {
 				r.feedSnapshots.discardExpired(now, isDiskLow)
+				r.recentMemberships.discardExpired(now)
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"testing"
 	"time"
 
@@ -14,9 +15,9 @@ func TestFeedSnapshotsAreBounded(t *testing.T) {
 	set := &r.feedSnapshots
 	var taken []*feedSnapshot
 	keepSnapshot := func(beforeKeep func()) {
-		snapshot, err := r.acquireFeedSnapshot(t.Context(), 0, pb.SnapshotAction_SNAPSHOT_ACTION_KEEP)
+		snapshot, err := r.takeFeedSnapshot(r.state.Load(), uint64(len(taken)))
 		require.NoError(t, err)
-		snapshot.instant, taken = uint64(len(taken)), append(taken, snapshot)
+		taken = append(taken, snapshot)
 		beforeKeep()
 		set.keepSnapshot(snapshot)
 		snapshot.releaseReference()
@@ -32,7 +33,13 @@ func TestFeedSnapshotsAreBounded(t *testing.T) {
 		return countOpen()
 	}
 	keepSnapshot(func() {})
-	read, err := set.acquireSnapshot(0)
+	confirmation := &pb.ReadChangesRequest{SnapshotAction: pb.SnapshotAction_SNAPSHOT_ACTION_CONFIRM, LastTimestamp: taken[0].clock + 1}
+	for _, request := range []*pb.ReadChangesRequest{confirmation, {SnapshotAction: pb.SnapshotAction_SNAPSHOT_ACTION_READ}} {
+		_, err := set.acquireSnapshot(request)
+		require.Error(t, err, "the router chose the state that another replica kept")
+	}
+	confirmation.LastTimestamp--
+	read, err := set.acquireSnapshot(confirmation)
 	require.NoError(t, err)
 	for range 2 * maxFeedSnapshotCount {
 		keepSnapshot(func() {})
@@ -51,4 +58,28 @@ func TestFeedSnapshotsAreBounded(t *testing.T) {
 	keepSnapshot(func() {})
 	r.unloadState()
 	require.Zero(t, countOpen())
+}
+
+func TestFeedSnapshotEndsWithItsRevocations(t *testing.T) {
+	const documentCount, revocationCount = 3, 3
+	r := openSplitNode(t, t.TempDir()).loadParent(documentCount)
+	kept, err := r.takeFeedSnapshot(r.state.Load(), 1)
+	require.NoError(t, err)
+	defer kept.releaseReference()
+	for index := range uint64(revocationCount) {
+		kept.revocations = append(kept.revocations, &pb.Change{Timestamp: kept.clock + 1 + 2*index})
+	}
+	for limit := range uint32(documentCount + revocationCount) {
+		var changes []*pb.Change
+		for response := (&pb.ReadChangesResponse{Clock: 1}); response.ScannedTimestamp < response.Clock; {
+			request := &pb.ReadChangesRequest{FirstTimestamp: response.ScannedTimestamp + 1, LastTimestamp: math.MaxUint64, Limit: limit + 1, MaxBytes: 1 << 20}
+			response, err = kept.snapshot.ReadChanges(request)
+			require.NoError(t, err)
+			kept.appendRevocations(request, response)
+			require.NotEmpty(t, response.Changes)
+			require.LessOrEqual(t, len(response.Changes), int(request.Limit))
+			changes = append(changes, response.Changes...)
+		}
+		require.Equal(t, kept.revocations, changes[documentCount:])
+	}
 }

@@ -42,8 +42,8 @@ type state struct {
 	clock         keyspace.Timestamp
 	configuration *pb.Configuration
 	catalog       *catalog.Catalog
-	// membershipTimestamp is at least that of the last record for which hasSplitOrgMembership held.
-	membershipTimestamp keyspace.Timestamp
+	// loadTimestamp is the clock at the last load or split.
+	loadTimestamp keyspace.Timestamp
 	// catalogNumber is unique to catalog within the process.
 	catalogNumber uint64
 	// splits lists the partition's splits. splitTime is when this process applied the last split from or of it.
@@ -91,7 +91,7 @@ func (r *replica) loadState() error {
 		return nil
 	}
 	loaded := &state{keys: keyspace.DecodeRange(stored.Range), clock: keyspace.Timestamp(stored.Clock), catalogNumber: lastCatalogNumber.Add(1), splits: stored.Splits}
-	loaded.membershipTimestamp = loaded.clock
+	loaded.loadTimestamp = loaded.clock
 	if loaded.catalog, err = catalog.Load(r.registry.store.Reader, stored); err != nil {
 		return fmt.Errorf("load partition %d: %w", r.id, err)
 	}
@@ -112,6 +112,7 @@ func (r *replica) unloadState() {
 	r.drops.Wait()
 	r.checkpoints.discardAll()
 	r.feedSnapshots.discardAll()
+	r.recentMemberships.discardAll()
 }
 
 // reloadState rebuilds a catalog that differs from the store.

@@ -67,6 +67,7 @@ func (r *replica) applySplit(batch *store.Batch, previous *state, split *pb.Spli
 
 	next := *previous
 	next.keys, next.clock, next.splits = remainder, keyspace.Timestamp(split.Clock), r.stored.Splits
+	next.loadTimestamp = next.clock
 	// Cached replies state the old range.
 	next.catalogNumber = lastCatalogNumber.Add(1)
 	changed := removeSuffix()
@@ -122,7 +123,7 @@ func (r *replica) forkState(parent *state, tasks *errgroup.Group) (*state, error
 	forked := &state{
 		keys: keys, clock: keyspace.Timestamp(r.stored.Clock), configuration: parent.configuration,
 		catalog: parent.catalog.CopySuffix(keys.First), catalogNumber: lastCatalogNumber.Add(1),
-		generations: map[generation.ID]*generation.Generation{}, membershipTimestamp: parent.membershipTimestamp,
+		generations: map[generation.ID]*generation.Generation{}, loadTimestamp: keyspace.Timestamp(r.stored.Clock),
 	}
 	for id, g := range parent.generations {
 		child, attach, err := g.Fork(r.id, r, forked.catalog, forked.clock)

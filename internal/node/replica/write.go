@@ -78,7 +78,6 @@ func (s *Service) writeOperations(ctx context.Context, request *pb.WriteRequest)
 				return nil, apierror.New(apierror.Overloaded, "the node's indexing queue is too long for a record of %d bytes", cost)
 			}
 		}
-		r.waitForMembershipHold(ctx, request.Operations)
 		result, err := s.proposeWrite(ctx, group, request, class, cost)
 		if err != nil {
 			return nil, err
@@ -104,9 +103,6 @@ func (s *Service) proposeWrite(ctx context.Context, group *changelog.Group, requ
 // Append implements pb.DataServer.
 func (s *Service) Append(ctx context.Context, request *pb.AppendRequest) (*pb.AppendResponse, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.AppendResponse, error) {
-		if duration := request.MembershipHoldNanoseconds; duration != nil {
-			r.holdMemberships(time.Duration(*duration))
-		}
 		result, err := proposeRecord(ctx, group, &pb.Record{
 			Timestamp: request.CloseTimestamp, Configuration: request.Configuration,
 			VerificationId: request.VerificationId, InitialRange: request.InitialRange,

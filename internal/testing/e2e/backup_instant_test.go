@@ -20,8 +20,9 @@ import (
 	"github.com/genswitch/genswitch/internal/cli/transfer"
 )
 
-// Each writer gives one version to a text, its ACL and a membership, in this order.
-func TestBackupUnderWritesHoldsStateThatExisted(t *testing.T) {
+// Each writer gives one version to a text, its ACL and a membership, in this order. An even version removes
+// the member. The writers' groups are in turn allowed and denied, and the first one is both.
+func TestBackupUnderWritesGrantsOnlyAccessThatExisted(t *testing.T) {
 	const writerCount, exportCount, snapshotCount = 6, 25, 5
 	f := startParallelFixture(t, localcluster.Config{PartitionCount: 4, SplitOrgs: map[string]int{"acme": 4}})
 	f.setFaults(f.Nodes[:1], fault.Plan{ClockOffset: 300 * time.Millisecond})
@@ -35,7 +36,14 @@ func TestBackupUnderWritesHoldsStateThatExisted(t *testing.T) {
 		org, id := f.newOrganization("acme"), formatID(index)
 		writers.Go(func() error {
 			for version := int64(1); ctx.Err() == nil; version++ {
-				for _, operation := range []client.Operation{{Op: client.OpPut, ID: id}, {Op: client.OpSetACL, ID: id}, {Op: client.OpAddMember, Group: id, Principal: "user:ann"}} {
+				acl := client.Operation{Op: client.OpSetACL, ID: id, Allow: []string{"group:" + id}}
+				if index == 0 {
+					acl.Deny = acl.Allow
+				} else if index%2 == 1 {
+					acl.Allow, acl.Deny = nil, acl.Allow
+				}
+				membership := client.Operation{Op: []string{client.OpRemoveMember, client.OpAddMember}[version%2], Group: id, Principal: "user:ann"}
+				for _, operation := range []client.Operation{{Op: client.OpPut, ID: id}, acl, membership} {
 					operation.Org, operation.Version = org.name, version
 					if err := org.sendOperations(operation); err != nil {
 						return err
@@ -62,8 +70,11 @@ func TestBackupUnderWritesHoldsStateThatExisted(t *testing.T) {
 			versions[change.Op+change.ID+change.Group] = change.Version
 		}
 		for index := range writerCount {
-			text, acl, membership := versions[client.OpPut+formatID(index)], versions[client.OpSetACL+formatID(index)], versions[client.OpAddMember+formatID(index)]
-			require.True(t, text >= acl && acl >= membership && membership >= text-1, "versions of the text, ACL and membership: %d, %d, %d", text, acl, membership)
+			id := formatID(index)
+			text, acl, membership := versions[client.OpPut+id], versions[client.OpSetACL+id], max(versions[client.OpAddMember+id], versions[client.OpRemoveMember+id])
+			grantsNothing := index > 0 && int(membership%2) == index%2
+			require.True(t, text >= acl && acl >= text-1 && (grantsNothing || acl >= membership && membership >= text-1),
+				"writer %d: versions of the text, ACL and membership: %d, %d, %d", index, text, acl, membership)
 		}
 	}
 }

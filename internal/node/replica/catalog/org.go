@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/RoaringBitmap/roaring/v2"
+
 	"github.com/genswitch/genswitch/internal/base/attribute"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/keyspace"
@@ -43,6 +45,8 @@ type Org struct {
 	grants           *grantIndex // nil until it is needed
 	isBuildingGrants bool
 	subscriptions    []*Subscription
+	// groupFilter only grows, so it also covers earlier states.
+	groupFilter roaring.Bitmap
 	// view is nil after a change, until it is next requested.
 	view *View
 }

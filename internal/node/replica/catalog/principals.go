@@ -97,7 +97,7 @@ func (v *View) NewSubject(names []string) *Subject { return newSubject(v.princip
 
 // ResolveUser follows memberships, which may nest and form cycles. The view must be of the home partition.
 func (v *View) ResolveUser(user string) *Subject {
-	ids, _ := v.followMemberships(user, math.MaxInt)
+	ids, _ := v.followMemberships(math.MaxInt, userPrefix+user, everyonePrincipal)
 	return newSubject(ids)
 }
 
@@ -106,12 +106,12 @@ func (v *View) HasManyMemberships(user string) bool {
 	if v.MembershipBytes <= maxInlineMemberships*membershipWeightBytes {
 		return false
 	}
-	_, isComplete := v.followMemberships(user, maxInlineMemberships)
+	_, isComplete := v.followMemberships(maxInlineMemberships, userPrefix+user, everyonePrincipal)
 	return !isComplete
 }
 
-func (v *View) followMemberships(user string, maxCount int) (ids []principalID, isComplete bool) {
-	ids, reached := v.principals.findIDs(userPrefix+user, everyonePrincipal), map[principalID]bool{}
+func (v *View) followMemberships(maxCount int, names ...string) (ids []principalID, isComplete bool) {
+	ids, reached := v.principals.findIDs(names...), map[principalID]bool{}
 	for i := 0; i < len(ids); i++ {
 		for group := range v.memberships.listGroups(ids[i]) {
 			if maxCount--; maxCount < 0 {

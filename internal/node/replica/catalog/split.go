@@ -51,7 +51,7 @@ func (o *Org) copyDocuments(firstHash uint64, owner *Catalog) *Org {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	view, copied := o.getViewLocked(), newOrg(o.Name, owner)
-	copied.firstHash, copied.isErased = firstHash, o.isErased
+	copied.firstHash, copied.isErased, copied.groupFilter = firstHash, o.isErased, *o.groupFilter.Clone()
 	copied.revision, copied.textRevision, copied.aclRevision = view.Revision, view.TextRevision, view.ACLRevision
 	// With equal principal IDs and dictionary entries, payloads are shared or copied as they are.
 	copied.principals = o.principals.fork()

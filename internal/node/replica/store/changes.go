@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/genswitch/genswitch/internal/base/keyspace"
 	"github.com/genswitch/genswitch/internal/base/pb"
@@ -86,14 +87,7 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byt
 			return nil, err
 		}
 		membership, err := r.getMembership(string(org), string(id), string(principal))
-		operation := &pb.Operation{
-			Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: membership.Org, Id: membership.Group,
-			Principal: membership.Principal, Version: membership.Version, Repair: membership.History.GetRepair(),
-		}
-		if membership.Removed {
-			operation.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
-		}
-		return operation, err
+		return membership.buildChange(), err
 	}
 	if err := decodeRegisterKey(registerKey, &org, &id); err != nil {
 		return nil, err
@@ -110,6 +104,24 @@ func (r Reader) buildChange(registerKey []byte, timestamp uint64, admit func(byt
 		change.EmptyAclVersion, err = document.getACLRegister().findRemovedVersion()
 	}
 	return change, err
+}
+
+func (m Membership) buildChange() *pb.Operation {
+	operation := &pb.Operation{
+		Kind: pb.OperationKind_OPERATION_KIND_ADD_MEMBER, Org: strings.Clone(m.Org), Id: strings.Clone(m.Group),
+		Principal: strings.Clone(m.Principal), Version: m.Version, Repair: m.History.GetRepair(),
+	}
+	if m.Removed {
+		operation.Kind = pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+	}
+	return operation
+}
+
+// BuildMembershipChange returns an update of a membership as the feed has it, and whether a reset precedes it there.
+// The change shares no memory with the record.
+func (b *Batch) BuildMembershipChange(update Update) (change *pb.Change, isReset bool) {
+	timestamp := uint64(update.Timestamp)
+	return &pb.Change{Timestamp: timestamp, Operation: update.Membership.buildChange(), AncestorId: uint32(FindAncestor(b.Ancestors, timestamp))}, update.isReset
 }
 
 func (r Reader) buildDocumentChange(document Document, timestamp uint64, admit func(byteCount int) error) (*pb.Operation, error) {

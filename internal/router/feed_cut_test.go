@@ -2,7 +2,6 @@ package router
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"net/http"
 	"strings"
@@ -16,19 +15,30 @@ import (
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
-// hasExistedTogether reports whether the selected IDs had the versions in replayed after some prefix of writes.
-func hasExistedTogether(writes []string, replayed map[string]int64, isSelected func(id string) bool) bool {
-	expected, versions := maps.Clone(replayed), map[string]int64{}
-	maps.DeleteFunc(expected, func(id string, _ int64) bool { return !isSelected(id) })
-	for _, id := range writes {
-		if isSelected(id) && !maps.Equal(versions, expected) {
-			versions[id]++
-		}
+// hasAccessExisted reports whether, after some prefix of writes, the documents of partition had their replayed
+// versions, the denied membership too, and every replayed member was a member.
+func hasAccessExisted(writes []*pb.Change, replayed map[string]int64, partition byte) bool {
+	versions := map[string]int64{}
+	for _, write := range writes {
+		versions[write.Operation.Id] = 0
 	}
-	return maps.Equal(versions, expected)
+	for index := 0; ; index++ {
+		isMatch := true
+		for id, version := range versions {
+			if id[0] == partition || id == deniedMembershipID {
+				isMatch = isMatch && replayed[id] == version
+			} else if id[0] == '1' {
+				isMatch = isMatch && replayed[id]%2 <= version%2
+			}
+		}
+		if isMatch || index == len(writes) {
+			return isMatch
+		}
+		versions[writes[index].Operation.Id]++
+	}
 }
 
-func TestCaughtUpFeedHoldsStateThatExisted(t *testing.T) {
+func TestCaughtUpFeedGrantsOnlyAccessThatExisted(t *testing.T) {
 	const pageCount = 40
 	for seed := range uint64(10) {
 		m := newFeedModel(seed)
@@ -47,8 +57,7 @@ func TestCaughtUpFeedHoldsStateThatExisted(t *testing.T) {
 			caughtUpCount++
 			m.runLocked(func() {
 				for _, partition := range []byte("23") {
-					isSelected := func(id string) bool { return id[0] == '1' || id[0] == partition }
-					require.True(t, hasExistedTogether(m.writes, replayed, isSelected), "seed %d, partition %c: %v", seed, partition, replayed)
+					require.True(t, hasAccessExisted(m.writes, replayed, partition), "seed %d, partition %c: %v", seed, partition, replayed)
 				}
 			})
 		}
@@ -73,7 +82,7 @@ func TestNoLaterChangePrecedesLatest(t *testing.T) {
 func TestSlowFirstReadStillAdvancesFeed(t *testing.T) {
 	m := newFeedModel(1)
 	m.writeDocuments(1)
-	m.clocks[m.writes[0][0]-'0'] += 10
+	m.clocks[m.writes[0].Operation.Id[0]-'0'] += 10
 	delay := pageTimeout
 	m.onReadChanges = func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
 		time.Sleep(delay)
@@ -103,23 +112,24 @@ func TestFeedRefusesPositionOfAnotherHistory(t *testing.T) {
 	require.Len(t, page.Changes, len(m.versions))
 }
 
+// An hour passes on every clock between two calls, and memberships and documents change each time.
 func TestFeedCatchesUpOverSlowLink(t *testing.T) {
-	const latency = 200 * time.Millisecond
-	m, readCount := newFeedModel(1), 0
+	m := newFeedModel(1)
 	m.org = splitOrg
 	m.onReadChanges = func(request *pb.ReadChangesRequest) (*pb.ReadChangesResponse, error) {
-		m.holdsMemberships = true
-		if readCount++; readCount == 1 {
-			time.Sleep(latency)
+		for id := range m.clocks {
+			m.clocks[id] += uint64(time.Hour)
 		}
-		if clock := &m.clocks[request.PartitionId]; request.WaitsForLastTimestamp && request.LastTimestamp < *clock+uint64(latency) {
-			t.Errorf("the instant is %s ahead, expected at least %s", time.Duration(request.LastTimestamp-*clock), latency)
-		}
-		m.writeDocuments(3)
-		return m.answerRead(request)
+		m.writeDocuments(10)
+		reply, err := m.answerRead(request)
+		reply.GroupFilter = nil
+		return reply, err
 	}
-	page, err := startFixture(t, &m.fakeNode).client.ReadChanges(t.Context(), client.ChangesRequest{})
-	require.NoError(t, err)
-	require.True(t, page.CaughtUp)
-	m.runLocked(func() { require.Greater(t, m.clocks[1], uint64(latency), "no instant was read") })
+	f, after := startFixture(t, &m.fakeNode), ""
+	for range 10 {
+		page, err := f.client.ReadChanges(t.Context(), client.ChangesRequest{After: after})
+		require.NoError(t, err)
+		require.True(t, page.CaughtUp)
+		after = page.Next
+	}
 }

@@ -1,7 +1,8 @@
-"""An export must finish under light writes when one node of three has network latency.
+"""An export must finish while a split organization's documents and the members of a group that they allow and deny keep changing.
 
-A proxy delays each direction of every connection to that node by DELAY_SECONDS. --control omits the delay.
+A proxy delays each direction of every connection to a node by DELAY_SECONDS. With --control, the documents only deny the group.
 """
+import collections
 import contextlib
 import itertools
 import queue
@@ -12,9 +13,10 @@ import threading
 import time
 import traceback
 
-from local_cluster import log_event, poll_until, start_cluster
+from local_cluster import log_event, start_cluster
 
-DELAY_SECONDS = 0.4
+DELAY_SECONDS = 0.05
+MEMBERSHIP_COUNT, DOCUMENT_COUNT, WRITE_INTERVAL_SECONDS = 150, 30, 0.5
 
 
 def start_thread(target, *arguments):
@@ -62,38 +64,35 @@ class DelayingProxy:
         node.start_process()
 
 
-def write_registers(cluster, index, stop_event, latencies):
-    time.sleep(index * 0.037)
+def write_register(cluster, index, acl, stop_event, counts):
+    delay_seconds = index * 0.017 % WRITE_INTERVAL_SECONDS
     for version in itertools.count(1):
-        if stop_event.wait(0.1):
+        if stop_event.wait(delay_seconds):
             return
         start_time = time.monotonic()
-        if index % 2:
+        if index < MEMBERSHIP_COUNT:
             status = cluster.send_request("PUT", f"/v1/orgs/acme/groups/agents/members/user:u{index}?version={version}")[0]
         else:
-            status = cluster.send_request("PUT", f"/v1/orgs/acme/documents/t-{index}", {"version": version, "body": "ticket"})[0]
-        if status == 200:
-            latencies.append(time.monotonic() - start_time)
+            status = cluster.send_request("PUT", f"/v1/orgs/acme/documents/t-{index}", {"version": version, "body": "ticket", "acl": acl})[0]
+        counts[f"write {status}"] += 1
+        delay_seconds = max(0, start_time + WRITE_INTERVAL_SECONDS - time.monotonic())
 
 
 def run_scenario(is_control):
     with start_cluster("--partitions", "3", "--split-org", "acme=3", "--routers", "1") as cluster:
-        proxy, stop_event, latencies = DelayingProxy(), threading.Event(), []
-        proxy.restart_node(cluster.nodes[0])
-        assert cluster.wait_until_healthy()
-        address = cluster.nodes[0].get_flag("--advertise")
-        assert poll_until(lambda: any(entry.get("leader") == address for entry in cluster.require_success("GET", "/v1/cluster")["partitions"]), 30)
-        for index in range(12):
-            start_thread(write_registers, cluster, index, stop_event, latencies)
-        # A sudden delay would cause an election.
-        for step in range(1, 21):
-            proxy.delay_seconds = 0 if is_control else DELAY_SECONDS * step / 20
-            time.sleep(0.3)
+        proxy, stop_event, counts = DelayingProxy(), threading.Event(), collections.Counter()
+        for node in cluster.nodes:
+            proxy.restart_node(node)
+            assert cluster.wait_until_healthy()
+        proxy.delay_seconds = DELAY_SECONDS
+        acl = {"version": 1, "allow": [] if is_control else ["group:agents"], "deny": ["group:agents"]}
+        for index in range(MEMBERSHIP_COUNT + DOCUMENT_COUNT):
+            start_thread(write_register, cluster, index, acl, stop_event, counts)
         time.sleep(3)
-        log_event("export starts")
-        exit_code, output = cluster.run_command("export", "backup.ndjson", "--timeout", "80s")
+        exit_code, output = cluster.run_command("export", "backup.ndjson", "--timeout", "30s")
         stop_event.set()
-        log_event(f"{len(latencies)} writes, median {sorted(latencies)[len(latencies) // 2]:.2f} s, maximum {max(latencies):.2f} s;", " ".join(output.split())[-250:])
+        log_event(dict(counts), " ".join(output.split())[-250:])
+        assert counts["write 200"]
         return "export exits with 0", f"export exits with {exit_code}"
 
 

@@ -1,0 +1,147 @@
+package replica
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/RoaringBitmap/roaring/v2"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/catalog"
+	"github.com/genswitch/genswitch/internal/node/replica/store"
+)
+
+const (
+	maxMembershipLogLength = 1 << 14
+	// membershipLogRetention exceeds the timeout of a router's request.
+	membershipLogRetention = 30 * time.Second
+)
+
+type membershipEntry struct {
+	change    *pb.Change
+	isReset   bool
+	applyTime time.Time
+}
+
+// membershipLog has the recent membership writes of the organization that continues in the next
+// partition. Unlike the store, it keeps superseded ones.
+type membershipLog struct {
+	mutex   sync.Mutex
+	entries []membershipEntry
+	// entries is complete after both discardedTimestamp and the state's loadTimestamp.
+	discardedTimestamp uint64
+}
+
+func (l *membershipLog) addUpdates(keys keyspace.Range, batch *store.Batch) {
+	home, isSplit := keys.FindSplitHome()
+	if !isSplit {
+		return
+	}
+	for _, update := range batch.Updates {
+		if update.ErasedOrg != "" && keyspace.GetHomeKey(update.ErasedOrg) == home {
+			// An erasure ends all memberships, so no earlier state can be continued.
+			l.addEntry(membershipEntry{change: &pb.Change{Timestamp: uint64(update.Timestamp)}})
+			l.discardAll()
+		} else if update.Membership.StoredMembership != nil && keyspace.GetHomeKey(update.Membership.Org) == home {
+			change, isReset := batch.BuildMembershipChange(update)
+			l.addEntry(membershipEntry{change, isReset, time.Now()})
+		}
+	}
+	l.discardWhile(func(membershipEntry) bool { return len(l.entries) > maxMembershipLogLength })
+}
+
+func (l *membershipLog) addEntry(entry membershipEntry) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.entries = append(l.entries, entry)
+}
+
+func (l *membershipLog) discardWhile(isDiscarded func(oldest membershipEntry) bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for len(l.entries) > 0 && isDiscarded(l.entries[0]) {
+		l.discardedTimestamp, l.entries[0] = l.entries[0].change.Timestamp, membershipEntry{}
+		l.entries = l.entries[1:]
+	}
+}
+
+func (l *membershipLog) discardAll() { l.discardWhile(func(membershipEntry) bool { return true }) }
+
+func (l *membershipLog) discardExpired(now time.Time) {
+	l.discardWhile(func(oldest membershipEntry) bool { return now.Sub(oldest.applyTime) > membershipLogRetention })
+}
+
+func (l *membershipLog) listEntries(afterTimestamp uint64) (entries []membershipEntry, isComplete bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if index := slices.IndexFunc(l.entries, func(entry membershipEntry) bool { return entry.change.Timestamp > afterTimestamp }); index >= 0 {
+		entries = slices.Clone(l.entries[index:])
+	}
+	return entries, afterTimestamp >= l.discardedTimestamp
+}
+
+// ReadRevocations implements pb.DataServer.
+func (s *Service) ReadRevocations(ctx context.Context, request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
+	return serveRead(ctx, s, request.PartitionId, func(r *replica, current *state) (*pb.ReadRevocationsResponse, error) {
+		return r.readRevocations(current, request)
+	})
+}
+
+func (r *replica) readRevocations(current *state, request *pb.ReadRevocationsRequest) (*pb.ReadRevocationsResponse, error) {
+	view := catalog.GetEmptyView()
+	r.applyMutex.RLock()
+	entries, isComplete := r.recentMemberships.listEntries(request.AfterTimestamp)
+	if len(entries) > 0 {
+		view = current.catalog.GetView(entries[0].change.Operation.Org)
+	}
+	err := r.checkCatalog(current)
+	r.applyMutex.RUnlock()
+
+	response := &pb.ReadRevocationsResponse{Range: current.keys.Encode(), HasChanged: true}
+	if err != nil || !isComplete || request.AfterTimestamp < uint64(current.loadTimestamp) {
+		return response, err
+	}
+	groupFilter := current.catalog.GetGroupFilter(current.keys.Last.OrgHash)
+	for _, encoded := range request.GroupFilters {
+		var decoded roaring.Bitmap
+		if err := decoded.UnmarshalBinary(encoded); err != nil {
+			return nil, apierror.New(apierror.InvalidRequest, "decode group_filters: %v", err)
+		}
+		groupFilter.Or(&decoded)
+	}
+	response.HasChanged = len(entries) > 0
+	response.Revocations, response.IsSufficient = selectRevocations(entries, view, groupFilter)
+	return response, nil
+}
+
+// selectRevocations returns the additions to denied groups and the removals from the others. With those, the
+// memberships from before entries put a user in no more allowed groups, and no fewer denied ones, than at any moment since.
+//
+// view has the nesting after entries. If no written group reaches a denied one there, none did earlier: the last written
+// membership on that path would still reach it. Otherwise the nesting must be unchanged.
+func selectRevocations(entries []membershipEntry, view *catalog.View, groupFilter *roaring.Bitmap) (revocations []*pb.Change, isSufficient bool) {
+	var hasNestedGroup, hasDeniedGroup bool
+	usages := map[string]catalog.GroupUsage{}
+	for _, entry := range entries {
+		operation := entry.change.Operation
+		usage, found := usages[operation.Id]
+		if !found {
+			usage = view.GetGroupUsage(operation.Id, groupFilter)
+			usages[operation.Id] = usage
+		}
+		hasNestedGroup, hasDeniedGroup = hasNestedGroup || strings.HasPrefix(operation.Principal, "group:"), hasDeniedGroup || usage.IsDenied
+		// Two organizations can have one hash.
+		if entry.isReset || usage.IsAllowed && usage.IsDenied || hasNestedGroup && hasDeniedGroup || operation.Org != entries[0].change.Operation.Org {
+			return nil, false
+		}
+		if usage.IsDenied == (operation.Kind == pb.OperationKind_OPERATION_KIND_ADD_MEMBER) {
+			revocations = append(revocations, entry.change)
+		}
+	}
+	return revocations, true
+}

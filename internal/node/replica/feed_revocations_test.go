@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/keyspace"
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/node/replica/store/storetest"
+)
+
+func TestRevocationsAreSufficientOnlyIfTheyCannotGrantAccess(t *testing.T) {
+	const add, remove = pb.OperationKind_OPERATION_KIND_ADD_MEMBER, pb.OperationKind_OPERATION_KIND_REMOVE_MEMBER
+	n := openSplitNode(t, t.TempDir())
+	home := n.loadParent(1)
+	var version int64
+	newMembership := func(kind pb.OperationKind, group, principal string) *pb.Operation {
+		version++
+		return &pb.Operation{Kind: kind, Org: splitOrg, Id: group, Principal: principal, Version: version}
+	}
+	applyOperations := func(r *replica, operations ...*pb.Operation) (previousClock uint64) {
+		previousClock = r.stored.Clock
+		require.NoError(t, n.applyRecord(r, &pb.Record{FormatVersion: recordFormatVersion, Operations: operations}).refusal)
+		return previousClock
+	}
+	newRestrictedPut := func(group string, isInChild bool) *pb.Operation {
+		for index := 0; ; index++ {
+			if id := fmt.Sprint(group, index); childKeys.Contains(keyspace.GetDocumentKey(splitOrg, id)) == isInChild {
+				return storetest.NewPut(splitOrg, id, 1, "ticket", &pb.ACL{Version: 1, Allow: []string{"group:" + group}, Deny: []string{"group:" + group, "group:suspended"}})
+			}
+		}
+	}
+	beforeSplit := applyOperations(home, newRestrictedPut("before_split", true), newMembership(add, "before_split", "group:nested"))
+	n.splitParent(home)
+	child := n.openReplica(splitChildID)
+	applyOperations(child, newRestrictedPut("in_child", true))
+	afterPut := applyOperations(home, newRestrictedPut("in_home", false))
+	readRevocations := func(afterTimestamp uint64) *pb.ReadRevocationsResponse {
+		filter, err := child.state.Load().catalog.GetGroupFilter(childKeys.First.OrgHash).ToBytes()
+		require.NoError(t, err)
+		response, err := home.readRevocations(home.state.Load(), &pb.ReadRevocationsRequest{AfterTimestamp: afterTimestamp, GroupFilters: [][]byte{filter}})
+		require.NoError(t, err)
+		return response
+	}
+	require.False(t, readRevocations(afterPut).HasChanged)
+	require.False(t, readRevocations(beforeSplit).IsSufficient)
+
+	suspension, removal := newMembership(add, "suspended", "user:ann"), newMembership(remove, "agents", "user:ann")
+	beforeRemoval := applyOperations(home, suspension, removal, newMembership(remove, "suspended", "user:ann"), newMembership(add, "agents", "user:ann"))
+	response := readRevocations(beforeRemoval)
+	require.Len(t, response.Revocations, 2)
+	require.True(t, response.IsSufficient && response.Revocations[0].Operation.EqualVT(suspension) && response.Revocations[1].Operation.EqualVT(removal), "%v", response)
+	home.recentMemberships.discardExpired(time.Now().Add(2 * membershipLogRetention))
+	require.False(t, readRevocations(beforeRemoval).IsSufficient)
+
+	repair := &pb.Operation{Kind: remove, Org: splitOrg, Id: "agents", Principal: "user:ann", Version: 1, StuckVersion: version, MinStuckVersion: 2}
+	for _, operations := range [][]*pb.Operation{
+		{repair},
+		{newMembership(add, "suspended", "group:agents")},
+		{newMembership(add, "before_split", "user:ann")},
+		{newMembership(remove, "in_child", "user:ann")},
+		{newMembership(remove, "in_home", "user:ann")},
+		{newMembership(add, "nested", "user:ann")},
+		{newMembership(remove, "nested", "user:ann"), newMembership(remove, "before_split", "group:nested")},
+		{{Kind: pb.OperationKind_OPERATION_KIND_ERASE_ORG, Org: splitOrg, Version: 1}},
+	} {
+		require.False(t, readRevocations(applyOperations(home, operations...)).IsSufficient, "%v", operations)
+	}
+	require.Empty(t, home.recentMemberships.entries)
+}

@@ -1,0 +1,162 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/dispatch"
+	"github.com/genswitch/genswitch/internal/router/coordinator"
+)
+
+// A cut is the whole state of each partition at a moment of its own, such that together they grant
+// only access that existed. No write waits for it, and it relies on no clock.
+//
+// A split organization's memberships are read before its other partitions. If both change meanwhile,
+// nothing tells in which order. The cut then includes the membership writes of that interval that
+// take access away, and not those that grant it.
+const (
+	maxCutAttempts = 8
+	// A cut without such an interval is preferred for this many attempts, or this long.
+	exactCutAttempts = 2
+	exactCutTimeout  = 100 * time.Millisecond
+	// A source that has not reached its end after maxTailReads has more changes than a page is likely to take.
+	maxTailReads = 3
+)
+
+var errNoCut = errors.New("concurrent writes prevented a cut of the feed")
+
+// appendTail reports whether the page could be extended to a cut. The feed has only a register's last write, so
+// a page that ended in the past of a partition would lack the registers that were written again, while it
+// had later changes of others. Another partition can still commit a change before those of the tail, so next
+// does not pass them, and the following page repeats them.
+func (p *feedPage) appendTail(ctx context.Context) (bool, error) {
+	if err := p.readCut(ctx); errors.Is(err, errNoCut) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	if err := p.moveChanges(); err != nil {
+		return false, err
+	}
+	p.advanceNext()
+	extended := *p
+	for _, source := range p.sources {
+		source.buffer, source.scanned = append(source.buffer, source.revocations...), math.MaxUint64
+	}
+	if err := extended.moveChanges(); err != nil || extended.findFirstChange() != nil {
+		return false, err
+	}
+	p.changes = extended.changes
+	return true, nil
+}
+
+// readCut reads each source up to its state in a cut. Chains of sources that split organizations connect are independent.
+func (p *feedPage) readCut(ctx context.Context) error {
+	chains, ctx := errgroup.WithContext(ctx)
+	for sources := p.sources; len(sources) > 0; {
+		chain := takeSources(sources, func(source *feedSource) bool { return source.partition.Range.First.DocumentHash != 0 })
+		if len(chain) > 1 || chain[0].scanned < chain[0].clock || p.snapshotAction == keepSnapshot {
+			chains.Go(func() error { return p.retryChain(ctx, chain) })
+		}
+		sources = sources[len(chain):]
+	}
+	return chains.Wait()
+}
+
+// takeSources returns the first source, and the following ones while isTaken accepts them.
+func takeSources(sources []*feedSource, isTaken func(*feedSource) bool) []*feedSource {
+	count := 1
+	for count < len(sources) && isTaken(sources[count]) {
+		count++
+	}
+	return sources[:count]
+}
+
+func (p *feedPage) retryChain(ctx context.Context, chain []*feedSource) error {
+	startTime := time.Now()
+	for attempt := 0; attempt < maxCutAttempts && time.Since(startTime) < pageTimeout; attempt++ {
+		replies, err := p.readChain(ctx, chain)
+		if err != nil {
+			return err
+		}
+		requiresExactCut := attempt < exactCutAttempts && time.Since(startTime) < exactCutTimeout
+		if !slices.ContainsFunc(replies, func(reply *pb.ReadRevocationsResponse) bool {
+			return !reply.IsSufficient || reply.HasChanged && requiresExactCut
+		}) {
+			return nil
+		}
+	}
+	return errNoCut
+}
+
+// readChain returns a reply for each organization whose documents changed around the read of its memberships.
+// The last partition of one organization is the home of the next.
+func (p *feedPage) readChain(ctx context.Context, chain []*feedSource) (replies []*pb.ReadRevocationsResponse, err error) {
+	if _, err := p.readToEnd(ctx, chain[0]); err != nil {
+		return nil, err
+	}
+	for len(chain) > 1 {
+		home := chain[0]
+		parts := takeSources(chain[1:], func(source *feedSource) bool {
+			return source.partition.Range.First.OrgHash == home.partition.Range.Last.OrgHash
+		})
+		var hasPartChanged atomic.Bool
+		err := forEachSource(ctx, parts, func(ctx context.Context, part *feedSource) error {
+			hasChanged, err := p.readToEnd(ctx, part)
+			hasPartChanged.CompareAndSwap(false, hasChanged)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		if chain, home.revocations = chain[len(parts):], nil; hasPartChanged.Load() {
+			reply, err := p.readRevocations(ctx, home, parts)
+			if err != nil {
+				return nil, err
+			}
+			replies, home.revocations = append(replies, reply), reply.Revocations
+		}
+	}
+	return replies, nil
+}
+
+// readToEnd reads the present state of source, and reports whether it differs from that of the previous read.
+// With keepSnapshot, a replica keeps that state instead.
+func (p *feedPage) readToEnd(ctx context.Context, source *feedSource) (hasChanged bool, err error) {
+	if p.snapshotAction == keepSnapshot {
+		source.limit, source.buffer = 1, nil
+		err := p.readSource(ctx, source, true)
+		hasChanged, source.scanned = len(source.buffer) > 0 || source.scanned < source.clock, source.clock
+		return hasChanged, err
+	}
+	previousCount := len(source.buffer)
+	for range maxTailReads {
+		source.limit = maxPageLimit
+		if err := p.readSource(ctx, source, false); err != nil || source.scanned >= source.clock {
+			return len(source.buffer) > previousCount, err
+		}
+	}
+	return true, errNoCut
+}
+
+func (p *feedPage) readRevocations(ctx context.Context, home *feedSource, parts []*feedSource) (*pb.ReadRevocationsResponse, error) {
+	request := &pb.ReadRevocationsRequest{PartitionId: uint32(home.partition.ID), AfterTimestamp: home.clock}
+	for _, part := range parts {
+		request.GroupFilters = append(request.GroupFilters, part.groupFilter)
+	}
+	reply, err := dispatch.CallAnyReplica(ctx, p.server.dispatcher, home.partition.ID, func(ctx context.Context, client pb.DataClient) (*pb.ReadRevocationsResponse, error) {
+		return client.ReadRevocations(ctx, request)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return reply, cmp.Or(coordinator.CheckRange(home.partition, reply.Range), p.ticket.ReserveBytes(int64(reply.SizeVT())))
+}
