@@ -73,8 +73,11 @@ type BulkItem struct {
 	Line   int `json:"line"`
 	Status int `json:"status"`
 	WriteResult
-	Code   string `json:"code,omitempty"`
-	Detail string `json:"detail,omitempty"`
+	// SupersededByLaterLine means that the router repeated the line after a node's failure, and that its
+	// ACL or membership then lost to a later line of the same request. It does not count as superseded.
+	SupersededByLaterLine bool   `json:"superseded_by_later_line,omitzero"`
+	Code                  string `json:"code,omitempty"`
+	Detail                string `json:"detail,omitempty"`
 }
 
 // GetError returns the item's failure as an *Error, or nil.
@@ -100,6 +103,7 @@ func (r *BulkResponse) CountItem(op string, item BulkItem) {
 	switch isSuperseded := item.Result == ResultSuperseded; {
 	case item.Status != http.StatusOK:
 		r.Errors = true
+	case item.SupersededByLaterLine:
 	case item.ACLResult == ResultSuperseded || isSuperseded && op == OpSetACL:
 		r.SupersededACLCount++
 	case isSuperseded && (op == OpAddMember || op == OpRemoveMember):

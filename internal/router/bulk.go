@@ -38,8 +38,6 @@ type bulkItem struct {
 	partitionID keyspace.PartitionID
 	// isMisrouted means that the last attempt met a split, and mayBeApplied that the outcome of one is unknown.
 	isMisrouted, mayBeApplied bool
-	// hasLostToOwnRecord means that a permission change is superseded only because the router repeated its record.
-	hasLostToOwnRecord bool
 }
 
 func (i *bulkItem) setOutcome(result api.WriteResult, err error) {
@@ -119,9 +117,7 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 
 func (s *server) countBulkItem(x *exchange, result *bulkResponseJSON, item *bulkItem) {
 	s.logAdminLine(x, item)
-	if !item.hasLostToOwnRecord {
-		result.CountItem(operationNames[item.kind], item.BulkItem)
-	}
+	result.CountItem(operationNames[item.kind], item.BulkItem)
 	if item.Status != http.StatusOK {
 		s.metrics.recordFailedLine(item.kind, item.Status)
 	}

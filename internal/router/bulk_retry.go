@@ -21,7 +21,7 @@ func markRepeatedItems(items []*bulkItem, results []*pb.WriteResult) {
 		case operation.Kind != kindSetACL:
 			id.resetKind, outcome = kindResetACL, result.AclOutcome
 		}
-		items[i].hasLostToOwnRecord = outcome == pb.Outcome_OUTCOME_SUPERSEDED && version <= duplicateVersions[id]
+		items[i].SupersededByLaterLine = outcome == pb.Outcome_OUTCOME_SUPERSEDED && version <= duplicateVersions[id]
 		if outcome == pb.Outcome_OUTCOME_DUPLICATE {
 			duplicateVersions[id] = max(duplicateVersions[id], version)
 		}

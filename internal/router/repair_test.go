@@ -90,6 +90,11 @@ func TestRepeatedRecordCountsOnlyLinesThatLostToOtherWrites(t *testing.T) {
 		result, err := f.client.WriteBulkLines(t.Context(), lines)
 		require.NoError(t, err)
 		require.Equal(t, [2]int{expectedCount, expectedCount}, [2]int{result.SupersededACLCount, result.SupersededMembershipCount})
+		var recounted client.BulkResponse
+		for _, item := range result.Items {
+			recounted.CountItem(client.OpSetACL, item)
+		}
+		require.Equal(t, 2*expectedCount, recounted.SupersededACLCount, "a client that counts the items itself")
 	}
 }
 

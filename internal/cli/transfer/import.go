@@ -242,6 +242,7 @@ func (m *importer) countRecord(summary *ImportSummary, done *record) error {
 		summary.DuplicateCount++
 	}
 	switch {
+	case done.outcome.SupersededByLaterLine:
 	case done.outcome.ACLResult == client.ResultSuperseded || done.isACL && done.outcome.Result == client.ResultSuperseded:
 		summary.SupersededACLCount++
 	case done.hasNoACL:
