@@ -26,7 +26,7 @@ func TestNodeRestartsAtNewAddress(t *testing.T) {
 
 			c.waitUntil(func() error {
 				current, err := clustermap.FetchMap(t.Context(), c.pool, moved.Listen, nil, 0)
-				if err != nil || current == nil || !slices.Contains(getAddresses(current), moved.Listen) {
+				if err != nil || current == nil || !slices.Contains(clustermap.ListAddresses(current), moved.Listen) {
 					return fmt.Errorf("nodes are %v with error %w, expected one at %s", current.GetNodes(), err, moved.Listen)
 				}
 				return c.watcher.OfferMap(current)
@@ -74,4 +74,24 @@ func TestAllNodesRestartAtNewAddresses(t *testing.T) {
 			c.checkReplicas()
 		})
 	}
+}
+
+func TestMovedNodesFindEachOtherThroughSeedOutsideControlGroup(t *testing.T) {
+	c := startCluster(t, 4)
+	c.stopWatcher()
+	seedIndex := slices.IndexFunc(c.addresses, func(address string) bool {
+		return !slices.ContainsFunc(c.watcher.GetMap().Control.Replicas, func(voter clustermap.Node) bool { return voter.Address == address })
+	})
+	for _, node := range c.nodes {
+		node.stopNode()
+	}
+	c.moveNodes(c.nodes...)
+	for _, node := range c.nodes {
+		node.Join = []string{c.addresses[seedIndex]}
+		node.startNode()
+	}
+	c.startWatcher()
+	c.waitUntilHealthy(0)
+	c.checkReplicas()
+	require.Len(t, c.watcher.GetMap().Encoded.FormerAddresses, len(c.nodes))
 }

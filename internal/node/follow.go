@@ -136,7 +136,7 @@ func (m *member) keepRegistered(ctx context.Context) error {
 			if err := m.host.Load().CheckForDuplicate(ctx, registered.Address); err != nil {
 				return err
 			}
-			m.locateMovedSeeds(ctx, current)
+			m.locateMovedSeeds(ctx)
 		}
 		updated, err := m.registerNode(ctx, current)
 		if err == nil {
@@ -147,23 +147,6 @@ func (m *member) keepRegistered(ctx context.Context) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// locateMovedSeeds tells the change log which members run at the addresses of Join. If all voters of the control group
-// have moved, none finds another by current, and they cannot register until they have a leader.
-func (m *member) locateMovedSeeds(ctx context.Context, current *clustermap.Map) {
-	var calls sync.WaitGroup
-	for _, address := range m.Join {
-		calls.Go(func() {
-			// After an error there is no member, and the next attempt to register repeats the call.
-			described, _ := clustermap.DescribeNode(ctx, m.pool, transport.Target{Address: address}, &pb.DescribeNodeRequest{})
-			seed := described.GetNode()
-			if registered, found := current.FindNode(clustermap.NodeID(seed.GetId())); found && registered.Address != seed.Address {
-				m.host.Load().SuggestAddress(changelog.NodeID(seed.Id), seed.Address)
-			}
-		})
-	}
-	calls.Wait()
 }
 
 // registerNode calls the member's own address if it leads the control group, or is about to as its

@@ -70,7 +70,8 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 	var created, current *pb.ClusterMap
 	var refusal error
 	err := ctxtime.RetryUntilSuccess(ctx, commandRetryDelay, func() (err error) {
-		if current, err = fetchNewestMap(ctx, pool, config.Join); current != nil {
+		addresses := expandJoinList(ctx, pool, pool.LookupHost, config.Join)
+		if current, err = fetchNewestMap(ctx, pool, addresses); current != nil {
 			if current.DeliveredConfiguration == nil {
 				return errors.New("the partitions are not initialized yet")
 			}
@@ -79,7 +80,7 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		if err != nil {
 			return err
 		}
-		nodes, err := identifyNodes(ctx, pool, config.Join)
+		nodes, err := identifyNodes(ctx, pool, addresses)
 		if err != nil {
 			return err
 		}
@@ -100,6 +101,29 @@ func InitializeCluster(ctx context.Context, config InitializeConfig) (*Initializ
 		Created:   created != nil && created.ClusterId == current.ClusterId,
 		NodeCount: len(current.Nodes), PartitionCount: len(current.Partitions), ReplicaCount: int(current.ReplicaCount),
 	}, nil
+}
+
+// expandJoinList replaces each name that has several addresses by those that answer, if any. The others may have no
+// node, as the IPv6 address of a node that listens on IPv4.
+func expandJoinList(ctx context.Context, pool *transport.Pool, lookupHost clustermap.LookupFunc, join []string) []string {
+	expanded, _ := callEachAddress(join, func(name string) ([]string, error) {
+		addresses := clustermap.ExpandSeeds(ctx, lookupHost, []string{name})[0]
+		if len(addresses) == 1 {
+			return addresses, nil
+		}
+		// The caller reports the failure of a name without an answer.
+		answering, _ := callEachAddress(addresses, func(address string) ([]string, error) {
+			if _, err := clustermap.DescribeNode(ctx, pool, transport.Target{Address: address}, &pb.DescribeNodeRequest{}); err != nil {
+				return nil, err
+			}
+			return []string{address}, nil
+		})
+		if addresses = slices.Concat(answering...); len(addresses) == 0 {
+			return []string{name}, nil
+		}
+		return addresses, nil
+	})
+	return slices.Concat(expanded...)
 }
 
 // fetchNewestMap returns the newest map on the nodes that answer, if any, and the others' errors.
@@ -154,16 +178,8 @@ func distributeFirstMap(ctx context.Context, pool *transport.Pool, first *pb.Clu
 	if _, err := offerMap(arbiter.Address); err != nil {
 		return fmt.Errorf("node %s: %w", arbiter.Address, err)
 	}
-	_, err := callEachAddress(getAddresses(first), offerMap)
+	_, err := callEachAddress(clustermap.ListAddresses(first), offerMap)
 	return err
-}
-
-func getAddresses(m *pb.ClusterMap) []string {
-	addresses := make([]string, len(m.Nodes))
-	for i, node := range m.Nodes {
-		addresses[i] = node.Address
-	}
-	return addresses
 }
 
 // callEachAddress runs all calls in parallel, and returns their replies and the first error.

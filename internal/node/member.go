@@ -33,6 +33,8 @@ type member struct {
 	control  *control.Service
 	// startTime is when the member began to serve.
 	startTime time.Time
+	// movedNodes maps the ID of a member that has reported another address to its *pb.NodeInfo.
+	movedNodes sync.Map
 	// host is nil while the log is being opened, when state machines can already run.
 	host atomic.Pointer[changelog.Host]
 }

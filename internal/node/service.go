@@ -28,6 +28,9 @@ func (m *member) DescribeNode(ctx context.Context, request *pb.DescribeNodeReque
 		}
 	}
 	response := &pb.DescribeNodeResponse{Node: m.getNodeInfo(), IsRecovering: m.host.Load().IsRecovering(), MapVersion: m.getMapVersion()}
+	if request.MovedNode != nil {
+		response.MovedNodes = m.exchangeMovedNodes(request.MovedNode)
+	}
 	for _, group := range groups {
 		info := describeGroup(group)
 		// Lookups of a leader name their groups, and must not wait for a read barrier.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"crypto/subtle"
 	"strings"
@@ -71,7 +72,7 @@ var errNoPartition = apierror.New(apierror.Unavailable, "the router reaches no p
 
 // addRefusal extends an error of a router that reaches no node, if the nodes run another version or belong to another cluster.
 func (s *server) addRefusal(err error) error {
-	if refusal := s.pool.GetRecentRefusal(); refusal != nil {
+	if refusal := cmp.Or(s.watcher.GetJoinRefusal(), s.pool.GetRecentRefusal()); refusal != nil {
 		return apierror.New(apierror.Unavailable, "%s: %v", apierror.Convert(err).Detail, refusal)
 	}
 	return err

@@ -29,7 +29,7 @@ func (w *Watcher) updateSeeds(ctx context.Context) {
 			return
 		}
 		var calls sync.WaitGroup
-		seeds := *w.seeds.Load()
+		seeds := w.GetSeeds()
 		for range min(len(seeds), maxAnnouncementCount) {
 			address := seeds[next%len(seeds)]
 			next++

@@ -115,7 +115,9 @@ func TestWatcherLearnsFromMembersAndNeverGoesBack(t *testing.T) {
 	defer pool.Close()
 	failing := transporttest.StartServer(t, credentials, func(grpc.ServiceRegistrar) {})
 	member := startFakeNode(t, credentials, &fakeNode{encoded: buildTestMap(3, failing)})
-	seed := startFakeNode(t, credentials, &fakeNode{encoded: buildTestMap(2, member)})
+	first := buildTestMap(2, member)
+	first.FormerAddresses = []string{failing}
+	seed := startFakeNode(t, credentials, &fakeNode{encoded: first})
 	watcher := NewWatcher(pool, []string{failing, seed}, slog.Default())
 	go watcher.Run(t.Context())
 	if _, err := watcher.WaitForMap(t.Context(), 2); err != nil {

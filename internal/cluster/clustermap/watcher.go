@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/genswitch/genswitch/internal/base/ctxtime"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/transport"
 )
@@ -35,7 +36,8 @@ type Watcher struct {
 	seedNames     []string
 	seeds         atomic.Pointer[[]string]
 	hasPollFailed atomic.Bool
-	lookupHost    func(ctx context.Context, host string) ([]string, error)
+	joinRefusal   atomic.Pointer[error]
+	lookupHost    LookupFunc
 	logger        *slog.Logger
 
 	// mutex serializes replacements of current and protects the fields after it.
@@ -146,17 +148,18 @@ func (w *Watcher) Run(ctx context.Context) {
 		}
 		failureCount++
 		w.hasPollFailed.Store(true)
-		select {
-		case <-time.After(retryDelay):
-		case <-ctx.Done():
+		delay := retryDelay
+		if w.GetJoinRefusal() != nil {
+			delay = firstPollWait // Each refusal costs lookups and a log entry.
 		}
+		ctxtime.TrySleep(ctx, delay)
 	}
 }
 
 // chooseAddress asks control members, since they learn of a change first and few connections result.
 // Other nodes and the seeds are asked too, in case the known members are all gone or out of date.
 func (w *Watcher) chooseAddress(round, failureCount int) string {
-	current, seeds := w.GetMap(), *w.seeds.Load()
+	current, seeds := w.GetMap(), w.GetSeeds()
 	isFallback := round%fallbackPollInterval == 0 || failureCount%3 == 2
 	switch {
 	case current == nil && len(seeds) == 0:
@@ -198,6 +201,7 @@ func (w *Watcher) pollNode(ctx context.Context, address string) bool {
 	}
 	if w.pool.GetClusterID() == 0 {
 		encoded, err = w.chooseFirstMap(ctx, encoded)
+		w.joinRefusal.Store(new(err))
 	}
 	if err == nil {
 		err = w.OfferMap(encoded)
