@@ -95,7 +95,9 @@ func FindRecord(records []*pb.TokenRecord, id string) (index int, isFound bool) 
 // revoked, so it works on every router at once. Any other needs a record: a lost record denies.
 func IsRevoked(claims *pb.TokenClaims, clusterMap *pb.ClusterMap) bool {
 	if index, isFound := FindRecord(clusterMap.Tokens, claims.Id); isFound {
-		return clusterMap.Tokens[index].RevocationRevision != 0
+		// A late attempt to create the token can register its ID again, after the revoked record was pruned.
+		record := clusterMap.Tokens[index]
+		return record.RevocationRevision != 0 || claims.MapVersion != 0 && claims.MapVersion < record.Claims.MapVersion
 	}
 	return claims.ClusterId != clusterMap.ClusterId || claims.MapVersion <= clusterMap.Version
 }
