@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -34,30 +35,38 @@ func (s *Service) Verify(ctx context.Context, request *pb.VerifyRequest) (*pb.Ve
 		if captured == nil {
 			return nil, apierror.New(apierror.ReplicaNotReady, "partition %d has no state of verification %d on this node", r.id, request.VerificationId)
 		}
-		audit := &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}
-		start := time.Now()
-		s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
-		if duration := time.Since(start); duration > slowAuditDuration {
-			s.config.Logger.Info("finished an audit", "partition", r.id, "documents", audit.documentCount,
-				"duration", duration.Round(time.Millisecond), "yielded", audit.yielder.GetSleepDuration().Round(time.Millisecond))
-		}
-		r.checkpoints.releaseCheckpoint(captured)
-		if err != nil {
-			return nil, err
-		}
-		if r.hasSplitSince(captured.state) {
-			return nil, apierror.New(apierror.WrongRange, "partition %d split after verification %d", r.id, request.VerificationId)
-		}
-		response.DocumentsFailure, response.PermissionsFailure = audit.documents.String(), audit.permissions.String()
-		response.PermissionsDigest, response.DocumentCount = uint64(audit.permissionsDigest), audit.documentCount
-		if audit.isCatalogDamaged {
-			s.config.Logger.Error("the catalog differs from the store; reloading it", "partition", r.id)
-			if err := r.reloadState(captured.state.catalog); err != nil {
-				s.config.OnFatalError(err)
-			}
-		}
-		return response, nil
+		return s.runAudit(ctx, r, &audit{checkpoint: captured, generations: current.getVerifiedGenerations(request)}, request, response)
 	})
+}
+
+// runAudit completes response, and releases the checkpoint of audit.
+func (s *Service) runAudit(ctx context.Context, r *replica, audit *audit, request *pb.VerifyRequest, response *pb.VerifyResponse) (_ *pb.VerifyResponse, err error) {
+	start := time.Now()
+	s.indexer.RunInBackground(func() { err = audit.compareAll(ctx) })
+	if duration := time.Since(start); duration > slowAuditDuration {
+		s.config.Logger.Info("finished an audit", "partition", r.id, "documents", audit.documentCount,
+			"duration", duration.Round(time.Millisecond), "yielded", audit.yielder.GetSleepDuration().Round(time.Millisecond))
+	}
+	r.checkpoints.releaseCheckpoint(audit.checkpoint)
+	if err != nil {
+		return nil, err
+	}
+	if r.hasSplitSince(audit.state) {
+		return nil, apierror.New(apierror.WrongRange, "partition %d split after verification %d", r.id, request.VerificationId)
+	}
+	// The files of a generation that was closed meanwhile read as if they lacked its documents.
+	if latest := r.state.Load(); latest == nil || !slices.Equal(latest.getVerifiedGenerations(request), audit.generations) {
+		return nil, apierror.New(apierror.ReplicaNotReady, "partition %d was unloaded on this node during verification %d", r.id, request.VerificationId)
+	}
+	response.DocumentsFailure, response.PermissionsFailure = audit.documents.String(), audit.permissions.String()
+	response.PermissionsDigest, response.DocumentCount = uint64(audit.permissionsDigest), audit.documentCount
+	if audit.isCatalogDamaged {
+		s.config.Logger.Error("the catalog differs from the store; reloading it", "partition", r.id)
+		if err := r.reloadState(audit.state.catalog); err != nil {
+			s.config.OnFatalError(err)
+		}
+	}
+	return response, nil
 }
 
 // getVerifiedGenerations returns the candidate and then the active generation, or nil if one is unknown.

@@ -16,3 +16,14 @@ func TestReplicaWithoutTheVerificationRecordCountsAsUnreachable(t *testing.T) {
 	})
 	require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady), "the error is %v", err)
 }
+
+func TestReplicaThatIsRemovedDuringItsAuditCountsAsUnreachable(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	r := n.loadParent(10)
+	current, request := r.state.Load(), &pb.VerifyRequest{VerificationId: 1, CandidateGenerationId: 1, ActiveGenerationId: 1}
+	r.checkpoints.addCheckpoint(r.captureCheckpoint(1, current))
+	started := &audit{checkpoint: r.checkpoints.acquireCheckpoint(1, current.clock), generations: current.getVerifiedGenerations(request)}
+	require.NoError(t, r.Destroy())
+	_, err := n.runAudit(t.Context(), r, started, request, &pb.VerifyResponse{})
+	require.True(t, apierror.HasCode(err, apierror.ReplicaNotReady), "the error is %v", err)
+}
