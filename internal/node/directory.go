@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/base/statefile"
@@ -20,6 +21,7 @@ const (
 	lockFileName     = "LOCK"
 	mapFileName      = "cluster-map"
 	mapDeltaFileName = "cluster-map-delta"
+	probeFileName    = "disk-probe"
 	stateName        = "state"
 	discardedName    = "discarded"
 	// Under discardedName.
@@ -47,6 +49,7 @@ type dataDirectory struct {
 	logger     *slog.Logger
 	// savedMap is the map that this process last wrote whole.
 	savedMap *pb.ClusterMap
+	probes   singleflight.Group
 }
 
 func openDataDirectory(filesystem vfs.FS, root string, logger *slog.Logger) (*dataDirectory, error) {
@@ -62,6 +65,12 @@ func openDataDirectory(filesystem vfs.FS, root string, logger *slog.Logger) (*da
 		return nil, fmt.Errorf("lock the data directory %s, which another node may be using: %w", root, err)
 	}
 	return &dataDirectory{filesystem: filesystem, root: root, lock: lock, logger: logger}, nil
+}
+
+// closeDirectory waits for a running probe, and releases the lock.
+func (d *dataDirectory) closeDirectory() error {
+	<-d.probes.DoChan("", func() (any, error) { return struct{}{}, nil })
+	return d.lock.Close()
 }
 
 func (d *dataDirectory) getStatePath(name string) string {

@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, directory.lock.Close()) }()
+	defer func() { err = errors.Join(err, directory.closeDirectory()) }()
 
 	p := &process{Config: config, directory: directory, pool: transport.NewPool(config.Credentials), countFailures: newFailureCounter(config.Metrics),
 		queryMetrics: query.NewMetrics(config.Metrics)}

@@ -92,9 +92,10 @@ func (m *Map) InspectNodes(ctx context.Context, pool *transport.Pool) (descripti
 }
 
 // CollectStatus asks the nodes directly, so it works when it is needed most: without a control
-// majority. It takes about a second at most.
+// majority. It waits up to a second for a silent node, and then up to CheckTimeout for a stalled disk or a failed link.
 func (m *Map) CollectStatus(ctx context.Context, pool *transport.Pool) *api.Cluster {
 	descriptions, survey := m.InspectNodes(ctx, pool)
+	m.checkNodes(ctx, pool, descriptions)
 	status := &api.Cluster{MapVersion: m.Version, Control: m.summarizeGroup(m.Control, descriptions, survey)}
 	status.RecoveryCommand = m.suggestRecovery(descriptions)
 	status.ControlLeader, status.Healthy = status.Control.Leader, status.Control.Healthy && status.RecoveryCommand == ""

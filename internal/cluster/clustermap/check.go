@@ -1,0 +1,48 @@
+package clustermap
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport"
+)
+
+// CheckTimeout is how long Node.CheckNode waits for the node's disk and for its peers.
+const CheckTimeout = 2 * time.Second
+
+// checkNodes adds to descriptions the faults that no group has noticed, because it is idle or does not use that connection.
+func (m *Map) checkNodes(ctx context.Context, pool *transport.Pool, descriptions Descriptions) {
+	results := askAllNodes(m, func(node Node) (*pb.CheckNodeResponse, bool) {
+		if len(descriptions[node.ID]) == 0 {
+			return nil, false
+		}
+		response, err := transport.Call(ctx, pool, node.GetTarget(), CheckTimeout+describeTimeout, pb.NewNodeClient,
+			func(ctx context.Context, client pb.NodeClient) (*pb.CheckNodeResponse, error) {
+				return client.CheckNode(ctx, &pb.CheckNodeRequest{PeerNodeIds: descriptions.listRunningPeers(node.ID)})
+			})
+		return response, err == nil
+	})
+	for id, result := range results {
+		for _, info := range descriptions[id] {
+			if result.IsDiskStalled {
+				info.LaggingVoters = append(info.LaggingVoters, uint64(id))
+			}
+			for _, peerID := range result.UnreachableNodeIds {
+				if slices.Contains(info.Voters, peerID) {
+					info.UnreachableVoters = append(info.UnreachableVoters, peerID)
+				}
+			}
+		}
+	}
+}
+
+// listRunningPeers returns the other described nodes that vote in a group of node id.
+func (d Descriptions) listRunningPeers(id NodeID) (peerIDs []uint64) {
+	for _, info := range d[id] {
+		peerIDs = append(peerIDs, info.Voters...)
+	}
+	slices.Sort(peerIDs)
+	return slices.DeleteFunc(slices.Compact(peerIDs), func(peerID uint64) bool { return NodeID(peerID) == id || d[NodeID(peerID)] == nil })
+}

@@ -1,0 +1,41 @@
+package clustermap
+
+import (
+	"context"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+	"github.com/genswitch/genswitch/internal/cluster/transport/transporttest"
+	"github.com/genswitch/genswitch/internal/testing/fakeclock"
+)
+
+// faultyNode 1 has a stalled disk, and 2 cannot reach 3.
+type faultyNode struct{ *fakeNode }
+
+func (n faultyNode) CheckNode(_ context.Context, request *pb.CheckNodeRequest) (*pb.CheckNodeResponse, error) {
+	id := n.description.Node.Id
+	unreachable := slices.DeleteFunc(request.PeerNodeIds, func(peerID uint64) bool { return id != 2 || peerID != 3 })
+	return &pb.CheckNodeResponse{IsDiskStalled: id == 1, UnreachableNodeIds: unreachable}, nil
+}
+
+func TestStatusShowsFaultsThatNoGroupHasNoticed(t *testing.T) {
+	fakeclock.RunTest(t, func(t *testing.T) {
+		network, voters := transporttest.NewNetwork(t), []uint64{1, 2, 3}
+		var addresses []string
+		for _, id := range voters {
+			node := &fakeNode{description: &pb.DescribeNodeResponse{Node: &pb.NodeInfo{Id: id}, Groups: []*pb.GroupInfo{{LeaderNodeId: 1, Voters: voters}}}}
+			addresses = append(addresses, network.StartServer(func(server grpc.ServiceRegistrar) { pb.RegisterNodeServer(server, faultyNode{node}) }))
+		}
+		m, err := Decode(buildTestMap(1, addresses...))
+		require.NoError(t, err)
+		control := m.CollectStatus(t.Context(), network.NewPool()).Control
+		require.False(t, control.Healthy)
+		for i, expected := range []ReplicaState{ReplicaLagging, ReplicaDisconnected, ReplicaFollower} {
+			require.EqualValues(t, expected, control.Replicas[i].State)
+		}
+	})
+}
