@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"strings"
@@ -60,7 +61,7 @@ func (s *server) authenticateRequest(x *exchange) error {
 	case access.IsExpired(x.claims, x.startTime):
 		return apierror.New(apierror.Unauthenticated, "token %s expired at %s", x.claims.Id,
 			convertUnixTime(x.claims.ExpiryTime).Format(time.RFC3339))
-	case !s.lease.WaitUntilValid(x.request.Context(), leaseTimeout):
+	case !s.lease.WaitUntilValid(context.WithoutCancel(x.request.Context()), leaseTimeout):
 		return s.addRefusal(errUnconfirmedRegistry)
 	case s.lease.IsRecentlyRevoked(x.claims) || access.IsRevoked(x.claims, s.watcher.GetMap().Encoded):
 		return apierror.New(apierror.Unauthenticated, "token %s is revoked, or belongs to another cluster", x.claims.Id)

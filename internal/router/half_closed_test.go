@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 	"time"
 
@@ -14,15 +15,29 @@ import (
 )
 
 // net/http cancels the context of a request whose client has closed its sending side.
-func TestHealthReportsIgnoreCanceledRequestContext(t *testing.T) {
-	f := startFixture(t, &fakeNode{})
+func startHalfClosedFixture(t *testing.T, node *fakeNode) *fixture {
+	f := startFixture(t, node)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	httpServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		f.server.ServeHTTP(writer, request.WithContext(ctx))
 	}))
-	defer httpServer.Close()
+	t.Cleanup(httpServer.Close)
 	f.url = httpServer.URL
+	return f
+}
+
+func TestHalfClosedClientCanWrite(t *testing.T) {
+	f := startHalfClosedFixture(t, &fakeNode{onWrite: func(request *pb.WriteRequest) (*pb.WriteResponse, error) { return acknowledgeWrite(request), nil }})
+	for _, path := range []string{"d", "d/acl"} {
+		reply, text := f.sendRequest("PUT /v1/orgs/o/documents/"+path, strings.NewReader(`{"version":1}`))
+		require.Equal(t, http.StatusOK, reply.StatusCode, text)
+	}
+	f.expectProblem("GET /v1/route", nil, http.StatusServiceUnavailable, "closed its side of the connection")
+}
+
+func TestHealthReportsIgnoreCanceledRequestContext(t *testing.T) {
+	f := startHalfClosedFixture(t, &fakeNode{})
 	// A loaded machine can make the node miss one survey.
 	require.EventuallyWithT(t, func(t *assert.CollectT) {
 		_, text := f.sendRequest("GET /v1/cluster", nil)

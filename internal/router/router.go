@@ -167,7 +167,10 @@ func (s *server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	defer x.finish()
 	result, err := s.handleRequest(x)
 	if err != nil {
-		result = buildProblem(err)
+		if result = buildProblem(err); result.status == http.StatusServiceUnavailable && request.Context().Err() != nil {
+			result = buildProblem(apierror.New(apierror.Unavailable, "%s; the client has closed its side of the connection, which cancels all requests but single writes",
+				apierror.Convert(err).Detail))
+		}
 	}
 	status := max(result.status, http.StatusOK)
 	s.metrics.recordRequest(x, status)
@@ -235,6 +238,10 @@ func (s *server) runHandler(x *exchange, endpoint *endpoint) (response, error) {
 	}
 	ctx := dispatch.WithWaitLimit(x.request.Context(), x.isClassHalfFree)
 	if !endpoint.isLongRunning {
+		// net/http cannot tell a client that has gone from one that closed only its sending side. A single write is cheap enough to finish for both.
+		if endpoint.class == classEdit || endpoint.class == classPermission {
+			ctx = context.WithoutCancel(ctx)
+		}
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, requestTimeout)
 		defer cancel()
