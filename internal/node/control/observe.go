@@ -28,6 +28,18 @@ type observation struct {
 	raftMembers map[uint64]bool
 	// holdsMoves keeps the serving replicas of every partition unchanged while a gate verifies them.
 	holdsMoves bool
+	// timestamp is the controller's wall time in Unix nanoseconds.
+	timestamp int64
+}
+
+// hasHeldMove reports whether a move waits only for the end of a gate.
+func (o *observation) hasHeldMove() bool {
+	for _, group := range o.groups {
+		if group.isTargetReady {
+			return o.holdsMoves
+		}
+	}
+	return false
 }
 
 type nodeObservation struct {
@@ -141,12 +153,12 @@ func (c *controller) observeCluster(ctx context.Context, o *observer) *observati
 }
 
 func (o *observer) buildObservation(m *clustermap.Map, s *survey, descriptions clustermap.Descriptions, now time.Time) *observation {
-	result := &observation{nodes: map[uint64]nodeObservation{}, groups: map[uint32]groupObservation{}, raftMembers: map[uint64]bool{}}
+	result := &observation{nodes: map[uint64]nodeObservation{}, groups: map[uint32]groupObservation{}, raftMembers: map[uint64]bool{}, timestamp: now.UnixNano()}
 	downSince, leaders := map[clustermap.NodeID]time.Time{}, map[keyspace.PartitionID]*pb.GroupInfo{}
 	for i, node := range m.Nodes {
 		if descriptions[node.ID] == nil {
 			if downSince[node.ID] = o.downSince[node.ID]; downSince[node.ID].IsZero() {
-				downSince[node.ID] = now.Add(-getRecordedDownDuration(m.Encoded.Nodes[i]))
+				downSince[node.ID] = now.Add(-getRecordedDownDuration(m.Encoded.Nodes[i], now.Add(-scaleInterval(maxObservationGap, m))))
 			}
 			result.nodes[uint64(node.ID)] = nodeObservation{downDuration: now.Sub(downSince[node.ID])}
 			continue

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -25,18 +26,25 @@ func (c *controller) runPlacement(ctx context.Context) {
 		return
 	}
 	o := observer{rounds: make(chan clustermap.Descriptions)}
-	var proxySelection sync.WaitGroup
-	defer proxySelection.Wait()
-	proxySelection.Go(func() { c.runProxySelection(ctx, o.rounds) })
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { c.runProxySelection(ctx, o.rounds) })
+	reservation := slotReservation{slot: c.gateSlot}
 	for {
 		before, mapChanged := c.Watcher.SubscribeToMap()
 		observed := c.observeCluster(ctx, &o)
 		var events []placementEvent
+		hasSlot := reservation.isAcquired.Load()
 		_, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
-			observed.holdsMoves = len(c.gateSlot) > 0
+			observed.holdsMoves = !hasSlot && len(c.gateSlot) > 0
 			events = planPlacement(next, observed)
 			return nil
 		})
+		if hasSlot {
+			reservation.releaseSlot()
+		} else if observed.hasHeldMove() {
+			reservation.requestSlot(ctx, &tasks)
+		}
 		if err == nil {
 			c.logEvents(before, events)
 		}
@@ -52,6 +60,33 @@ func (c *controller) runPlacement(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// slotReservation queues for a slot without blocking the placement rounds. Consecutive gates never leave it free.
+type slotReservation struct {
+	slot        chan struct{}
+	isRequested bool
+	isAcquired  atomic.Bool
+}
+
+func (r *slotReservation) requestSlot(ctx context.Context, tasks *sync.WaitGroup) {
+	if r.isRequested {
+		return
+	}
+	r.isRequested = true
+	tasks.Go(func() {
+		select {
+		case r.slot <- struct{}{}:
+			r.isAcquired.Store(true)
+		case <-ctx.Done():
+		}
+	})
+}
+
+func (r *slotReservation) releaseSlot() {
+	r.isRequested = false
+	r.isAcquired.Store(false)
+	<-r.slot
 }
 
 // hasPlacementWork reports whether a step is in progress that another may follow at once.

@@ -24,6 +24,8 @@ const (
 	learnerTimeout = 15 * time.Second
 	// downDurationStep is the most that a change of the controller adds to the timeout of an unreachable node.
 	downDurationStep = 5 * time.Second
+	// maxObservationGap covers one downDurationStep and a few elections.
+	maxObservationGap = 15 * time.Second
 	// diskBytesPerTextByte estimates the disk space of a replica: its snapshot, store and two generations.
 	diskBytesPerTextByte = 2
 	// maxCandidateCount bounds the nodes of one zone that are compared as the target of one move.
@@ -194,14 +196,20 @@ func (p *planner) getDeadNodeTimeout() time.Duration {
 	return cmp.Or(time.Duration(p.next.PlacementPolicy.GetDeadNodeTimeoutMilliseconds())*time.Millisecond, DefaultDeadNodeTimeout)
 }
 
-// recordDownDurations stores durations, not times, so that the next controller needs no synchronized clock.
+// recordDownDurations stores durations, so that a wrong clock of the next controller cannot shorten a timeout.
 func (p *planner) recordDownDurations() {
 	for _, node := range p.nodes {
-		node.DownMilliseconds = uint64(min(node.downDuration.Truncate(downDurationStep), max(p.getDeadNodeTimeout(), learnerTimeout)).Milliseconds())
+		if milliseconds := uint64(node.downDuration.Truncate(downDurationStep).Milliseconds()); milliseconds != node.DownMilliseconds {
+			node.DownMilliseconds, node.DownTimestamp = milliseconds, p.observed.timestamp
+		}
 	}
 }
 
-func getRecordedDownDuration(node *pb.NodeInfo) time.Duration {
+// getRecordedDownDuration returns 0 for a record from before minTime, since the node may have run unobserved after it.
+func getRecordedDownDuration(node *pb.NodeInfo, minTime time.Time) time.Duration {
+	if node.DownTimestamp < minTime.UnixNano() {
+		return 0
+	}
 	return time.Duration(node.DownMilliseconds) * time.Millisecond
 }
 
