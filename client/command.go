@@ -18,11 +18,38 @@ type command struct {
 
 type sequenceKey struct{}
 
-// PinSequence returns a context whose changes of generations, the route and drains count as issued now. They fail with
-// CodeEpochConflict if they could undo a change that succeeds in the meantime.
-func (c *Client) PinSequence(ctx context.Context) (context.Context, error) {
+// PendingCutover is a cutover that counts as issued, but waits for its generation. It is not safe for concurrent use.
+type PendingCutover struct {
+	client         *Client
+	name, sequence string
+}
+
+// PrepareCutover returns a cutover to the named generation that undoes no rollback or other switch that succeeds from now on.
+func (c *Client) PrepareCutover(ctx context.Context, name string) (*PendingCutover, error) {
 	_, sequence, err := c.readRoute(ctx)
-	return context.WithValue(ctx, sequenceKey{}, sequence), err
+	if err != nil {
+		return nil, err
+	}
+	return &PendingCutover{c, name, sequence}, nil
+}
+
+// GetGeneration fails with CodeEpochConflict once the cutover is canceled. For 5 s after each call, a rollback from
+// the generation succeeds in that even if the generation answers no organization.
+func (p *PendingCutover) GetGeneration(ctx context.Context) (*Generation, error) {
+	var sequence string
+	generation, err := sendJSON[Generation](ctx, p.client, request{
+		method: http.MethodGet, path: formatGenerationPath(p.name) + "?cutover_sequence=" + p.sequence,
+		readHeader: func(header http.Header) { sequence = header.Get(api.SequenceHeader) },
+	}, nil)
+	if err == nil {
+		p.sequence = sequence
+	}
+	return generation, err
+}
+
+// CutOver is Client.CutOver. It may be repeated after a failed gate.
+func (p *PendingCutover) CutOver(ctx context.Context, options CutoverRequest) (*Route, error) {
+	return p.client.CutOver(context.WithValue(ctx, sequenceKey{}, p.sequence), p.name, options)
 }
 
 func (c *Client) readRoute(ctx context.Context) (_ *Route, sequence string, _ error) {

@@ -22,7 +22,14 @@ const (
 )
 
 // waitUntilReady polls generation until it is ready or active, and shows its progress on standard error.
-func waitUntilReady(ctx context.Context, call clientCall, generation *client.Generation) (*client.Generation, error) {
+// cutover is nil unless one follows.
+func waitUntilReady(ctx context.Context, call clientCall, generation *client.Generation, cutover *plannedCutover) (*client.Generation, error) {
+	getGeneration := func(ctx context.Context) (*client.Generation, error) {
+		return call.client.GetGeneration(ctx, generation.Name)
+	}
+	if cutover != nil {
+		getGeneration = cutover.GetGeneration
+	}
 	display := newBuildDisplay(call.command.ErrOrStderr())
 	defer display.endLine()
 	for {
@@ -37,12 +44,14 @@ func waitUntilReady(ctx context.Context, call clientCall, generation *client.Gen
 			return nil, fmt.Errorf("stopped waiting (%w); the build of %s continues, and the same command reattaches to it", ctx.Err(), generation.Name)
 		}
 		// A build takes hours, and the wait outlasts an unavailable cluster.
-		latest, err := call.client.GetGeneration(ctx, generation.Name)
+		latest, err := getGeneration(ctx)
 		switch {
 		case err == nil && latest.ID != generation.ID:
 			return nil, &exitError{exitRefused, fmt.Errorf("generation %s with the ID %d was dropped, and its name now belongs to the ID %d", generation.Name, generation.ID, latest.ID)}
 		case err == nil:
 			generation = latest
+		case client.HasCode(err, client.CodeEpochConflict):
+			return nil, fmt.Errorf("the cutover to %s is canceled, which does not stop its build: %w", generation.Name, err)
 		case !client.IsOutcomeUnknown(err):
 			return nil, err
 		case ctx.Err() == nil:

@@ -85,7 +85,7 @@ func newGenerationStatusCommand() *cobra.Command {
 // reportGeneration prints generation. With wait, it first polls until the generation is ready.
 func reportGeneration(ctx context.Context, call clientCall, generation *client.Generation, wait bool) (err error) {
 	if wait {
-		if generation, err = waitUntilReady(ctx, call, generation); err != nil {
+		if generation, err = waitUntilReady(ctx, call, generation, nil); err != nil {
 			return err
 		}
 	}

@@ -27,6 +27,12 @@ type rebuildResult struct {
 	Route      *client.Route        `json:"route"`
 }
 
+// plannedCutover is the switch that --cutover asks for.
+type plannedCutover struct {
+	*client.PendingCutover
+	options client.CutoverRequest
+}
+
 func newRebuildCommand() *cobra.Command {
 	var schemeSource, name string
 	var cutsOver bool
@@ -69,19 +75,20 @@ has this scheme, so the command is safe to repeat.`,
 		if result.Generation, err = attachGeneration(ctx, call, name, scheme); err != nil {
 			return err
 		}
-		if result.Generation, err = waitUntilReady(ctx, call, result.Generation); err != nil {
+		var request *plannedCutover
+		if cutsOver {
+			pending, err := call.client.PrepareCutover(ctx, result.Generation.Name)
+			if err != nil {
+				return err
+			}
+			cutover.IfEpoch, cutover.IfID = &initialRoute.Epoch, result.Generation.ID
+			request = &plannedCutover{pending, cutover}
+		}
+		if result.Generation, err = waitUntilReady(ctx, call, result.Generation, request); err != nil {
 			return err
 		}
 		if result.Route, err = call.client.GetRoute(ctx); err != nil {
 			return err
-		}
-		var request *client.CutoverRequest
-		if cutsOver {
-			request, cutover.IfEpoch, cutover.IfID = &cutover, &initialRoute.Epoch, result.Generation.ID
-			// From here on, a rollback from this generation that succeeds cancels the cutover, even if it keeps the epoch.
-			if ctx, err = call.client.PinSequence(ctx); err != nil {
-				return err
-			}
 		}
 		if err := runGate(ctx, call, &result, request, gateTimeout); err != nil {
 			return err
@@ -123,13 +130,13 @@ func isSameScheme(encoded json.RawMessage, scheme *analysis.Scheme) bool {
 
 // runGate repeats the gate until timeout while built or lag fails, which time can cure: a generation
 // is ready before its slowest replica is. A mismatch of documents or permissions is reported at once.
-func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutover *client.CutoverRequest, timeout time.Duration) (err error) {
+func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutover *plannedCutover, timeout time.Duration) (err error) {
 	for deadline := time.Now().Add(timeout); ; {
 		if result.Gate, err = call.client.VerifyGeneration(ctx, result.Generation.Name); err != nil {
 			return err
 		}
 		if cutover != nil && result.Gate.Passed {
-			if err := attemptCutover(ctx, call, result, *cutover); err != nil {
+			if err := attemptCutover(ctx, call, result, cutover); err != nil {
 				return err
 			}
 		}
@@ -139,6 +146,12 @@ func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutove
 			return nil
 		}
 		call.command.PrintErrf("Waiting for the check %s: %s\n", checks[index].Name, checks[index].Detail)
+		if cutover != nil {
+			// This lets a rollback cancel the cutover between two gates.
+			if _, err := cutover.GetGeneration(ctx); err != nil {
+				return err
+			}
+		}
 		if err := ctxtime.Sleep(ctx, gateRetryInterval); err != nil {
 			return err
 		}
@@ -146,8 +159,8 @@ func runGate(ctx context.Context, call clientCall, result *rebuildResult, cutove
 }
 
 // attemptCutover stores in result either the new route, or the checks of the cutover's own gate if that fails.
-func attemptCutover(ctx context.Context, call clientCall, result *rebuildResult, cutover client.CutoverRequest) error {
-	route, err := call.client.CutOver(ctx, result.Generation.Name, cutover)
+func attemptCutover(ctx context.Context, call clientCall, result *rebuildResult, cutover *plannedCutover) error {
+	route, err := cutover.CutOver(ctx, cutover.options)
 	if refusal, isResponse := errors.AsType[*client.Error](err); isResponse && len(refusal.Checks) > 0 {
 		result.Gate = &client.Verification{Checks: refusal.Checks}
 		return nil

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/api"
 )
 
 // startRebuildRouter creates g2 with the ID 2, which advances the epoch from 4 to 5, and then reports readyID for it.
@@ -53,4 +55,25 @@ func TestRebuildRefusesASuccessorWithItsName(t *testing.T) {
 	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover", "")
 	require.Equal(t, exitRefused, code, errorOutput)
 	require.Empty(t, cutovers)
+}
+
+func TestRebuildEndsOnceItsPendingCutoverIsCanceled(t *testing.T) {
+	startMockRouter(t, func(writer http.ResponseWriter, request *http.Request) {
+		response := `{"id": 2, "name": "g2", "state": "building"}`
+		switch request.URL.RequestURI() {
+		case "/v1/route":
+			writer.Header().Set(api.SequenceHeader, "7")
+		case "/v1/generations/g2?cutover_sequence=7":
+			writer.Header().Set(api.SequenceHeader, "8")
+		case "/v1/generations/g2?cutover_sequence=8":
+			writer.WriteHeader(http.StatusConflict)
+			response = `{"code": "epoch_conflict"}`
+		case "/v1/generations/g2":
+			writer.WriteHeader(http.StatusBadRequest)
+		}
+		_, _ = io.WriteString(writer, response)
+	})
+	code, _, errorOutput := runArguments(t, "rebuild --scheme english --cutover", "")
+	require.Equal(t, exitRefused, code, errorOutput)
+	require.Contains(t, errorOutput, "the cutover to g2 is canceled")
 }

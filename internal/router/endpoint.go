@@ -66,7 +66,7 @@ var endpoints = compileEndpoints([]*endpoint{
 
 	{method: "POST", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleCreateGeneration, maxBodyBytes: maxSmallBodyBytes},
 	{method: "GET", pattern: "/v1/generations", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleListGenerations},
-	{method: "GET", pattern: generationPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetGeneration},
+	{method: "GET", pattern: generationPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleGetGeneration, queryNames: []string{"cutover_sequence"}},
 	{method: "DELETE", pattern: generationPattern, access: accessClusterAdmin, class: classAdmin, handle: (*server).handleDropGeneration, queryNames: []string{"force", "if_id"}},
 	{method: "POST", pattern: generationPattern + "/pause", access: accessClusterAdmin, class: classAdmin, handle: (*server).handlePauseGeneration},
 	{method: "POST", pattern: generationPattern + "/resume", access: accessClusterAdmin, class: classAdmin, handle: (*server).handleResumeGeneration},

@@ -106,7 +106,18 @@ func (s *server) handleListGenerations(ctx context.Context, _ *exchange) (respon
 }
 
 func (s *server) handleGetGeneration(ctx context.Context, x *exchange) (response, error) {
-	info, err := callControl(ctx, s, pb.ControlClient.GetGeneration, &pb.GetGenerationRequest{Name: x.name})
+	request := &pb.GetGenerationRequest{Name: x.name}
+	if x.query.Has("cutover_sequence") {
+		sequence, err := parseSequence("cutover_sequence", x.query.Get("cutover_sequence"))
+		if err != nil {
+			return response{}, err
+		}
+		request.CutoverSequence = &sequence
+	}
+	info, err := callControl(ctx, s, pb.ControlClient.GetGeneration, request)
+	if err == nil && request.CutoverSequence != nil {
+		x.setSequence(info.CutoverSequence)
+	}
 	return response{body: formatGeneration(info)}, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"google.golang.org/grpc"
 
 	"github.com/genswitch/genswitch/api"
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -119,8 +120,19 @@ func (s *server) handleRollback(ctx context.Context, x *exchange) (response, err
 	}
 	x.auditFields = []any{"from", body.From}
 	request := &pb.RollbackRequest{From: body.From, IfEpoch: body.IfEpoch}
-	route, err := callCommand(ctx, s, x, pb.ControlClient.Rollback, request, &request.Identity)
+	route, err := callCommand(ctx, s, x, sendRollbackAttempt, request, &request.Identity)
 	return formatSwitch(route), err
+}
+
+// sendRollbackAttempt gives each attempt the current sequence, so that one which outlives its request cannot undo a later cutover.
+func sendRollbackAttempt(client pb.ControlClient, ctx context.Context, request *pb.RollbackRequest, _ ...grpc.CallOption) (*pb.RouteInfo, error) {
+	current, err := client.GetSequence(ctx, &pb.GetSequenceRequest{})
+	if err != nil {
+		return nil, err
+	}
+	attempt := request.CloneVT()
+	attempt.AttemptSequence = &current.Sequence
+	return client.Rollback(ctx, attempt)
 }
 
 func (s *server) handleGetRoute(ctx context.Context, x *exchange) (response, error) {

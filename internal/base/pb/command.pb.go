@@ -97,6 +97,7 @@ type CommandRecord struct {
 	HasChangedEpoch bool `protobuf:"varint,10,opt,name=has_changed_epoch,json=hasChangedEpoch,proto3" json:"has_changed_epoch,omitempty"`
 	// The generations that the route named before or after the command, if it changed the epoch.
 	RoutedGenerationIds []uint64 `protobuf:"varint,20,rep,packed,name=routed_generation_ids,json=routedGenerationIds,proto3" json:"routed_generation_ids,omitempty"`
+	IsCutover           bool     `protobuf:"varint,22,opt,name=is_cutover,json=isCutover,proto3" json:"is_cutover,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -213,6 +214,13 @@ func (x *CommandRecord) GetRoutedGenerationIds() []uint64 {
 		return x.RoutedGenerationIds
 	}
 	return nil
+}
+
+func (x *CommandRecord) GetIsCutover() bool {
+	if x != nil {
+		return x.IsCutover
+	}
+	return false
 }
 
 type GateCheck struct {
@@ -453,10 +461,13 @@ func (x *GetSequenceRequest) GetAgeNanoseconds() int64 {
 }
 
 type GetSequenceResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sequence      uint64                 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It can include the commands that ended while the request was in transit.
+	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	// The age of each record up to sequence when the response was sent, newest first.
+	AgeNanoseconds []int64 `protobuf:"varint,2,rep,packed,name=age_nanoseconds,json=ageNanoseconds,proto3" json:"age_nanoseconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetSequenceResponse) Reset() {
@@ -496,6 +507,13 @@ func (x *GetSequenceResponse) GetSequence() uint64 {
 	return 0
 }
 
+func (x *GetSequenceResponse) GetAgeNanoseconds() []int64 {
+	if x != nil {
+		return x.AgeNanoseconds
+	}
+	return nil
+}
+
 var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
@@ -504,7 +522,7 @@ const file_command_proto_rawDesc = "" +
 	"\x0fCommandIdentity\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe5\x03\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\x84\x04\n" +
 	"\rCommandRecord\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\fR\trequestId\x12\x1c\n" +
@@ -520,7 +538,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0fhas_changed_map\x18\t \x01(\bR\rhasChangedMap\x12*\n" +
 	"\x11has_changed_epoch\x18\n" +
 	" \x01(\bR\x0fhasChangedEpoch\x122\n" +
-	"\x15routed_generation_ids\x18\x14 \x03(\x04R\x13routedGenerationIds\"\xaf\x01\n" +
+	"\x15routed_generation_ids\x18\x14 \x03(\x04R\x13routedGenerationIds\x12\x1d\n" +
+	"\n" +
+	"is_cutover\x18\x16 \x01(\bR\tisCutover\"\xaf\x01\n" +
 	"\tGateCheck\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06passed\x18\x02 \x01(\bR\x06passed\x12\x16\n" +
@@ -537,9 +557,10 @@ const file_command_proto_rawDesc = "" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x125\n" +
 	"\arecords\x18\x02 \x03(\v2\x1b.genswitch.v1.CommandRecordR\arecords\"=\n" +
 	"\x12GetSequenceRequest\x12'\n" +
-	"\x0fage_nanoseconds\x18\x01 \x01(\x03R\x0eageNanoseconds\"1\n" +
+	"\x0fage_nanoseconds\x18\x01 \x01(\x03R\x0eageNanoseconds\"Z\n" +
 	"\x13GetSequenceResponse\x12\x1a\n" +
-	"\bsequence\x18\x01 \x01(\x04R\bsequenceB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
+	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12'\n" +
+	"\x0fage_nanoseconds\x18\x02 \x03(\x03R\x0eageNanosecondsB1Z/github.com/genswitch/genswitch/internal/base/pbb\x06proto3"
 
 var (
 	file_command_proto_rawDescOnce sync.Once

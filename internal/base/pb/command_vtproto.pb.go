@@ -58,6 +58,7 @@ func (m *CommandRecord) CloneVT() *CommandRecord {
 	r.IsWithdrawal = m.IsWithdrawal
 	r.HasChangedMap = m.HasChangedMap
 	r.HasChangedEpoch = m.HasChangedEpoch
+	r.IsCutover = m.IsCutover
 	if rhs := m.RequestId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -175,6 +176,11 @@ func (m *GetSequenceResponse) CloneVT() *GetSequenceResponse {
 	}
 	r := new(GetSequenceResponse)
 	r.Sequence = m.Sequence
+	if rhs := m.AgeNanoseconds; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.AgeNanoseconds = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -254,6 +260,9 @@ func (this *CommandRecord) EqualVT(that *CommandRecord) bool {
 		}
 	}
 	if !this.FailedGate.EqualVT(that.FailedGate) {
+		return false
+	}
+	if this.IsCutover != that.IsCutover {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -400,6 +409,15 @@ func (this *GetSequenceResponse) EqualVT(that *GetSequenceResponse) bool {
 	if this.Sequence != that.Sequence {
 		return false
 	}
+	if len(this.AgeNanoseconds) != len(that.AgeNanoseconds) {
+		return false
+	}
+	for i, vx := range this.AgeNanoseconds {
+		vy := that.AgeNanoseconds[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -484,6 +502,18 @@ func (m *CommandRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCutover {
+		i--
+		if m.IsCutover {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.FailedGate != nil {
 		size, err := m.FailedGate.MarshalToSizedBufferVT(dAtA[:i])
@@ -845,6 +875,27 @@ func (m *GetSequenceResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AgeNanoseconds) > 0 {
+		var pksize2 int
+		for _, num := range m.AgeNanoseconds {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.AgeNanoseconds {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x12
+	}
 	if m.Sequence != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
 		i--
@@ -920,6 +971,9 @@ func (m *CommandRecord) SizeVT() (n int) {
 	if m.FailedGate != nil {
 		l = m.FailedGate.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsCutover {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1015,6 +1069,13 @@ func (m *GetSequenceResponse) SizeVT() (n int) {
 	_ = l
 	if m.Sequence != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if len(m.AgeNanoseconds) > 0 {
+		l = 0
+		for _, e := range m.AgeNanoseconds {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1503,6 +1564,26 @@ func (m *CommandRecord) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCutover", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCutover = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2041,6 +2122,82 @@ func (m *GetSequenceResponse) UnmarshalVT(dAtA []byte) error {
 				if b < 0x80 {
 					break
 				}
+			}
+		case 2:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.AgeNanoseconds = append(m.AgeNanoseconds, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.AgeNanoseconds) == 0 {
+					m.AgeNanoseconds = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.AgeNanoseconds = append(m.AgeNanoseconds, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeNanoseconds", wireType)
 			}
 		default:
 			iNdEx = preIndex

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,7 +24,7 @@ const maxCommandCount = 256
 type command struct {
 	// identity is nil for a request that has only this attempt and no precondition.
 	identity *pb.CommandIdentity
-	// apply changes next, and names the target in record.
+	// apply changes next, and names the target in record. It returns a *gateError if a gate refuses.
 	apply func(next *pb.ClusterMap, record *pb.CommandRecord) error
 	// conflicts reports whether the command of record could undo later.
 	conflicts conflictRule
@@ -51,7 +52,7 @@ func conflictsWithCutover(record, later *pb.CommandRecord) bool {
 	if hasSameTarget(record, later) {
 		return later.IsWithdrawal
 	}
-	return later.HasChangedEpoch
+	return later.HasChangedEpoch || later.IsCutover
 }
 
 // GetSequence returns the sequence for a new command.
@@ -64,9 +65,10 @@ func (s *Service) GetSequence(ctx context.Context, request *pb.GetSequenceReques
 			return nil, err
 		}
 		response := &pb.GetSequenceResponse{Sequence: current.Commands.GetSequence()}
-		for _, record := range slices.Backward(current.Commands.GetRecords()) {
+		for i, record := range slices.Backward(current.Commands.GetRecords()) {
 			// A timestamp in the future is from another clock. A lower sequence is always safe, but refuses more.
 			if record.Timestamp <= now-request.AgeNanoseconds || record.Timestamp > fault.GetWallTime().UnixNano() {
+				response.AgeNanoseconds = listRecordAges(current.Commands.Records[:i+1])
 				return response, nil
 			}
 			response.Sequence--
@@ -75,6 +77,15 @@ func (s *Service) GetSequence(ctx context.Context, request *pb.GetSequenceReques
 		response.Sequence = max(response.Sequence, 1) - 1
 		return response, nil
 	})
+}
+
+// listRecordAges starts with the last record.
+func listRecordAges(records []*pb.CommandRecord) (ages []int64) {
+	now := fault.GetWallTime().UnixNano()
+	for _, record := range slices.Backward(records) {
+		ages = append(ages, now-record.Timestamp)
+	}
+	return ages
 }
 
 // commitCommand applies or refuses the command and records that, unless an earlier attempt is recorded.
@@ -93,6 +104,10 @@ func (c *controller) commitCommand(ctx context.Context, attempt command) (update
 			next.Reset()
 			proto.Merge(next, before)
 			record = &pb.CommandRecord{RefusalCode: string(refusal.Code), RefusalDetail: strings.ToValidUTF8(refusal.Detail, "\uFFFD")}
+			if failed, isFailedGate := errors.AsType[*gateError](err); isFailedGate {
+				record.FailedGate = failed.result
+				clearGateDetails(next.Commands)
+			}
 		}
 		record.RequestId, record.Timestamp = attempt.identity.GetRequestId(), fault.GetWallTime().UnixNano()
 		records := append(next.Commands.GetRecords(), record)
@@ -100,14 +115,23 @@ func (c *controller) commitCommand(ctx context.Context, attempt command) (update
 		return nil
 	})
 	if err == nil && record.RefusalCode != "" {
-		return nil, nil, &apierror.Error{Code: apierror.Code(record.RefusalCode), Detail: record.RefusalDetail}
+		return nil, record, &apierror.Error{Code: apierror.Code(record.RefusalCode), Detail: record.RefusalDetail}
 	}
 	return updated, record, err
 }
 
+// clearGateDetails bounds the size of the history, which every change of it sends to all processes.
+func clearGateDetails(history *pb.CommandHistory) {
+	for _, record := range history.GetRecords() {
+		for _, check := range record.FailedGate.GetChecks() {
+			check.Detail = ""
+		}
+	}
+}
+
 // isFinalRefusal is false if another attempt may succeed, or may have.
 func isFinalRefusal(code apierror.Code) bool {
-	return code != apierror.Unavailable && code != apierror.CommandExpired
+	return code != apierror.Unavailable && code != apierror.ReplicaNotReady && code != apierror.CommandExpired
 }
 
 // applyIfCurrent leaves next in an undefined state if it fails. A command that changes nothing has no conflict, but

@@ -7,11 +7,15 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
+
+// announcementLifetime exceeds the interval between the polls of a client that waits for a build.
+const announcementLifetime = 5 * time.Second
 
 var errCutoverRecorded = errors.New("another attempt of the cutover has ended")
 
@@ -21,19 +25,25 @@ type cutover struct {
 	request *pb.CutoverRequest
 	// identity has the last sequence up to which no command conflicts. A gate can outlast maxCommandCount commands.
 	identity atomic.Pointer[pb.CommandIdentity]
-	// failedGate is set if this attempt's gate refused.
-	failedGate *pb.GateResult
 }
+
+// gateError is a refusal with the code GateFailed.
+type gateError struct {
+	error
+	result *pb.GateResult
+}
+
+func (e *gateError) Unwrap() error { return e.error }
 
 // Cutover runs the gate and then switches the route.
 func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.CutoverResponse, error) {
 	return runOnLeader(ctx, s, func(ctx context.Context, c *controller) (*pb.CutoverResponse, error) {
 		attempt := &cutover{controller: c, request: request}
 		s.cutovers.Store(attempt, request.Name)
-		updated, err := attempt.runToCommit(ctx)
+		updated, record, err := attempt.runToCommit(ctx)
 		s.cutovers.Delete(attempt)
-		if attempt.failedGate != nil && apierror.HasCode(err, apierror.GateFailed) {
-			return &pb.CutoverResponse{FailedGate: attempt.failedGate}, nil
+		if record.GetFailedGate() != nil && apierror.HasCode(err, apierror.GateFailed) {
+			return &pb.CutoverResponse{FailedGate: record.FailedGate}, nil
 		} else if err != nil {
 			return nil, err
 		}
@@ -42,7 +52,24 @@ func (s *Service) Cutover(ctx context.Context, request *pb.CutoverRequest) (*pb.
 	})
 }
 
-// isCuttingOver reports whether a cutover or verification of the named generation is in its gate or waits for it.
+// announceCutover lets a rollback succeed that only cancels a client's future cutover to the named generation.
+// It returns the sequence with which that cutover continues, or its refusal.
+func (s *Service) announceCutover(current *pb.ClusterMap, name string, sequence uint64) (uint64, error) {
+	if err := checkCutoverConflicts(current, name, &pb.CommandIdentity{Sequence: sequence}); err != nil {
+		return 0, &apierror.Error{Code: apierror.EpochConflict, Detail: apierror.Convert(err).Detail}
+	}
+	key := new(name)
+	s.cutovers.Store(key, name)
+	time.AfterFunc(announcementLifetime, func() { s.cutovers.Delete(key) })
+	return current.Commands.GetSequence(), nil
+}
+
+func checkCutoverConflicts(m *pb.ClusterMap, name string, identity *pb.CommandIdentity) error {
+	later, err := listLaterCommands(m, identity)
+	return cmp.Or(err, checkConflicts(&pb.CommandRecord{GenerationName: name}, later, conflictsWithCutover))
+}
+
+// isCuttingOver reports whether a cutover or verification of the named generation is in its gate, waits for it, or is announced.
 func (s *Service) isCuttingOver(name string) bool {
 	for _, candidateName := range s.cutovers.Range {
 		if candidateName == name {
@@ -53,10 +80,10 @@ func (s *Service) isCuttingOver(name string) bool {
 }
 
 // runToCommit returns a map in which the cutover has taken effect.
-func (c *cutover) runToCommit(ctx context.Context) (updated *pb.ClusterMap, err error) {
+func (c *cutover) runToCommit(ctx context.Context) (updated *pb.ClusterMap, record *pb.CommandRecord, err error) {
 	current, err := c.readMap(ctx)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	c.identity.Store(cmp.Or(c.request.Identity, &pb.CommandIdentity{RequestId: []byte(rand.Text()), Sequence: current.Commands.GetSequence()}))
 	gateContext, cancel := context.WithCancelCause(ctx)
@@ -71,7 +98,7 @@ func (c *cutover) runToCommit(ctx context.Context) (updated *pb.ClusterMap, err 
 		if planned != nil && !fault.IsPlanted(fault.SkipGate) {
 			gateErr = g.runChecks(gateContext)
 		}
-		updated, err = c.commitSwitch(ctx, func(next *pb.ClusterMap) error {
+		updated, record, err = c.commitSwitch(ctx, func(next *pb.ClusterMap) error {
 			if gateErr != nil {
 				return gateErr
 			}
@@ -81,7 +108,7 @@ func (c *cutover) runToCommit(ctx context.Context) (updated *pb.ClusterMap, err 
 		return err
 	})
 	if hasReachedCommit {
-		return updated, err
+		return updated, record, err
 	}
 	return c.commitSwitch(ctx, func(*pb.ClusterMap) error { return cmp.Or(context.Cause(gateContext), err) })
 }
@@ -93,8 +120,7 @@ func (c *cutover) waitUntilObsolete(ctx context.Context, current *pb.ClusterMap)
 		if findCommand(current, identity) != nil {
 			return errCutoverRecorded
 		}
-		later, err := listLaterCommands(current, identity)
-		if err := cmp.Or(err, checkConflicts(&pb.CommandRecord{GenerationName: c.request.Name}, later, conflictsWithCutover)); err != nil {
+		if err := checkCutoverConflicts(current, c.request.Name, identity); err != nil {
 			return err
 		}
 		c.identity.Store(&pb.CommandIdentity{RequestId: identity.RequestId, Sequence: current.Commands.GetSequence()})
@@ -118,8 +144,9 @@ func (c *cutover) planRoute(m *pb.ClusterMap, candidate *pb.Generation) (*pb.Rou
 }
 
 // commitSwitch commits the cutover or its refusal. It calls applyGate only if the route needs a change.
-func (c *cutover) commitSwitch(ctx context.Context, applyGate func(next *pb.ClusterMap) error) (*pb.ClusterMap, error) {
+func (c *cutover) commitSwitch(ctx context.Context, applyGate func(next *pb.ClusterMap) error) (*pb.ClusterMap, *pb.CommandRecord, error) {
 	apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+		record.IsCutover = true
 		candidate, err := findTarget(next.Configuration, c.request.Name, record)
 		if err != nil {
 			return err
@@ -139,7 +166,7 @@ func (c *cutover) commitSwitch(ctx context.Context, applyGate func(next *pb.Clus
 	if err == nil && record.HasChangedEpoch {
 		c.Logger.Info("cut over", "generation", c.request.Name, "is_staged", c.request.Stage != nil, "epoch", updated.Configuration.Route.Epoch)
 	}
-	return updated, err
+	return updated, record, err
 }
 
 // applyGate records the position of g in next, or returns why g does not permit a switch.
@@ -148,8 +175,7 @@ func (c *cutover) applyGate(next *pb.ClusterMap, g *gate) error {
 		return errGateInvalidated
 	}
 	if result := g.buildResult(); !result.Passed && !fault.IsPlanted(fault.SkipGate) {
-		c.failedGate = result
-		return apierror.New(apierror.GateFailed, "generation %q did not pass the gate", g.candidate.Name)
+		return &gateError{apierror.New(apierror.GateFailed, "generation %q did not pass the gate", g.candidate.Name), result}
 	}
 	candidate := findGenerationByID(next.Configuration, g.candidate.Id)
 	candidate.Ready, candidate.RequiredTimestamp = true, max(candidate.RequiredTimestamp, g.passedTimestamp)

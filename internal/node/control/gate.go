@@ -334,7 +334,7 @@ func (g *gate) recordFailure(detail string, names ...checkName) {
 	g.resultMutex.Lock()
 	defer g.resultMutex.Unlock()
 	for _, name := range names {
-		g.failures[name] = append(g.failures[name], detail)
+		g.failures[name] = append(g.failures[name], strings.ToValidUTF8(detail, "\uFFFD"))
 	}
 }
 

@@ -119,7 +119,15 @@ func (s *Service) GetGeneration(ctx context.Context, request *pb.GetGenerationRe
 		if err != nil {
 			return nil, err
 		}
-		return c.describeGeneration(current, generation, c.surveyNodes(ctx)), nil
+		var sequence uint64
+		if request.CutoverSequence != nil {
+			if sequence, err = s.announceCutover(current, request.Name, *request.CutoverSequence); err != nil {
+				return nil, err
+			}
+		}
+		info := c.describeGeneration(current, generation, c.surveyNodes(ctx))
+		info.CutoverSequence = sequence
+		return info, nil
 	})
 }
 

@@ -95,6 +95,9 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 		}
 		var activatedID uint64
 		apply := func(next *pb.ClusterMap, record *pb.CommandRecord) error {
+			if err := checkRollbackAttempt(next, request); err != nil {
+				return err
+			}
 			formerID := next.Configuration.Route.ActiveGenerationId
 			err := applyRollback(next, record, request, s.isCuttingOver(request.From))
 			if activatedID = next.Configuration.Route.ActiveGenerationId; activatedID == formerID {
@@ -110,6 +113,22 @@ func (s *Service) Rollback(ctx context.Context, request *pb.RollbackRequest) (*p
 		c.Logger.Info("rolled back", "from", request.From, "epoch", updated.Configuration.Route.Epoch)
 		return c.waitForRoute(ctx, updated)
 	})
+}
+
+// checkRollbackAttempt refuses an attempt that a command for the route or its generation has overtaken. A router that
+// still awaits the outcome sends another, so the rollback wins that race unless it has already ended with 503.
+func checkRollbackAttempt(m *pb.ClusterMap, request *pb.RollbackRequest) error {
+	if request.AttemptSequence == nil {
+		return nil
+	}
+	later, err := listLaterCommands(m, &pb.CommandIdentity{Sequence: *request.AttemptSequence})
+	hasOvertaken := func(record, later *pb.CommandRecord) bool {
+		return later.HasChangedEpoch || hasSameTarget(record, later)
+	}
+	if err := cmp.Or(err, checkConflicts(&pb.CommandRecord{GenerationName: request.From}, later, hasOvertaken)); err != nil {
+		return &apierror.Error{Code: apierror.ReplicaNotReady, Detail: apierror.Convert(err).Detail}
+	}
+	return nil
 }
 
 // applyRollback succeeds without a change if it is repeated, or if it only cancels a cutover that has not switched yet.

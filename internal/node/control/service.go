@@ -47,7 +47,7 @@ type Service struct {
 	config Config
 	// current is the controller of the term that this node leads, or nil.
 	current atomic.Pointer[controller]
-	// cutovers maps each *cutover that has not committed, and the request of each running verification, to the name of its generation.
+	// cutovers maps each *cutover that has not committed, the request of each running verification, and each announcement to the name of its generation.
 	cutovers sync.Map
 }
 

@@ -68,10 +68,11 @@ async function abortIfUnresponsive(request) {
  * @param {string} method
  * @param {string[]} segments The path after /v1, without percent-encoding.
  * @param {object} [body]
- * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onStatus?: (status: number) => void}} [options]
+ * @param {{parameters?: Record<string, string>, signal?: AbortSignal, onStatus?: (status: number) => void, isCommand?: boolean}} [options]
+ *   A command takes effect at most once, and not after a conflicting change, however late the network delivers it.
  * @returns {Promise<any>} The JSON of the response, or null if it has none.
  */
-export async function callApi(method, segments, body, {parameters, signal, onStatus} = {}) {
+export async function callApi(method, segments, body, {parameters, signal, onStatus, isCommand} = {}) {
   // A browser resolves these segments, even percent-encoded, so the request would reach another resource.
   if (segments.some((segment) => segment === "." || segment === "..")) {
     throw new Error('A browser cannot address the identifiers "." and "..". Use the command line.');
@@ -82,7 +83,13 @@ export async function callApi(method, segments, body, {parameters, signal, onSta
   else abortIfUnresponsive(request);
   let problem;
   try {
-    const response = await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
+    const headers = new Headers({Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"});
+    const route = isCommand ? await fetch("../v1/route", {headers, cache: "no-store", signal: AbortSignal.any(signals)}) : undefined;
+    if (route) {
+      headers.set("Genswitch-Sequence", route.headers.get("Genswitch-Sequence") ?? "");
+      headers.set("Genswitch-Request-Id", crypto.getRandomValues(new Uint32Array(4)).join("-"));
+    }
+    const response = route && !route.ok ? route : await fetch(`../v1/${segments.map(encodeURIComponent).join("/")}${parameters ? `?${new URLSearchParams(parameters)}` : ""}`, {
       method,
       headers: {Authorization: `Bearer ${getToken()}`, "Content-Type": "application/json"},
       body: JSON.stringify(body),

@@ -30,7 +30,7 @@ export function reportInterruptedChange() {
 /** @type {typeof callApi} callApi for a request that changes the cluster. */
 async function sendChange(method, segments, body, options) {
   try {
-    return await callApi(method, segments, body, options);
+    return await callApi(method, segments, body, {...options, isCommand: true});
   } catch (error) {
     if (!(error instanceof ApiError) || error.status > 0 && error.status < 500) throw error;
     throw new Error(`The outcome is unknown: the change may have been applied, or may still be. ${error.message}`);

@@ -138,7 +138,7 @@ function updateActions(element, generation, route) {
   Object.assign(findElement(".drop", element), {hidden: isActive || isRolledOut, onclick: () => openDropDialog(generation, route)});
   Object.assign(pause, {hidden: isActive || isRolledOut || isRollbackTarget, textContent: paused ? "Resume" : "Pause"});
   pause.onclick = () => runAction(pause, output, async () => {
-    await callApi("POST", ["generations", name, paused ? "resume" : "pause"]);
+    await callApi("POST", ["generations", name, paused ? "resume" : "pause"], undefined, {isCommand: true});
     return [];
   });
   verify.onclick = () => runAction(verify, output, async () => {

@@ -1,0 +1,91 @@
+package control
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestAbandonedRollbackAttemptDoesNotUndoLaterCutover(t *testing.T) {
+	for _, earlierKind := range []string{"create", "stage", "cutover"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.createReadyGeneration("g2")
+			require.NoError(t, f.sendAttempt(earlierKind, nil))
+			identity := f.issueCommand("rollback")
+			request := &pb.RollbackRequest{From: "g2", Identity: identity, AttemptSequence: &identity.Sequence}
+			require.NoError(t, f.sendAttempt("cutover", nil))
+			f.expectCode(apierror.ReplicaNotReady)(f.Rollback(t.Context(), request))
+			f.expectSteadyState("g2", stateActive)
+
+			// A router that still waits sends this attempt.
+			request.AttemptSequence = &f.issueCommand("rollback").Sequence
+			route, err := f.Rollback(t.Context(), request)
+			require.NoError(t, err)
+			require.Equal(t, "g1", route.Active)
+		})
+	}
+}
+
+func TestLateCutoverDoesNotUndoCutoverToActiveGeneration(t *testing.T) {
+	runWithFixture(t, func(_ *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		late := f.issueCommand("late")
+		f.expectRoute("g1", "", 1)(f.cutOver("g1", nil))
+		f.expectCode(apierror.EpochConflict)(nil, f.sendAttempt("cutover", late))
+	})
+}
+
+func TestRollbackCancelsCutoverThatWaitsForItsBuild(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.changeWorld(func(world *fakeWorld) { world.unbuiltNodes = map[uint64]bool{1: true, 2: true, 3: true} })
+		require.NoError(t, f.sendAttempt("create", nil))
+		pending := f.issueCommand("pending")
+		pollGeneration := func() error {
+			info, err := f.GetGeneration(t.Context(), &pb.GetGenerationRequest{Name: "g2", CutoverSequence: new(pending.Sequence)})
+			if err == nil {
+				pending.Sequence = info.CutoverSequence
+			}
+			return err
+		}
+		require.NoError(t, pollGeneration())
+		time.Sleep(2 * announcementLifetime)
+		f.expectCode(apierror.NoRollbackTarget)(f.rollBack("g2", nil))
+		for range maxCommandCount + 1 {
+			f.expectCode(apierror.NotFound)(f.dropGeneration("absent", false))
+			require.NoError(t, pollGeneration())
+		}
+		f.expectRoute("g1", "", 1)(f.rollBack("g2", nil))
+		f.expectCode(apierror.EpochConflict)(nil, pollGeneration())
+		f.expectCode(apierror.EpochConflict)(nil, f.sendAttempt("cutover", pending))
+	})
+}
+
+func TestRepeatedCutoverReturnsTheChecksOfItsFailedGate(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		f.changeWorld(func(world *fakeWorld) {
+			world.onVerify = func(_ context.Context, _ uint64, _ *pb.VerifyRequest, response *pb.VerifyResponse) {
+				response.DocumentsFailure = "g2 lacks a document"
+			}
+		})
+		getFailedGate := func(identity *pb.CommandIdentity) *pb.GateResult {
+			response, err := f.Cutover(t.Context(), &pb.CutoverRequest{Name: "g2", Identity: identity})
+			require.NoError(t, err)
+			require.Len(t, response.FailedGate.GetChecks(), len(allChecks))
+			return response.FailedGate.CloneVT()
+		}
+		first := f.issueCommand("first")
+		expected := getFailedGate(first)
+		require.True(t, expected.EqualVT(getFailedGate(first)))
+		getFailedGate(f.issueCommand("second"))
+		for _, check := range expected.Checks {
+			check.Detail = ""
+		}
+		require.True(t, expected.EqualVT(getFailedGate(first)))
+	})
+}
