@@ -375,8 +375,6 @@ type RouteChange struct {
 	Revision   uint64  `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	IsRollback bool    `protobuf:"varint,2,opt,name=is_rollback,json=isRollback,proto3" json:"is_rollback,omitempty"`
 	IfEpoch    *uint64 `protobuf:"varint,3,opt,name=if_epoch,json=ifEpoch,proto3,oneof" json:"if_epoch,omitempty"`
-	// The rollback target is unchanged, and was left by an earlier rollback.
-	KeepsRejectedTarget bool `protobuf:"varint,4,opt,name=keeps_rejected_target,json=keepsRejectedTarget,proto3" json:"keeps_rejected_target,omitempty"`
 	// The generations that earlier rollbacks left or withheld from a cutover, and that have not been active since.
 	RejectedGenerationIds []uint64 `protobuf:"varint,5,rep,packed,name=rejected_generation_ids,json=rejectedGenerationIds,proto3" json:"rejected_generation_ids,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -432,13 +430,6 @@ func (x *RouteChange) GetIfEpoch() uint64 {
 		return *x.IfEpoch
 	}
 	return 0
-}
-
-func (x *RouteChange) GetKeepsRejectedTarget() bool {
-	if x != nil {
-		return x.KeepsRejectedTarget
-	}
-	return false
 }
 
 func (x *RouteChange) GetRejectedGenerationIds() []uint64 {
@@ -3741,15 +3732,14 @@ const file_control_proto_rawDesc = "" +
 	"\rPartitionInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12,\n" +
 	"\x05range\x18\x02 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x125\n" +
-	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"\xe3\x01\n" +
+	"\tplacement\x18\x03 \x01(\v2\x17.genswitch.v1.PlacementR\tplacement\"\xb5\x01\n" +
 	"\vRouteChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1f\n" +
 	"\vis_rollback\x18\x02 \x01(\bR\n" +
 	"isRollback\x12\x1e\n" +
-	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x122\n" +
-	"\x15keeps_rejected_target\x18\x04 \x01(\bR\x13keepsRejectedTarget\x126\n" +
+	"\bif_epoch\x18\x03 \x01(\x04H\x00R\aifEpoch\x88\x01\x01\x126\n" +
 	"\x17rejected_generation_ids\x18\x05 \x03(\x04R\x15rejectedGenerationIdsB\v\n" +
-	"\t_if_epoch\"\xd9\b\n" +
+	"\t_if_epochJ\x04\b\x04\x10\x05\"\xd9\b\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +

@@ -135,7 +135,6 @@ func (m *RouteChange) CloneVT() *RouteChange {
 	r := new(RouteChange)
 	r.Revision = m.Revision
 	r.IsRollback = m.IsRollback
-	r.KeepsRejectedTarget = m.KeepsRejectedTarget
 	if rhs := m.IfEpoch; rhs != nil {
 		tmpVal := *rhs
 		r.IfEpoch = &tmpVal
@@ -1525,9 +1524,6 @@ func (this *RouteChange) EqualVT(that *RouteChange) bool {
 		return false
 	}
 	if p, q := this.IfEpoch, that.IfEpoch; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
-		return false
-	}
-	if this.KeepsRejectedTarget != that.KeepsRejectedTarget {
 		return false
 	}
 	if len(this.RejectedGenerationIds) != len(that.RejectedGenerationIds) {
@@ -3653,16 +3649,6 @@ func (m *RouteChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
 		i--
 		dAtA[i] = 0x2a
-	}
-	if m.KeepsRejectedTarget {
-		i--
-		if m.KeepsRejectedTarget {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
 	}
 	if m.IfEpoch != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfEpoch))
@@ -7066,9 +7052,6 @@ func (m *RouteChange) SizeVT() (n int) {
 	if m.IfEpoch != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfEpoch))
 	}
-	if m.KeepsRejectedTarget {
-		n += 2
-	}
 	if len(m.RejectedGenerationIds) > 0 {
 		l = 0
 		for _, e := range m.RejectedGenerationIds {
@@ -9089,26 +9072,6 @@ func (m *RouteChange) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfEpoch = &v
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field KeepsRejectedTarget", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.KeepsRejectedTarget = bool(v != 0)
 		case 5:
 			if wireType == 0 {
 				var v uint64

@@ -89,3 +89,28 @@ func TestRepeatedCutoverReturnsTheChecksOfItsFailedGate(t *testing.T) {
 		require.True(t, expected.EqualVT(getFailedGate(first)))
 	})
 }
+
+func TestCutoverToRejectedGenerationNeedsPrecondition(t *testing.T) {
+	for _, kind := range []string{"stage", "cutover", "canceled"} {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.createReadyGeneration("g2")
+			f.createReadyGeneration("g3")
+			cutOver := func(name string, ifEpoch *uint64) (*pb.CutoverResponse, error) {
+				return f.Cutover(t.Context(), &pb.CutoverRequest{Name: name, IfEpoch: ifEpoch, HasInferredSequence: true})
+			}
+			if kind == "canceled" {
+				f.expectCode("")(f.GetGeneration(t.Context(), &pb.GetGenerationRequest{Name: "g2", CutoverSequence: &f.issueCommand(kind).Sequence}))
+			} else {
+				require.NoError(t, f.sendAttempt(kind, nil))
+			}
+			require.NoError(t, f.sendAttempt("rollback", nil))
+			f.expectCode(apierror.EpochConflict)(cutOver("g2", nil))
+			f.expectCode("")(cutOver("g3", nil))
+			f.overflowHistory()
+			f.expectCode(apierror.EpochConflict)(cutOver("g2", nil))
+			f.expectCode("")(cutOver("g2", new(f.log.state.getMap().Configuration.Route.Epoch)))
+			f.expectCode("")(cutOver("g3", nil))
+			f.expectCode("")(cutOver("g2", nil))
+		})
+	}
+}
