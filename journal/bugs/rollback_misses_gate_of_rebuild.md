@@ -6,7 +6,7 @@
 
 **Cause.** That gate is a verification, which did not count as a cutover, and a refused rollback conflicted with nothing.
 
-**Fix.** A rollback during a verification succeeds, as during a cutover's gate. The controller cannot know of a command that is between two gates or still waits for the build, so a rollback is then refused as before.
+**Fix.** A rollback during a verification succeeds, as during a cutover's gate. [Another fix](rollback_misses_build_of_rebuild.md) covers the build and the time between two gates.
 
 **Test.** `control.TestRollbackDuringVerificationCancelsTheCutoverAfterIt`.
 

@@ -15,8 +15,7 @@ map. That map needs a majority of the seeds, or no seed that disagrees. `init` a
 **Test** `TestConnectionsStayWithinOneCluster`, `TestFirstMapIsNotThatOfOneForeignSeed`.
 
 **Cost** One more round trip for each new connection, and a separate connection for map polls. A first start waits up to 1 s longer if half of the
-seeds are silent. If only another cluster's nodes answer at the addresses of `--join`, a new process joins that cluster: nothing else tells it which
-one was meant.
+seeds are silent. [Another fix](new_router_joins_other_cluster.md) covers seeds of which only another cluster's answer.
 
 **Options not taken** Closing every early connection at the first map would also end the `Bootstrap` call that delivers it. Looking up the expected
 node by address in the newest map needs no change to callers, but a gate with an earlier map could then count a replacement as its predecessor.

@@ -2,6 +2,8 @@ package control
 
 import (
 	"context"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -111,6 +113,49 @@ func TestCutoverToRejectedGenerationNeedsPrecondition(t *testing.T) {
 			f.expectCode("")(cutOver("g2", new(f.log.state.getMap().Configuration.Route.Epoch)))
 			f.expectCode("")(cutOver("g3", nil))
 			f.expectCode("")(cutOver("g2", nil))
+		})
+	}
+}
+
+// The delayed requests are cutovers without any precondition, and attempts of rollbacks that have ended with 503.
+func TestRandomlyDelayedSwitchesUndoNothing(t *testing.T) {
+	type delayedSwitch struct {
+		isRollback, isOvertaken bool
+		sequence                uint64
+	}
+	for seed := range uint64(4) {
+		runWithFixture(t, func(t *testing.T, f *fixture) {
+			f.createReadyGeneration("g2")
+			random, effectCount := rand.New(rand.NewPCG(seed, 0)), 0
+			var delayed []delayedSwitch
+			for step := range 200 {
+				kind := []string{"cutover", "stage", "rollback"}[random.IntN(3)]
+				isRollback := kind == "rollback"
+				var err error
+				switch choice := random.IntN(3); {
+				case choice == 0:
+					err = f.sendAttempt(kind, nil)
+				case len(delayed) == 0 || choice == 1 && len(delayed) < 4:
+					delayed = append(delayed, delayedSwitch{isRollback: isRollback, sequence: f.issueCommand(step).Sequence})
+					continue
+				default:
+					index, before := random.IntN(len(delayed)), f.formatCommandedState()
+					request := delayed[index]
+					if delayed, isRollback = slices.Delete(delayed, index, index+1), request.isRollback; isRollback {
+						_, err = f.Rollback(t.Context(), &pb.RollbackRequest{From: "g2", AttemptSequence: &request.sequence})
+					} else {
+						_, err = f.Cutover(t.Context(), &pb.CutoverRequest{Name: "g2", HasInferredSequence: true})
+					}
+					if f.formatCommandedState() != before {
+						effectCount++
+						require.False(t, request.isOvertaken, "seed %d, step %d: %+v", seed, step, request)
+					}
+				}
+				for i, other := range delayed {
+					delayed[i].isOvertaken = other.isOvertaken || err == nil && other.isRollback != isRollback
+				}
+			}
+			require.Positive(t, effectCount)
 		})
 	}
 }

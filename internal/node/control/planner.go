@@ -196,7 +196,7 @@ func (p *planner) getDeadNodeTimeout() time.Duration {
 	return cmp.Or(time.Duration(p.next.PlacementPolicy.GetDeadNodeTimeoutMilliseconds())*time.Millisecond, DefaultDeadNodeTimeout)
 }
 
-// recordDownDurations stores durations, so that a wrong clock of the next controller cannot shorten a timeout.
+// recordDownDurations stores durations, not start times, so that the next controller does not add the error of its clock.
 func (p *planner) recordDownDurations() {
 	for _, node := range p.nodes {
 		if milliseconds := uint64(node.downDuration.Truncate(downDurationStep).Milliseconds()); milliseconds != node.DownMilliseconds {
