@@ -105,17 +105,19 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 	deposits.Wait()
 }
 
-// chooseTokenHolder returns a running voter that no change in the log removes, or 0 if there is none or this
-// replica needs no token.
+// chooseTokenHolder returns a running voter that no change in the log removes, preferably a placed one, or 0 if there is none
+// or this replica needs no token. A learner needs one too, since its promotion can commit without it.
 func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) memberID {
 	voters := g.state.Membership.GetVoters()
 	isUnreachable := func(voter uint64) bool {
 		return memberID(voter) != g.memberID && responses[memberID(voter).getNodeID()] == nil
 	}
-	if g.proof != nil || g.isRemoved || !slices.Contains(voters, uint64(g.memberID)) || !slices.ContainsFunc(voters, isUnreachable) {
+	if g.proof != nil || g.isRemoved || !slices.ContainsFunc(voters, isUnreachable) {
 		return 0
 	}
-	for _, voter := range listIncomingVoters(g.findMembershipAt(g.state.LastIndex)) {
+	candidates := listIncomingVoters(g.findMembershipAt(g.state.LastIndex))
+	placed := slices.DeleteFunc(slices.Clone(candidates), func(voter uint64) bool { return !g.isMemberPlaced(voter) })
+	for _, voter := range append(placed, candidates...) {
 		if response := responses[memberID(voter).getNodeID()]; response != nil && !response.IsStopping {
 			return memberID(voter)
 		}

@@ -94,20 +94,44 @@ func TestPlannedRebootDuringMoveNeedsNoDeadVoter(t *testing.T) {
 			c.setPlacement(nodeC, nodeA, nodeD)
 			c.waitUntil("C has appended the membership", hasMissed.Load)
 			c.network.setLinkCut(c.nodes[nodeB].address, c.nodes[nodeD].address, true)
-			group, _ := c.findReplica(nodeB, 1)
-			c.waitUntil("B has a token", func() bool {
-				c.getHost(nodeB).DepositShutdownTokens(t.Context())
-				return group.context.Err() != nil
-			})
-			c.stopNode(nodeB)
-			// The deposit can time out on a busy machine.
-			c.getHost(nodeC).heldTokens.storeToken(c.nodes[nodeB].id, group.state.ShutdownToken)
+			c.stopWithTokenOfAnyHolder(nodeB)
 			c.setIsolated(nodeB, false)
 			c.network.filterMessage.Store(nil)
 			c.rebootNode(nodeB)
 			c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC, nodeD)
 		})
 	}
+}
+
+// D stops as a learner, and B and C commit its promotion. The incoming half then needs D, since A is down.
+func TestPlannedRebootOfMoveTargetNeedsNoDeadVoter(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, 1, 4, 3, 1, nil)
+	acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
+	c.stopNode(nodeA)
+	c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
+		return path.to != c.nodes[nodeD].address || message.GetReply() == nil && !slices.ContainsFunc(listAppendedMemberships(message), isJoint)
+	})
+	c.setPlacement(nodeC, nodeA, nodeD)
+	c.waitUntil("the promotion is committed", func() bool { return slices.Contains(c.getStatus(nodeC, 1).Voters, c.nodes[nodeD].id) })
+	c.stopWithTokenOfAnyHolder(nodeD)
+	c.network.filterMessage.Store(nil)
+	c.rebootNode(nodeD)
+	c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC, nodeD)
+}
+
+// stopWithTokenOfAnyHolder stops a node whose replica of group 1 has an unreachable voter.
+func (c *testCluster) stopWithTokenOfAnyHolder(nodeIndex int) {
+	group, _ := c.findReplica(nodeIndex, 1)
+	c.waitUntil("the replica has a token", func() bool {
+		c.getHost(nodeIndex).DepositShutdownTokens(c.t.Context())
+		return group.context.Err() != nil
+	})
+	c.stopNode(nodeIndex)
+	// The deposit can time out on a busy machine.
+	token := group.state.ShutdownToken
+	holderIndex := slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.id == NodeID(token.HolderNodeId) })
+	c.getHost(holderIndex).heldTokens.storeToken(c.nodes[nodeIndex].id, token)
 }
 
 func TestLeaderOfFiveVotersReplacesMemberWhoseTokenHolderIsGone(t *testing.T) {
