@@ -142,7 +142,6 @@ func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *p
 		node := &plannedNode{NodeInfo: info, nodeObservation: observed.nodes[info.Id], isLeaving: info.IsDraining, orgCounts: map[uint64]int{}}
 		p.nodes, p.nodesByID[info.Id] = append(p.nodes, node), node
 	}
-	p.markDeadNodes()
 	p.addGroup(uint32(clustermap.ControlGroupID), next.Control)
 	for _, partition := range next.Partitions {
 		group, keys := p.addGroup(partition.Id, partition.Placement), keyspace.DecodeRange(partition.Range)
@@ -152,6 +151,7 @@ func newPlanner(next *pb.ClusterMap, observed *observation, movesPerNode int) *p
 			group.org, group.hasOrg = keys.Last.OrgHash, true
 		}
 	}
+	p.markDeadNodes()
 	p.assignSearchWeights()
 	return p
 }
@@ -187,9 +187,19 @@ func (p *planner) markDeadNodes() {
 		return
 	}
 	slices.SortStableFunc(down, func(a, b *plannedNode) int { return cmp.Compare(b.downDuration, a.downDuration) })
-	for _, node := range down[:min(len(down), 1+len(p.nodes)/50)] {
-		node.isLeaving = node.downDuration >= p.getDeadNodeTimeout()
+	slotCount := 1 + len(p.nodes)/50
+	for _, node := range down {
+		if node.isLeaving = slotCount > 0 && node.downDuration >= p.getDeadNodeTimeout(); node.isLeaving && p.hasReplaceableVoter(node) {
+			slotCount--
+		}
 	}
+}
+
+// hasReplaceableVoter is false if node votes only in groups without a leader, which copy nothing.
+func (p *planner) hasReplaceableVoter(node *plannedNode) bool {
+	return slices.ContainsFunc(p.groups, func(group *plannedGroup) bool {
+		return p.observed.groups[group.id].hasLeader && slices.Contains(group.NodeIds, node.Id)
+	})
 }
 
 func (p *planner) getDeadNodeTimeout() time.Duration {
