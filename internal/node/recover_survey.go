@@ -179,13 +179,17 @@ func (s *survivor) isVoterEverywhere(current *clustermap.Map) bool {
 }
 
 // chooseRecoveryNumber exceeds what the survivors know. Only the time, in milliseconds, distinguishes it from the number
-// of an earlier recovery of which they have no trace. No counter rises that fast.
+// of an earlier recovery of which they have no trace. No counter rises that fast. It is the median of now and the
+// survivors' clocks, since one that is behind in this recovery is as harmful as one that was ahead in the earlier one.
 func (s *recoverySurvey) chooseRecoveryNumber(now time.Time) uint64 {
 	greatest := max(s.clusterMap.Version, s.clusterMap.Configuration.Revision)
+	clocks := []int64{now.UnixMilli()}
 	for _, node := range s.nodes {
+		clocks = append(clocks, node.UnixMilliseconds)
 		for _, replica := range node.Replicas {
 			greatest = max(greatest, replica.Membership.Recovery.GetNumber(), node.Partitions[replica.GroupId].GetConfigurationRevision())
 		}
 	}
-	return max(greatest+control.RecoveryGap, uint64(max(now.UnixMilli(), 0)))
+	slices.Sort(clocks)
+	return max(greatest+control.RecoveryGap, uint64(max(clocks[len(clocks)/2], 0)))
 }

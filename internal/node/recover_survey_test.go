@@ -4,6 +4,7 @@ import (
 	"net"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -79,5 +80,16 @@ func TestRecoveryWaitsForFoundersThatCompleteAMajority(t *testing.T) {
 		require.NoError(t, err, name)
 		require.Equal(t, test.isAtRisk, plan.isAtRisk(plan.groups[2]), name)
 		require.Equal(t, test.isAtRisk, len(plan.groups[2].Recipients) > 0, name)
+	}
+}
+
+func TestRecoveryNumberIgnoresWrongClockOfOperator(t *testing.T) {
+	c := startCluster(t, 3)
+	start := time.Now()
+	survey, err := surveySurvivors(c.newContext(), c.pool, c.addresses, nil)
+	require.NoError(t, err)
+	for _, offset := range []time.Duration{-time.Hour, time.Hour} {
+		number := survey.chooseRecoveryNumber(start.Add(offset))
+		require.WithinRange(t, time.UnixMilli(int64(number)), start.Add(-time.Minute), time.Now().Add(time.Minute))
 	}
 }

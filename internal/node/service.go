@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
+	"github.com/genswitch/genswitch/internal/base/fault"
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/cluster/clustermap"
 	"github.com/genswitch/genswitch/internal/node/changelog"
@@ -60,7 +61,7 @@ func (m *member) InspectNode(ctx context.Context, _ *pb.InspectNodeRequest) (*pb
 	return &pb.InspectNodeResponse{
 		Node: m.getNodeInfo(), MapVersion: m.getMapVersion(), UptimeMilliseconds: uint64(time.Since(m.startTime).Milliseconds()),
 		Replicas: m.host.Load().InspectReplicas(), Partitions: m.replicas.InspectPartitions(), InactiveGroupIds: m.host.Load().ListInactiveGroups(),
-		HasLostMaps: m.control.HasLostMaps(ctx),
+		HasLostMaps: m.control.HasLostMaps(ctx), UnixMilliseconds: fault.GetWallTime().UnixMilli(),
 	}, nil
 }
 

@@ -57,9 +57,12 @@ func (s *server) getMap() *clustermap.Map {
 	return s.rebuildOverlay()
 }
 
-// rebuildOverlay forgets the splits that the committed map has. It requires learned.mutex.
+// rebuildOverlay forgets the splits that the committed map has, and all that a recovery may have undone. It requires learned.mutex.
 func (s *server) rebuildOverlay() *clustermap.Map {
 	committed := s.watcher.GetMap()
+	if previous := s.learned.overlay.Load(); previous != nil && previous.committed.Configuration.GetRecoveryNumber() != committed.Configuration.GetRecoveryNumber() {
+		clear(s.learned.byParent)
+	}
 	encoded := committed.Encoded.CloneVT()
 	// A child has a greater ID than its parent.
 	for _, id := range slices.Sorted(maps.Keys(s.learned.byParent)) {

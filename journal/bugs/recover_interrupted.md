@@ -10,4 +10,4 @@
 
 **Test.** `node.TestInterruptedRecoveryBlocksChangesAndKeepsItsReport`, `node.TestSecondRecoveryFromSameDisksRepeatsNoCounter`, `control.TestRecoverySkipsCountersOfEarlierRecoveryFromSameMap` and `router.TestMapOfAnotherRecoveryConfirmsNothing`.
 
-**Cost.** Epochs and map versions have 13 digits after a recovery. Partition IDs have 32 bits, and still rise by a constant.
+**Cost.** Epochs and map versions have 13 digits after a recovery. Partition IDs have 32 bits, and [rise by less](recover_repeats_partition_ids.md).

@@ -1671,9 +1671,11 @@ type InspectNodeResponse struct {
 	// The groups of which the node has a removed or uninitialized replica, and therefore creates no fork.
 	InactiveGroupIds []uint32 `protobuf:"varint,6,rep,packed,name=inactive_group_ids,json=inactiveGroupIds,proto3" json:"inactive_group_ids,omitempty"`
 	// See GroupInfo.
-	HasLostMaps   bool `protobuf:"varint,7,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasLostMaps bool `protobuf:"varint,7,opt,name=has_lost_maps,json=hasLostMaps,proto3" json:"has_lost_maps,omitempty"`
+	// The node's wall clock.
+	UnixMilliseconds int64 `protobuf:"varint,8,opt,name=unix_milliseconds,json=unixMilliseconds,proto3" json:"unix_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *InspectNodeResponse) Reset() {
@@ -1753,6 +1755,13 @@ func (x *InspectNodeResponse) GetHasLostMaps() bool {
 		return x.HasLostMaps
 	}
 	return false
+}
+
+func (x *InspectNodeResponse) GetUnixMilliseconds() int64 {
+	if x != nil {
+		return x.UnixMilliseconds
+	}
+	return 0
 }
 
 type InspectedPartition struct {
@@ -3846,7 +3855,7 @@ const file_control_proto_rawDesc = "" +
 	"\x10BootstrapRequest\x12*\n" +
 	"\x03map\x18\x01 \x01(\v2\x18.genswitch.v1.ClusterMapR\x03map\"\x13\n" +
 	"\x11BootstrapResponse\"\x14\n" +
-	"\x12InspectNodeRequest\"\xd6\x03\n" +
+	"\x12InspectNodeRequest\"\x83\x04\n" +
 	"\x13InspectNodeResponse\x12*\n" +
 	"\x04node\x18\x01 \x01(\v2\x16.genswitch.v1.NodeInfoR\x04node\x12\x1f\n" +
 	"\vmap_version\x18\x02 \x01(\x04R\n" +
@@ -3857,7 +3866,8 @@ const file_control_proto_rawDesc = "" +
 	"partitions\x18\x05 \x03(\v21.genswitch.v1.InspectNodeResponse.PartitionsEntryR\n" +
 	"partitions\x12,\n" +
 	"\x12inactive_group_ids\x18\x06 \x03(\rR\x10inactiveGroupIds\x12\"\n" +
-	"\rhas_lost_maps\x18\a \x01(\bR\vhasLostMaps\x1a_\n" +
+	"\rhas_lost_maps\x18\a \x01(\bR\vhasLostMaps\x12+\n" +
+	"\x11unix_milliseconds\x18\b \x01(\x03R\x10unixMilliseconds\x1a_\n" +
 	"\x0fPartitionsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
 	"\x05value\x18\x02 \x01(\v2 .genswitch.v1.InspectedPartitionR\x05value:\x028\x01\"\xa6\x01\n" +

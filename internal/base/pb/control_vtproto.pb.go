@@ -617,6 +617,7 @@ func (m *InspectNodeResponse) CloneVT() *InspectNodeResponse {
 	r.MapVersion = m.MapVersion
 	r.UptimeMilliseconds = m.UptimeMilliseconds
 	r.HasLostMaps = m.HasLostMaps
+	r.UnixMilliseconds = m.UnixMilliseconds
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*RaftReplicaReport, len(rhs))
 		for k, v := range rhs {
@@ -2316,6 +2317,9 @@ func (this *InspectNodeResponse) EqualVT(that *InspectNodeResponse) bool {
 		}
 	}
 	if this.HasLostMaps != that.HasLostMaps {
+		return false
+	}
+	if this.UnixMilliseconds != that.UnixMilliseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4955,6 +4959,11 @@ func (m *InspectNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnixMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnixMilliseconds))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.HasLostMaps {
 		i--
 		if m.HasLostMaps {
@@ -7557,6 +7566,9 @@ func (m *InspectNodeResponse) SizeVT() (n int) {
 	}
 	if m.HasLostMaps {
 		n += 2
+	}
+	if m.UnixMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnixMilliseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12727,6 +12739,25 @@ func (m *InspectNodeResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostMaps = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnixMilliseconds", wireType)
+			}
+			m.UnixMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnixMilliseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -15,6 +15,8 @@ import (
 const (
 	// RecoveryGap exceeds the changes that a lost majority may have committed and published without the survivors' knowledge.
 	RecoveryGap = 1 << 16
+	// Partition IDs have too few bits for a recovery number, so it selects one of partitionIDOffsetCount offsets.
+	partitionIDOffsetCount = 1 << 20
 
 	recoveryDeliveryTimeout = time.Second
 	// historyCheckTimeout is well below the timeout of a node's description.
@@ -91,8 +93,11 @@ func skipLostCounters(next *pb.ClusterMap, recoveryNumber uint64) {
 	for _, counter := range []*uint64{&next.Version, &next.Commands.Sequence, &configuration.Revision, &configuration.LastGenerationId, &configuration.Route.Epoch} {
 		*counter = max(*counter+RecoveryGap, recoveryNumber)
 	}
-	configuration.RecoveryNumber = max(configuration.RecoveryNumber, recoveryNumber)
-	next.LastPartitionId = getLastPartitionID(next) + RecoveryGap
+	// A recovery can repeat its request many times, which must not exhaust the partition IDs.
+	if configuration.RecoveryNumber < recoveryNumber {
+		configuration.RecoveryNumber = recoveryNumber
+		next.LastPartitionId = getLastPartitionID(next) + RecoveryGap + uint32(recoveryNumber%partitionIDOffsetCount)
+	}
 }
 
 // placeRecoveredGroup puts the nodes that have the group's state first in its placement, where routers look for it.
