@@ -130,6 +130,9 @@ func (r *recovery) planRound(ctx context.Context, survey *recoverySurvey) error 
 
 // runRound takes the steps that are possible now, and returns nil if they finished the recovery.
 func (r *recovery) runRound(ctx context.Context) error {
+	if err := r.updateDetachedReplicas(ctx); err != nil {
+		return err
+	}
 	if err := r.forceMemberships(ctx); err != nil {
 		return err
 	}
@@ -146,6 +149,12 @@ func (r *recovery) runRound(ctx context.Context) error {
 		}
 		return errors.New("the partitions do not have the new cluster map yet")
 	}
+	// A split takes the end of a range, so each partition gets its own source only in this order.
+	for _, group := range slices.Backward(r.plan.groups) {
+		if group.hasDetachedSource {
+			return r.repeatSplit(ctx, group, newSplitRequest(group.Source.GroupId, r.plan.getState(group.Source), group))
+		}
+	}
 	var pending []error
 	for _, group := range r.plan.groups {
 		pending = append(pending, r.restoreRange(ctx, group))
@@ -154,6 +163,29 @@ func (r *recovery) runRound(ctx context.Context) error {
 		return err
 	}
 	return callLeader(ctx, r, r.plan.groups[0], pb.NewControlClient, pb.ControlClient.FinishRecovery, &pb.FinishRecoveryRequest{RecoveryNumber: r.number})
+}
+
+// updateDetachedReplicas returns nil if exactly the planned replicas are detached. Until then, a new leader could overwrite one.
+func (r *recovery) updateDetachedReplicas(ctx context.Context) error {
+	isSource := map[*pb.RaftReplicaReport]bool{}
+	for _, group := range r.plan.groups {
+		isSource[group.Source] = group.hasDetachedSource
+	}
+	requests := map[string]*pb.RecoverNodeRequest{}
+	for _, node := range r.plan.nodes {
+		request := &pb.RecoverNodeRequest{RecoveryNumber: r.number}
+		for _, report := range node.Replicas {
+			if isSource[report] && !report.IsDetached {
+				request.DetachedGroupIds, requests[node.Address] = append(request.DetachedGroupIds, report.GroupId), request
+			} else if !isSource[report] && report.IsDetached {
+				request.DeletedGroupIds, requests[node.Address] = append(request.DeletedGroupIds, report.GroupId), request
+			}
+		}
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	return cmp.Or(r.sendNodeRequests(ctx, requests), errors.New("a replica from before a split has yet to be detached or deleted"))
 }
 
 func (r *recovery) forceMemberships(ctx context.Context) error {
@@ -173,6 +205,10 @@ func (r *recovery) forceMemberships(ctx context.Context) error {
 			requests[address].Memberships[uint32(group.ID)] = group.Membership
 		}
 	}
+	return r.sendNodeRequests(ctx, requests)
+}
+
+func (r *recovery) sendNodeRequests(ctx context.Context, requests map[string]*pb.RecoverNodeRequest) error {
 	_, err := callEachAddress(slices.Collect(maps.Keys(requests)), func(address string) (*pb.RecoverNodeResponse, error) {
 		return transport.Call(ctx, r.pool, transport.Target{Address: address}, recoveryCallTimeout, pb.NewNodeClient,
 			func(ctx context.Context, client pb.NodeClient) (*pb.RecoverNodeResponse, error) {
@@ -191,6 +227,11 @@ func (r *recovery) restoreRange(ctx context.Context, group *groupPlan) error {
 	if request == nil && !group.isRecreated {
 		return nil
 	}
+	return r.repeatSplit(ctx, group, request)
+}
+
+// repeatSplit sends request, unless it is nil, and returns why group is unfinished.
+func (r *recovery) repeatSplit(ctx context.Context, group *groupPlan, request *pb.SplitPartitionRequest) error {
 	if request != nil {
 		if err := callLeader(ctx, r, group, pb.NewDataClient, pb.DataClient.SplitPartition, request); err != nil {
 			return fmt.Errorf("repeat a split of partition %d: %w", group.ID, err)

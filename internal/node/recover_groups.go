@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -13,7 +14,7 @@ import (
 // planGroups plans each group that the survivors have, and adds their splits to encoded.
 //
 // Nodes apply a split, and are inspected, at different times. A founder that has yet to create its replica of the child
-// counts as a survivor if the child then has a proven majority, so that the recovery waits for it.
+// counts as a survivor, so that the recovery waits for it.
 func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[keyspace.PartitionID]*changelog.RecoveryPlan {
 	reports, predicted := s.collectReports(), map[uint32][]*pb.RaftReplicaReport{}
 	plans := map[keyspace.PartitionID]*changelog.RecoveryPlan{}
@@ -21,9 +22,6 @@ func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[k
 	for _, id := range slices.Sorted(maps.Keys(reports)) {
 		expected := slices.Concat(reports[id], predicted[id])
 		plan := changelog.PlanRecovery(expected, number, encoded.FinishedRecoveryNumber)
-		if plan != nil && !plan.IsIntact {
-			plan = changelog.PlanRecovery(reports[id], number, encoded.FinishedRecoveryNumber)
-		}
 		if plan == nil {
 			continue
 		}
@@ -33,7 +31,7 @@ func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[k
 		for _, split := range splits {
 			for _, parent := range expected {
 				if slices.Contains(plan.Membership.Voters, parent.MemberId) && s.isFounderPending(parent.MemberId, split) {
-					predicted[split.ChildId] = append(predicted[split.ChildId], changelog.PredictForkReport(parent, split.ChildId, split.Voters))
+					predicted[split.ChildId] = append(predicted[split.ChildId], s.predictChildReport(parent, split))
 				}
 			}
 		}
@@ -41,7 +39,54 @@ func (s *recoverySurvey) planGroups(encoded *pb.ClusterMap, number uint64) map[k
 	return plans
 }
 
-// collectReports returns the reports by group ID. The child of every split has an entry, which can be empty.
+func (s *recoverySurvey) predictChildReport(parent *pb.RaftReplicaReport, split *pb.Split) *pb.RaftReplicaReport {
+	// The state can be more recent than the report.
+	return changelog.PredictForkReport(parent, changelog.Fork{
+		ID: changelog.GroupID(split.ChildId), Index: split.Index, Term: split.Term, Voters: split.Voters, HasState: hasChild(s.getState(parent), split.ChildId),
+	})
+}
+
+func hasChild(state *pb.InspectedPartition, childID uint32) bool {
+	return slices.ContainsFunc(state.GetSplits(), func(split *pb.Split) bool { return split.ChildId == childID })
+}
+
+// getState returns nil unless the replica of report has loaded a partition.
+func (s *recoverySurvey) getState(report *pb.RaftReplicaReport) *pb.InspectedPartition {
+	return s.nodes[clustermap.NodeID(changelog.GetMemberNodeID(report.MemberId))].Partitions[report.GroupId]
+}
+
+// planDetachment chooses the most recent replica that still has the keys of partition because it lags behind its group, and returns nil if
+// there is none. The result's Leader is set once that replica is detached and has applied its log.
+func (s *recoverySurvey) planDetachment(partition *clustermap.Partition, plans map[keyspace.PartitionID]*changelog.RecoveryPlan) *changelog.RecoveryPlan {
+	var candidates []*pb.RaftReplicaReport
+	for _, node := range s.nodes {
+		for _, report := range node.Replicas {
+			state, plan := s.getState(report), plans[keyspace.PartitionID(report.GroupId)]
+			if report.IsDetached && hasChild(state, uint32(partition.ID)) {
+				return nil // The child appeared during the survey. A second source would create a second group.
+			}
+			if state == nil || plan != nil && plan.Source == report {
+				continue
+			}
+			if covered, keys := keyspace.DecodeRange(state.Range), partition.Range; covered.First != keys.First && covered.Contains(keys.First) && covered.Contains(keys.Last) {
+				candidates = append(candidates, report)
+			}
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	source := slices.MaxFunc(candidates, func(a, b *pb.RaftReplicaReport) int {
+		return cmp.Or(cmp.Compare(a.GroupId, b.GroupId), cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex), cmp.Compare(a.MemberId, b.MemberId))
+	})
+	plan := &changelog.RecoveryPlan{Membership: source.Membership, Source: source, Voters: []changelog.NodeID{changelog.GetMemberNodeID(source.MemberId)}}
+	if source.IsDetached && source.AppliedIndex == source.LastIndex {
+		plan.Leader = plan.Voters[0]
+	}
+	return plan
+}
+
+// collectReports returns the reports of the replicas that are not detached, by group ID. The child of every split has an entry, which can be empty.
 func (s *recoverySurvey) collectReports() map[uint32][]*pb.RaftReplicaReport {
 	reports := map[uint32][]*pb.RaftReplicaReport{}
 	for _, node := range s.nodes {
@@ -53,7 +98,9 @@ func (s *recoverySurvey) collectReports() map[uint32][]*pb.RaftReplicaReport {
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.nodes)) {
 		for _, report := range s.nodes[id].Replicas {
-			reports[report.GroupId] = append(reports[report.GroupId], report)
+			if !report.IsDetached {
+				reports[report.GroupId] = append(reports[report.GroupId], report)
+			}
 		}
 	}
 	return reports

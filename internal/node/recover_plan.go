@@ -22,6 +22,8 @@ type groupPlan struct {
 	*changelog.RecoveryPlan
 	// isRecreated means that no replica survives, and that RecoveryPlan is that of an ancestor from before the split.
 	isRecreated bool
+	// hasDetachedSource means that the ancestor has split too, and that RecoveryPlan is that of one replica which has not.
+	hasDetachedSource bool
 }
 
 func (g *groupPlan) checkLeader() error {
@@ -44,6 +46,9 @@ func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) 
 		group := &groupPlan{Partition: partition, RecoveryPlan: plans[partition.ID]}
 		if group.RecoveryPlan == nil {
 			group.RecoveryPlan, group.isRecreated = p.findCoveringAncestor(partition.Range), true
+		}
+		if group.RecoveryPlan == nil {
+			group.RecoveryPlan, group.hasDetachedSource = p.planDetachment(partition, plans), true
 		}
 		if group.RecoveryPlan == nil {
 			return nil, newRefusalError("no replica of group %d survives with its data: restore the data directory of one of its nodes", partition.ID)
@@ -120,11 +125,15 @@ func (p *recoveryPlan) planSplit(parent *groupPlan) (request *pb.SplitPartitionR
 			break
 		}
 		if discardsChild := child.RecoveryPlan != parent.RecoveryPlan; !discardsChild || !request.GetDiscardsChild() {
-			request = &pb.SplitPartitionRequest{
-				PartitionId: uint32(parent.ID), ExpectedRange: state.Range, ChildId: uint32(child.ID), FirstKey: child.Range.First.Encode(),
-				IsRecovery: true, DiscardsChild: discardsChild,
-			}
+			request = newSplitRequest(uint32(parent.ID), state, child)
+			request.DiscardsChild = discardsChild
 		}
 	}
 	return request
+}
+
+func newSplitRequest(parentID uint32, parent *pb.InspectedPartition, child *groupPlan) *pb.SplitPartitionRequest {
+	return &pb.SplitPartitionRequest{
+		PartitionId: parentID, ExpectedRange: parent.Range, ChildId: uint32(child.ID), FirstKey: child.Range.First.Encode(), IsRecovery: true,
+	}
 }

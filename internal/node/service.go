@@ -68,7 +68,7 @@ func (m *member) InspectNode(ctx context.Context, _ *pb.InspectNodeRequest) (*pb
 // RecoverNode implements pb.NodeServer.
 func (m *member) RecoverNode(ctx context.Context, request *pb.RecoverNodeRequest) (*pb.RecoverNodeResponse, error) {
 	m.Logger.Warn("continuing without lost nodes, by the operator's command", "group_count", len(request.Memberships))
-	return &pb.RecoverNodeResponse{}, m.host.Load().RecoverGroups(ctx, request.RecoveryNumber, request.Memberships)
+	return &pb.RecoverNodeResponse{}, m.host.Load().RecoverGroups(ctx, request)
 }
 
 // getMapVersion returns 0 before the first map.

@@ -1546,8 +1546,11 @@ type RaftReplicaReport struct {
 	// The replica leads, and has applied all entries of earlier terms.
 	IsEstablishedLeader bool `protobuf:"varint,10,opt,name=is_established_leader,json=isEstablishedLeader,proto3" json:"is_established_leader,omitempty"`
 	IsDiverged          bool `protobuf:"varint,11,opt,name=is_diverged,json=isDiverged,proto3" json:"is_diverged,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// See RaftReplicaState.detaching_recovery_number.
+	IsDetached    bool   `protobuf:"varint,12,opt,name=is_detached,json=isDetached,proto3" json:"is_detached,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,13,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftReplicaReport) Reset() {
@@ -1655,6 +1658,20 @@ func (x *RaftReplicaReport) GetIsDiverged() bool {
 		return x.IsDiverged
 	}
 	return false
+}
+
+func (x *RaftReplicaReport) GetIsDetached() bool {
+	if x != nil {
+		return x.IsDetached
+	}
+	return false
+}
+
+func (x *RaftReplicaReport) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 // A group that an entry of another group creates.
@@ -2018,9 +2035,11 @@ type RaftReplicaState struct {
 	// The replica's digest has differed from a voter's, and no majority has equaled it since.
 	Diverged bool `protobuf:"varint,40,opt,name=diverged,proto3" json:"diverged,omitempty"`
 	// Set with unproven: the last entry that this node has seen committed, which its log may have lost.
-	MarkedCommit  *RaftCommittedEntry `protobuf:"bytes,41,opt,name=marked_commit,json=markedCommit,proto3" json:"marked_commit,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MarkedCommit *RaftCommittedEntry `protobuf:"bytes,41,opt,name=marked_commit,json=markedCommit,proto3" json:"marked_commit,omitempty"`
+	// If not 0, this recovery has taken the replica out of its group, to create lost forks from its state.
+	DetachingRecoveryNumber uint64 `protobuf:"varint,42,opt,name=detaching_recovery_number,json=detachingRecoveryNumber,proto3" json:"detaching_recovery_number,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *RaftReplicaState) Reset() {
@@ -2186,6 +2205,13 @@ func (x *RaftReplicaState) GetMarkedCommit() *RaftCommittedEntry {
 	return nil
 }
 
+func (x *RaftReplicaState) GetDetachingRecoveryNumber() uint64 {
+	if x != nil {
+		return x.DetachingRecoveryNumber
+	}
+	return 0
+}
+
 var File_changelog_proto protoreflect.FileDescriptor
 
 const file_changelog_proto_rawDesc = "" +
@@ -2309,7 +2335,7 @@ const file_changelog_proto_rawDesc = "" +
 	"\vvoter_count\x18\x02 \x01(\rR\n" +
 	"voterCount\x12!\n" +
 	"\fproven_count\x18\x03 \x01(\rR\vprovenCount\x12!\n" +
-	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xa4\x03\n" +
+	"\fcommit_index\x18\x04 \x01(\x04R\vcommitIndex\"\xea\x03\n" +
 	"\x11RaftReplicaReport\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12<\n" +
@@ -2327,7 +2353,10 @@ const file_changelog_proto_rawDesc = "" +
 	"\x15is_established_leader\x18\n" +
 	" \x01(\bR\x13isEstablishedLeader\x12\x1f\n" +
 	"\vis_diverged\x18\v \x01(\bR\n" +
-	"isDiverged\"g\n" +
+	"isDiverged\x12\x1f\n" +
+	"\vis_detached\x18\f \x01(\bR\n" +
+	"isDetached\x12#\n" +
+	"\rapplied_index\x18\r \x01(\x04R\fappliedIndex\"g\n" +
 	"\bRaftFork\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\rR\agroupId\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -2357,7 +2386,7 @@ const file_changelog_proto_rawDesc = "" +
 	"membership\x18\x03 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\n" +
 	"membership\"8\n" +
 	"\x19RaftCreateReplicaResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\x88\a\n" +
+	"\tmember_id\x18\x01 \x01(\x06R\bmemberId\"\xc4\a\n" +
 	"\x10RaftReplicaState\x12F\n" +
 	"\tlifecycle\x18\x01 \x01(\x0e2(.genswitch.v1.RaftReplicaState.LifecycleR\tlifecycle\x12\x1b\n" +
 	"\tmember_id\x18\x02 \x01(\x06R\bmemberId\x12\x12\n" +
@@ -2383,7 +2412,8 @@ const file_changelog_proto_rawDesc = "" +
 	"\x0eshutdown_token\x18\x18 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\rshutdownToken\x123\n" +
 	"\x16token_holder_member_id\x18\x19 \x01(\x06R\x13tokenHolderMemberId\x12\x1a\n" +
 	"\bdiverged\x18( \x01(\bR\bdiverged\x12E\n" +
-	"\rmarked_commit\x18) \x01(\v2 .genswitch.v1.RaftCommittedEntryR\fmarkedCommit\"Q\n" +
+	"\rmarked_commit\x18) \x01(\v2 .genswitch.v1.RaftCommittedEntryR\fmarkedCommit\x12:\n" +
+	"\x19detaching_recovery_number\x18* \x01(\x04R\x17detachingRecoveryNumber\"Q\n" +
 	"\tLifecycle\x12\x14\n" +
 	"\x10LIFECYCLE_ACTIVE\x10\x00\x12\x15\n" +
 	"\x11LIFECYCLE_REMOVED\x10\x01\x12\x17\n" +

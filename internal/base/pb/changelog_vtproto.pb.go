@@ -525,6 +525,8 @@ func (m *RaftReplicaReport) CloneVT() *RaftReplicaReport {
 	r.HasLeader = m.HasLeader
 	r.IsEstablishedLeader = m.IsEstablishedLeader
 	r.IsDiverged = m.IsDiverged
+	r.IsDetached = m.IsDetached
+	r.AppliedIndex = m.AppliedIndex
 	if rhs := m.ProposedMembers; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -671,6 +673,7 @@ func (m *RaftReplicaState) CloneVT() *RaftReplicaState {
 	r.TokenHolderMemberId = m.TokenHolderMemberId
 	r.Diverged = m.Diverged
 	r.MarkedCommit = m.MarkedCommit.CloneVT()
+	r.DetachingRecoveryNumber = m.DetachingRecoveryNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1520,6 +1523,12 @@ func (this *RaftReplicaReport) EqualVT(that *RaftReplicaReport) bool {
 	if this.IsDiverged != that.IsDiverged {
 		return false
 	}
+	if this.IsDetached != that.IsDetached {
+		return false
+	}
+	if this.AppliedIndex != that.AppliedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1731,6 +1740,9 @@ func (this *RaftReplicaState) EqualVT(that *RaftReplicaState) bool {
 		return false
 	}
 	if !this.MarkedCommit.EqualVT(that.MarkedCommit) {
+		return false
+	}
+	if this.DetachingRecoveryNumber != that.DetachingRecoveryNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3166,6 +3178,21 @@ func (m *RaftReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AppliedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AppliedIndex))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.IsDetached {
+		i--
+		if m.IsDetached {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IsDiverged {
 		i--
 		if m.IsDiverged {
@@ -3572,6 +3599,13 @@ func (m *RaftReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DetachingRecoveryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DetachingRecoveryNumber))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.MarkedCommit != nil {
 		size, err := m.MarkedCommit.MarshalToSizedBufferVT(dAtA[:i])
@@ -4305,6 +4339,12 @@ func (m *RaftReplicaReport) SizeVT() (n int) {
 	if m.IsDiverged {
 		n += 2
 	}
+	if m.IsDetached {
+		n += 2
+	}
+	if m.AppliedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AppliedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4485,6 +4525,9 @@ func (m *RaftReplicaState) SizeVT() (n int) {
 	if m.MarkedCommit != nil {
 		l = m.MarkedCommit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.DetachingRecoveryNumber != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DetachingRecoveryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7989,6 +8032,45 @@ func (m *RaftReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiverged = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDetached", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDetached = bool(v != 0)
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AppliedIndex", wireType)
+			}
+			m.AppliedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AppliedIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9139,6 +9221,25 @@ func (m *RaftReplicaState) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 42:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DetachingRecoveryNumber", wireType)
+			}
+			m.DetachingRecoveryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DetachingRecoveryNumber |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1828,9 +1828,12 @@ type RecoverNodeRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	RecoveryNumber uint64                 `protobuf:"varint,2,opt,name=recovery_number,json=recoveryNumber,proto3" json:"recovery_number,omitempty"`
 	// By group ID.
-	Memberships   map[uint32]*RaftMembership `protobuf:"bytes,3,rep,name=memberships,proto3" json:"memberships,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Memberships map[uint32]*RaftMembership `protobuf:"bytes,3,rep,name=memberships,proto3" json:"memberships,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The replicas to detach, and the detached ones to delete.
+	DetachedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=detached_group_ids,json=detachedGroupIds,proto3" json:"detached_group_ids,omitempty"`
+	DeletedGroupIds  []uint32 `protobuf:"varint,5,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RecoverNodeRequest) Reset() {
@@ -1873,6 +1876,20 @@ func (x *RecoverNodeRequest) GetRecoveryNumber() uint64 {
 func (x *RecoverNodeRequest) GetMemberships() map[uint32]*RaftMembership {
 	if x != nil {
 		return x.Memberships
+	}
+	return nil
+}
+
+func (x *RecoverNodeRequest) GetDetachedGroupIds() []uint32 {
+	if x != nil {
+		return x.DetachedGroupIds
+	}
+	return nil
+}
+
+func (x *RecoverNodeRequest) GetDeletedGroupIds() []uint32 {
+	if x != nil {
+		return x.DeletedGroupIds
 	}
 	return nil
 }
@@ -3874,10 +3891,12 @@ const file_control_proto_rawDesc = "" +
 	"\x12InspectedPartition\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12+\n" +
 	"\x06splits\x18\x02 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xf6\x01\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xd0\x02\n" +
 	"\x12RecoverNodeRequest\x12'\n" +
 	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12S\n" +
-	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x1a\\\n" +
+	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x12,\n" +
+	"\x12detached_group_ids\x18\x04 \x03(\rR\x10detachedGroupIds\x12*\n" +
+	"\x11deleted_group_ids\x18\x05 \x03(\rR\x0fdeletedGroupIds\x1a\\\n" +
 	"\x10MembershipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\x15\n" +

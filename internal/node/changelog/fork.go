@@ -55,6 +55,9 @@ func (g *Group) GetForkFounders() ForkFounders {
 }
 
 func (g *Group) listForkVoters() []uint64 {
+	if g.isDetached() {
+		return []uint64{uint64(g.memberID)}
+	}
 	voters := slices.Clone(g.state.Membership.GetVoters())
 	if i := slices.Index(voters, uint64(g.memberID)); i > 0 {
 		voters[0], voters[i] = voters[i], voters[0]
@@ -154,7 +157,7 @@ func (g *Group) createForks() error {
 	}
 	g.mutex.Lock()
 	membership := g.state.Membership.CloneVT()
-	if membership != nil {
+	if membership != nil && !g.isDetached() {
 		membership.Forks = mergeForks(membership.Forks, applied)
 		g.state.Membership = membership
 	}

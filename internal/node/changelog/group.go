@@ -98,7 +98,7 @@ func newGroup(host *Host, id GroupID, state *pb.RaftReplicaState, slots []logSlo
 		host: host, id: id, memberID: memberID(state.MemberId), stateMachine: stateMachine,
 		logger: host.config.Logger.With("group", id),
 		state:  state, log: groupLog{wal: host.wal, state: state}, appliedIndex: appliedIndex,
-		peers: map[memberID]*peerState{}, earlyCampaignEndTick: electionTicks,
+		peers: map[memberID]*peerState{}, earlyCampaignEndTick: electionTicks, isRemoved: state.DetachingRecoveryNumber != 0,
 		barrier: readBarrier{nonce: drawNonzeroBits(64)}, backlog: host.backlog.NewShare(),
 	}
 	for class := range g.admissionLocks {
@@ -186,6 +186,10 @@ func (g *Group) isRestoring() bool { return g.appliedIndex < g.state.TruncatedIn
 
 func (g *Group) advanceTick() {
 	g.tick++
+	if g.isDetached() {
+		g.commitDetachedLog()
+		return
+	}
 	if g.isLeader() {
 		g.leaderContactTick = g.tick
 	}
@@ -233,7 +237,7 @@ func (g *Group) GetStatus() GroupStatus {
 		Term: g.state.Term, CommitIndex: g.state.CommitIndex, AppliedIndex: g.appliedIndex,
 		Voters: listVoterNodes(membership.GetVoters(), g.memberID), Learners: collectNodeIDs(membership.GetLearners()),
 		ProgressingLearners: g.listProgressingLearners(),
-		PlacementVersion:    membership.GetPlacementVersion(), RecoveryNumber: membership.GetRecovery().GetNumber(),
+		PlacementVersion:    membership.GetPlacementVersion(), RecoveryNumber: max(membership.GetRecovery().GetNumber(), g.state.DetachingRecoveryNumber),
 		Unproven: g.proof != nil, AwaitedNodes: collectNodeIDs(g.findAwaitedVoters()), HasStaleMajority: g.hasStaleMajority(),
 		LogBytes: g.log.countBytes(0, g.state.LastIndex), ReadCount: g.barrier.readCount,
 	}

@@ -55,7 +55,7 @@ func (g *Group) deliverMessage(message *raftpb.Message) {
 	case recipient == g.memberID:
 		g.stepRaft(message)
 		return
-	case recipient == 0:
+	case recipient == 0 || g.isDetached():
 		return // See commitThrough.
 	case g.divergence.isOutvoted:
 		return
@@ -109,7 +109,7 @@ func (h *Host) receiveMessage(origin *pb.RaftIncarnation, message *pb.RaftMessag
 	case group != nil && group.memberID == memberID(message.ToMemberId):
 		group.updateWithoutFlush(func() {
 			// Under the group's mutex, no message of a fenced copy can follow the reply to its successor's proof.
-			if h.incarnations.isFenced(origin) {
+			if h.incarnations.isFenced(origin) || group.isDetached() {
 				return
 			}
 			group.receiveDigest(sender, message.Digest)

@@ -160,6 +160,10 @@ func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 	asker, holder := memberID(query.FromMemberId), memberID(query.GetQuery().TokenHolderMemberId)
 	isHolderAwaited := holder == 0
 	if group != nil && !group.update(func() {
+		if group.isDetached() {
+			reply.Membership = h.attachIncarnations(group.state.Membership)
+			return
+		}
 		sender, reply = group.memberID, group.buildStateReply()
 		isHolderAwaited = isHolderAwaited || holder == sender && group.isHolderStillMember(asker)
 		group.countBlockedQuery(asker, query.GetQuery())

@@ -84,7 +84,7 @@ func (g *Group) writeAppend(message *raftpb.Message) {
 	for _, entry := range entries {
 		g.log.putSlot(entry.GetIndex(), newLogSlot(entry))
 	}
-	if g.state.CommitIndex > previousCommitIndex {
+	if g.state.CommitIndex > previousCommitIndex && !g.isDetached() {
 		g.markCommit()
 	}
 	if mustWrite {

@@ -23,6 +23,7 @@ func (h *Host) InspectReplicas() (reports []*pb.RaftReplicaReport) {
 				GroupId: uint32(g.id), MemberId: uint64(g.memberID), Membership: h.attachIncarnations(g.findCommittedMembership()),
 				LastTerm: last.term, LastIndex: last.index, CommitIndex: g.state.CommitIndex, IsProven: g.proof == nil, IsDiverged: g.state.Diverged,
 				HasLeader: g.hasRecentLeader(), IsEstablishedLeader: g.isLeader() && g.log.getTerm(g.appliedIndex) == g.state.Term,
+				IsDetached: g.isDetached(), AppliedIndex: g.appliedIndex,
 			}
 			for _, proposed := range g.log.readMemberships(report.Membership.Index, last.index) {
 				report.ProposedMembers = uniteMembers(report.ProposedMembers, listMembers(proposed))
@@ -54,13 +55,20 @@ func (g *Group) hasRecentLeader() bool {
 	return g.isLeader() || g.leader != 0 && g.tick-g.leaderContactTick < electionTicks
 }
 
-// RecoverGroups makes this node's replicas durably adopt the memberships that PlanRecovery returned for the recovery
-// with this number. The excluded members must never run again: a majority of them would form a second group.
-func (h *Host) RecoverGroups(ctx context.Context, number uint64, memberships map[uint32]*pb.RaftMembership) error {
+// RecoverGroups makes this node's replicas durably adopt the memberships that PlanRecovery returned, or detaches or
+// deletes them. The excluded members must never run again: a majority of them would form a second group.
+func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest) error {
 	for _, g := range h.GetGroups() {
-		if membership := memberships[uint32(g.id)]; membership != nil {
-			g.update(func() { g.recoverReplica(number, membership) })
-		}
+		g.update(func() {
+			switch id := uint32(g.id); {
+			case slices.Contains(request.DetachedGroupIds, id):
+				g.detachReplica(request.RecoveryNumber)
+			case slices.Contains(request.DeletedGroupIds, id):
+				g.removeDetachedReplica()
+			case request.Memberships[id] != nil:
+				g.recoverReplica(request.RecoveryNumber, request.Memberships[id])
+			}
+		})
 	}
 	select {
 	case <-h.appendRecords():
@@ -73,7 +81,7 @@ func (h *Host) RecoverGroups(ctx context.Context, number uint64, memberships map
 }
 
 func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
-	if !g.isInitialized() {
+	if !g.isInitialized() || g.isDetached() {
 		return
 	}
 	merged := mergeMemberships(g.state.Membership, membership)

@@ -65,12 +65,17 @@ func PlanRecovery(reports []*pb.RaftReplicaReport, number, finishedNumber uint64
 	return plan
 }
 
-// PredictForkReport returns the first report of the replica that ancestor creates once it has applied a fork's entry.
-func PredictForkReport(ancestor *pb.RaftReplicaReport, forkID uint32, founders []uint64) *pb.RaftReplicaReport {
-	return &pb.RaftReplicaReport{
-		GroupId: forkID, MemberId: ancestor.MemberId, Membership: &pb.RaftMembership{Index: bootstrapIndex, Voters: founders},
-		LastTerm: 1, LastIndex: bootstrapIndex, CommitIndex: bootstrapIndex, IsProven: ancestor.IsProven, IsDiverged: ancestor.IsDiverged,
+// PredictForkReport returns the first report of the replica that ancestor creates once it has caught up. That is
+// empty unless its log has the fork's entry or fork.HasState is set, since it may catch up by a snapshot.
+func PredictForkReport(ancestor *pb.RaftReplicaReport, fork Fork) *pb.RaftReplicaReport {
+	report := &pb.RaftReplicaReport{
+		GroupId: uint32(fork.ID), MemberId: ancestor.MemberId, Membership: &pb.RaftMembership{Index: bootstrapIndex, Voters: fork.Voters},
+		IsProven: ancestor.IsProven, IsDiverged: ancestor.IsDiverged,
 	}
+	if fork.HasState || ancestor.LastIndex >= fork.Index && ancestor.LastTerm >= fork.Term {
+		report.LastTerm, report.LastIndex, report.CommitIndex = 1, bootstrapIndex, bootstrapIndex
+	}
+	return report
 }
 
 // GetMemberNodeID returns the node of the MemberId in a report.

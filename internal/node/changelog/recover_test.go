@@ -24,7 +24,9 @@ func (c *testCluster) planRecovery(groupID GroupID, survivors ...int) *RecoveryP
 }
 
 func (c *testCluster) sendRecovery(nodeIndex int, groupID GroupID, plan *RecoveryPlan) {
-	c.requireNoError(c.getHost(nodeIndex).RecoverGroups(c.t.Context(), testRecoveryNumber, map[uint32]*pb.RaftMembership{uint32(groupID): plan.Membership}))
+	c.requireNoError(c.getHost(nodeIndex).RecoverGroups(c.t.Context(), &pb.RecoverNodeRequest{
+		RecoveryNumber: testRecoveryNumber, Memberships: map[uint32]*pb.RaftMembership{uint32(groupID): plan.Membership},
+	}))
 }
 
 // recoverGroup returns the plan of the round in which the group has a leader.

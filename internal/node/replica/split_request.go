@@ -12,8 +12,9 @@ import (
 // SplitPartition implements pb.DataServer.
 func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartitionRequest) (*pb.SplitList, error) {
 	return serveRequest(s, request.PartitionId, func(r *replica, group *changelog.Group) (*pb.SplitList, error) {
+		isDetached := request.IsRecovery && group.IsDetached()
 		// The barrier keeps a replica that is behind from judging the range.
-		if err := group.WaitForReadBarrier(ctx); err != nil {
+		if err := group.WaitForReadBarrier(ctx); err != nil && !isDetached {
 			return nil, err
 		}
 		current, err := r.getState()
@@ -40,7 +41,13 @@ func (s *Service) SplitPartition(ctx context.Context, request *pb.SplitPartition
 			founders.Voters = nil
 		}
 		split := &pb.Split{ChildId: request.ChildId, ChildRange: childRange.Encode(), Term: founders.Term, Voters: founders.Voters}
-		result, err := submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) { return group.ProposeFork(ctx, data, founders) })
+		result, err := submitRecord(&pb.Record{Split: split}, func(data []byte) (any, error) {
+			if isDetached {
+				group.AppendDetachedEntry(data)
+				return &applyResult{state: current}, nil
+			}
+			return group.ProposeFork(ctx, data, founders)
+		})
 		if err != nil {
 			return nil, err
 		}
