@@ -59,6 +59,9 @@ func (r *replica) applyEntry(entry *changelog.Entry) (result *applyResult, err e
 	batch.RecordVersion, batch.FenceTimestamp = record.FormatVersion, record.FenceTimestamp
 	r.extendDigest(batch, xxh3.HashSeed(entry.Data, entry.Index))
 	defer func() { entry.Digest = r.stored.Digest }()
+	if err := r.digestRegisters(batch); err != nil {
+		return nil, err
+	}
 
 	previous := r.state.Load()
 	if previous == nil && record.InitialRange != nil && record.Configuration != nil {

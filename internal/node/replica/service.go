@@ -122,6 +122,7 @@ func (s *Service) runSweeper() {
 				s.config.OnFatalError(err)
 			}
 			s.limitCachedTexts()
+			s.requestRegisterDigests()
 		}
 	}
 }
