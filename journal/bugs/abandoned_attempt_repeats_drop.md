@@ -11,3 +11,5 @@
 **Test** `control.TestRepeatedAndLateCommands`.
 
 **Cost** That of the command history.
+
+**Mutations** The seeded `control.TestRepeatedAndLateCommands` fails at step 6 of seed 0 if request IDs are ignored, and at step 86 if conflicts are.

@@ -9,5 +9,6 @@
 **Fix** The router reads the sequence before each attempt. The controller refuses an overtaken attempt without a record, and only a router that still waits sends another.
 
 **Test** `control.TestAbandonedRollbackAttemptDoesNotUndoLaterCutover`, `control.TestRandomlyDelayedSwitchesUndoNothing`, `router.TestEachRollbackAttemptHasTheCurrentSequence`.
+With `checkRollbackAttempt` disabled, the random test fails at step 7 of seed 0.
 
 **Cost** One more read barrier for each rollback. A rollback without `if_epoch` that is delayed before its router handles it still wins over a cutover.

@@ -10,6 +10,7 @@
 now sends both headers with every change.
 
 **Test** `control.TestCutoverToRejectedGenerationNeedsPrecondition`, `e2e.TestLateCommandsUndoNothing`, and the seeded `control.TestRandomlyDelayedSwitchesUndoNothing`.
+With the refusal removed, the last one fails at step 11 of seed 0.
 
 **Cost** A program that calls the HTTP API directly must add `if_epoch` to return to a generation that it has rolled back. The Go client, the commands and the console always send it.
 
