@@ -12,5 +12,7 @@ answered the old disk's proof with an empty log.
 removes the member after 10 s and creates another. The holder is now a voter that no change in the log removes.
 
 **Test.** `changelog.TestReplicaKeepsItsLogWhileItsTokenHolderIsAway` and `TestLeaderOfFiveVotersReplacesMemberWhoseTokenHolderIsGone`.
+With the deletion put back into `settleToken`, the seeds of `TestRandomFaults/memberships` and `/copies` all passed. So `TestRandomFaults/stops` was added, which stops nodes
+beside a dead voter around each entry of a move. Four of its six seeds fail with that mutation, by losing their majority.
 
 **Cost.** A member that [cannot skip its holder](restart_deletes_intact_replica.md) is replaced 10 s later than before.

@@ -8,6 +8,6 @@
 
 **Fix.** A learner deposits a token too. The holder is preferably a voter that the placement keeps.
 
-**Test.** `changelog.TestPlannedRebootOfMoveTargetNeedsNoDeadVoter`.
+**Test.** `changelog.TestPlannedRebootOfMoveTargetNeedsNoDeadVoter`. Five of the six seeds of `TestRandomFaults/stops` also fail without the fix.
 
 **Cost.** A learner that stopped while a voter was down needs its holder at the next start, or else is copied again.

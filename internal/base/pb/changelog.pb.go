@@ -1087,8 +1087,11 @@ type RaftStateQuery struct {
 	Token *RaftShutdownToken     `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
 	// The sender's RaftReplicaState.token_holder_member_id.
 	TokenHolderMemberId uint64 `protobuf:"fixed64,3,opt,name=token_holder_member_id,json=tokenHolderMemberId,proto3" json:"token_holder_member_id,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The end of the sender's log, which does not change while it has a token.
+	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftStateQuery) Reset() {
@@ -1138,6 +1141,20 @@ func (x *RaftStateQuery) GetToken() *RaftShutdownToken {
 func (x *RaftStateQuery) GetTokenHolderMemberId() uint64 {
 	if x != nil {
 		return x.TokenHolderMemberId
+	}
+	return 0
+}
+
+func (x *RaftStateQuery) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *RaftStateQuery) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
 	}
 	return 0
 }
@@ -2295,11 +2312,14 @@ const file_changelog_proto_rawDesc = "" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\x92\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\xce\x01\n" +
 	"\x0eRaftStateQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x125\n" +
 	"\x05token\x18\x02 \x01(\v2\x1f.genswitch.v1.RaftShutdownTokenR\x05token\x123\n" +
-	"\x16token_holder_member_id\x18\x03 \x01(\x06R\x13tokenHolderMemberId\"\xeb\x02\n" +
+	"\x16token_holder_member_id\x18\x03 \x01(\x06R\x13tokenHolderMemberId\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\"\xeb\x02\n" +
 	"\x0eRaftStateReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

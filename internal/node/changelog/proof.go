@@ -129,6 +129,7 @@ func (g *Group) queryPeers() {
 		}
 		g.evaluateReplies()
 		query.Nonce, query.Token, query.TokenHolderMemberId = g.proof.nonce, g.state.ShutdownToken, g.state.TokenHolderMemberId
+		query.LastTerm, query.LastIndex = g.log.getLastID().term, g.state.LastIndex
 	} else if g.tick-g.leaderContactTick < 2*electionTicks {
 		return
 	}
@@ -165,7 +166,7 @@ func (h *Host) answerQuery(origin *pb.RaftIncarnation, query *pb.RaftMessage) {
 			return
 		}
 		sender, reply = group.memberID, group.buildStateReply()
-		isHolderAwaited = isHolderAwaited || holder == sender && group.isHolderStillMember(asker)
+		isHolderAwaited = isHolderAwaited || holder == sender && group.isHolderStillMember(asker, entryID{query.GetQuery().LastTerm, query.GetQuery().LastIndex})
 		group.countBlockedQuery(asker, query.GetQuery())
 	}) {
 		return

@@ -105,8 +105,8 @@ func (h *Host) DepositShutdownTokens(ctx context.Context) {
 	deposits.Wait()
 }
 
-// chooseTokenHolder returns a running voter that no change in the log removes, preferably a placed one, or 0 if there is none
-// or this replica needs no token. A learner needs one too, since its promotion can commit without it.
+// chooseTokenHolder returns a running voter that no change in the log removes, preferably a placed one. It returns 0
+// if there is none or this replica needs no token. A learner needs one too, since its promotion can commit without it.
 func (g *Group) chooseTokenHolder(responses map[NodeID]*pb.RaftProbeResponse) memberID {
 	voters := g.state.Membership.GetVoters()
 	isUnreachable := func(voter uint64) bool {
@@ -147,16 +147,23 @@ func needsEitherVoter(voters []uint64, first, second memberID) bool {
 //
 // A majority of a membership's outgoing voters must acknowledge that membership, any other in its stead, and the next
 // one. So while owner is stopped, the holder's log gets every change up to the first for which the result is false.
-func (g *Group) isHolderStillMember(owner memberID) bool {
-	return g.proof == nil && needsEitherVoter(listOutgoingVoters(g.findMembershipAt(g.state.LastIndex)), owner, g.memberID)
+// If that log is not past ownerLast, it has got none, although it may lack the membership that the token relies on.
+func (g *Group) isHolderStillMember(owner memberID, ownerLast entryID) bool {
+	return g.proof == nil && (!ownerLast.isBefore(g.log.getLastID()) || needsEitherVoter(listOutgoingVoters(g.findMembershipAt(g.state.LastIndex)), owner, g.memberID))
 }
 
-// probeOtherVoters returns the responses that arrive within an election timeout.
+// probeOtherVoters returns the responses that arrive within an election timeout. It includes proposed voters.
 func (h *Host) probeOtherVoters(ctx context.Context) map[NodeID]*pb.RaftProbeResponse {
 	var mutex sync.Mutex
 	var probes sync.WaitGroup
 	responses := map[NodeID]*pb.RaftProbeResponse{}
-	for _, nodeID := range h.listOtherVoterNodes() {
+	var voters []uint64
+	for _, g := range h.GetGroups() {
+		g.update(func() {
+			voters = uniteMembers(voters, uniteMembers(g.state.Membership.GetVoters(), g.findMembershipAt(g.state.LastIndex).GetVoters()))
+		})
+	}
+	for _, nodeID := range slices.DeleteFunc(collectNodeIDs(voters), func(nodeID NodeID) bool { return nodeID == h.config.NodeID }) {
 		probes.Go(func() {
 			response := h.probeMember(ctx, nodeID)
 			mutex.Lock()

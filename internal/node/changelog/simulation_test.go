@@ -193,6 +193,14 @@ func (s *simulation) injectCopyFault() {
 	s.waitUntilPlaced(s.placedNodes...)
 }
 
+// newMoveEntryMatcher accepts one of the three entries of a move to target: the learner, the joint or the final membership.
+func (s *simulation) newMoveEntryMatcher(target, entryKind int) func(*pb.RaftMembership) bool {
+	isPromoted := hasVoterOn(s.nodes[target].id)
+	return func(membership *pb.RaftMembership) bool {
+		return []bool{len(membership.Learners) > 0, isJoint(membership), isPromoted(membership) && !isJoint(membership)}[entryKind]
+	}
+}
+
 // injectMembershipFault moves one replica, and isolates some nodes from a random entry of that change on. Then
 // some nodes restart, one of them perhaps with its disk from before the move.
 func (s *simulation) injectMembershipFault() {
@@ -200,11 +208,8 @@ func (s *simulation) injectMembershipFault() {
 	s.waitUntilPlaced(s.placedNodes...)
 	order := s.random.Perm(len(s.nodes))
 	oldDisk, target := s.copyDisk(order[0]), slices.IndexFunc(order, func(nodeIndex int) bool { return !slices.Contains(s.placedNodes, nodeIndex) })
-	isPromoted := hasVoterOn(s.nodes[order[target]].id)
 	entryKind, isolatedNodes := s.random.IntN(3), s.random.Perm(len(s.nodes))[:s.random.IntN(3)]
-	hasStarted := s.filterFromMembership(func(membership *pb.RaftMembership) bool {
-		return []bool{len(membership.Learners) > 0, isJoint(membership), isPromoted(membership) && !isJoint(membership)}[entryKind]
-	}, s.newIsolatingFilter(isolatedNodes...))
+	hasStarted := s.filterFromMembership(s.newMoveEntryMatcher(order[target], entryKind), s.newIsolatingFilter(isolatedNodes...))
 	formerNodes := slices.Clone(s.placedNodes)
 	s.placedNodes[s.random.IntN(3)] = order[target]
 	s.setPlacement(s.placedNodes...)
@@ -347,6 +352,10 @@ func TestRandomFaults(t *testing.T) {
 		t.Run(fmt.Sprint("memberships/seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			runSimulation(t, seed, 0, (*simulation).injectMembershipFault)
+		})
+		t.Run(fmt.Sprint("stops/seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runSimulation(t, seed, 0, (*simulation).injectPlannedStop)
 		})
 		t.Run(fmt.Sprint("forks/seed=", seed), func(t *testing.T) { runForkSimulation(t, seed) })
 		// Between the requests of these clients, groups quiesce.

@@ -70,16 +70,22 @@ func TestRemovedHolderRedeemsNoTokenAfterReboot(t *testing.T) {
 	c.requireValues(1, acknowledged, nodeB, nodeD)
 }
 
-// B stops during the move of its replica, and its token's holder has one membership more than B.
+// The source B or the leader C stops during a move, while only C has appended its last membership.
 func TestPlannedRebootDuringMoveNeedsNoDeadVoter(t *testing.T) {
-	for name, isMissedJoint := range map[string]bool{"before the joint membership": true, "before the final membership": false} {
+	for name, scenario := range map[string]struct {
+		stoppedIndex  int
+		isMissedJoint bool
+	}{
+		"source before the joint membership": {nodeB, true}, "source before the final membership": {nodeB, false},
+		"leader after the joint membership": {nodeC, true}, "leader after the final membership": {nodeC, false},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startCluster(t, 1, 4, 3, 1, nil)
 			acknowledged := c.requireValues(1, c.appendValues(1, 3, 0), nodeA, nodeB, nodeC)
 			c.stopNode(nodeA)
 			isMissed := func(membership *pb.RaftMembership) bool {
-				return hasVoterOn(c.nodes[nodeD].id)(membership) && isJoint(membership) == isMissedJoint
+				return hasVoterOn(c.nodes[nodeD].id)(membership) && isJoint(membership) == scenario.isMissedJoint
 			}
 			var hasMissed atomic.Bool
 			c.network.setFilter(func(path link, message *pb.RaftMessage) bool {
@@ -94,10 +100,10 @@ func TestPlannedRebootDuringMoveNeedsNoDeadVoter(t *testing.T) {
 			c.setPlacement(nodeC, nodeA, nodeD)
 			c.waitUntil("C has appended the membership", hasMissed.Load)
 			c.network.setLinkCut(c.nodes[nodeB].address, c.nodes[nodeD].address, true)
-			c.stopWithTokenOfAnyHolder(nodeB)
+			c.stopBesideDeadVoter(scenario.stoppedIndex, nodeA)
 			c.setIsolated(nodeB, false)
 			c.network.filterMessage.Store(nil)
-			c.rebootNode(nodeB)
+			c.rebootNode(scenario.stoppedIndex)
 			c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC, nodeD)
 		})
 	}
@@ -114,24 +120,10 @@ func TestPlannedRebootOfMoveTargetNeedsNoDeadVoter(t *testing.T) {
 	})
 	c.setPlacement(nodeC, nodeA, nodeD)
 	c.waitUntil("the promotion is committed", func() bool { return slices.Contains(c.getStatus(nodeC, 1).Voters, c.nodes[nodeD].id) })
-	c.stopWithTokenOfAnyHolder(nodeD)
+	c.stopBesideDeadVoter(nodeD, nodeA)
 	c.network.filterMessage.Store(nil)
 	c.rebootNode(nodeD)
 	c.requireValues(1, append(acknowledged, c.appendValues(1, 1, 0)...), nodeC, nodeD)
-}
-
-// stopWithTokenOfAnyHolder stops a node whose replica of group 1 has an unreachable voter.
-func (c *testCluster) stopWithTokenOfAnyHolder(nodeIndex int) {
-	group, _ := c.findReplica(nodeIndex, 1)
-	c.waitUntil("the replica has a token", func() bool {
-		c.getHost(nodeIndex).DepositShutdownTokens(c.t.Context())
-		return group.context.Err() != nil
-	})
-	c.stopNode(nodeIndex)
-	// The deposit can time out on a busy machine.
-	token := group.state.ShutdownToken
-	holderIndex := slices.IndexFunc(c.nodes, func(node *testNode) bool { return node.id == NodeID(token.HolderNodeId) })
-	c.getHost(holderIndex).heldTokens.storeToken(c.nodes[nodeIndex].id, token)
 }
 
 func TestLeaderOfFiveVotersReplacesMemberWhoseTokenHolderIsGone(t *testing.T) {
