@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/charmap"
 )
 
 func TestFurtherHeaderWithoutKnownNamesEndsTheImport(t *testing.T) {
@@ -47,5 +48,33 @@ func TestPrincipalsWithoutASeparatorAreRefused(t *testing.T) {
 		for _, cell := range []string{"group:internsgroup:vendors", "group:auser:b", "group:networkgroup:b", "user:anneveryone", "{group:agroup:b}"} {
 			requireRefusals(t, newImportOptions(t, FormatCSV), "id,"+field+"\n1,"+cell+"\n", "several principals", 2)
 		}
+	}
+}
+
+func TestFurtherHeaderWithAnotherDelimiterEndsTheImport(t *testing.T) {
+	for _, header := range []string{"id;title;deny", "id\tSubject", "\x1aid|attributes.level2"} {
+		_, err := Import(t.Context(), startMockBulk(t).api, strings.NewReader("id,title\n1,a\n"+header+"\n"), newImportOptions(t, FormatCSV))
+		require.ErrorContains(t, err, "another delimiter", header)
+	}
+}
+
+func TestFurtherHeaderMayFollowAnEndOfFileMark(t *testing.T) {
+	for _, marks := range []string{"\x1a", "\x1a\ufeff"} {
+		requireLines(t, newImportOptions(t, FormatCSV), "title,id\na,1\n"+marks+"id,title\n2,b\n\x1a", formatTitleLine("1", "a"), formatTitleLine("2", "b"))
+	}
+}
+
+func TestParagraphBeforeARowIsNoFooter(t *testing.T) {
+	const start = "id,body\n1,a\n\nOrder total: 45 EUR\nThanks\n"
+	requireRefusals(t, newImportOptions(t, FormatCSV), start+"2,b\n", "last field", 2, 4, 5)
+	requireRefusals(t, newImportOptions(t, FormatCSV), start+"id,body\n2,b\n", "1 fields", 4, 5)
+}
+
+func TestSingleByteWordThatIsOneUTF8SequenceIsAccepted(t *testing.T) {
+	for title, fileEncoding := range map[string]*charmap.Charmap{"Plášť": charmap.Windows1250, "чай": charmap.CodePage866, "แดง": charmap.Windows874} {
+		options := newImportOptions(t, FormatCSV)
+		options.Encoding = fileEncoding
+		requireLines(t, options, encodeText(t, fileEncoding, "id,title\n1,"+title+"\n"), formatPutLine("1", `"title":"`+title+`"`))
+		requireRefusals(t, options, "id,title\n1,"+title+"\n", "--encoding", 2)
 	}
 }

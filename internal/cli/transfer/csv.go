@@ -16,6 +16,8 @@ import (
 // maxHeaderLine is the last line on which the header is looked for. Reports have titles above it.
 const maxHeaderLine = 20
 
+const maxFooterLineCount = 10
+
 // endOfFileMark is the Ctrl-Z that the copy command of Windows appends.
 const endOfFileMark = "\x1a"
 
@@ -36,6 +38,9 @@ type csvSource struct {
 	escapes escapeDetector
 	// misplaced holds the refused rows above the header that have not been returned yet.
 	misplaced []record
+	// peeked and peekErr are what isFooter has read ahead.
+	peeked  []row
+	peekErr error
 	// previous is the last row that was returned, until a header follows it.
 	previous row
 	// These describe the valid rows so far. A row of names matches columnName in every cell but its ID.
@@ -119,6 +124,21 @@ func (s *csvSource) checkPreviousRow() error {
 	return nil
 }
 
+// peekRow returns the unread row at index. Concatenation can leave the marks of two files before it.
+func (s *csvSource) peekRow(index int) (row, error) {
+	for len(s.peeked) <= index && s.peekErr == nil {
+		var next row
+		if next, s.peekErr = s.rows.readRow(); s.peekErr == nil {
+			next.cells[0] = strings.TrimPrefix(strings.TrimPrefix(next.cells[0], endOfFileMark+byteOrderMark), endOfFileMark)
+			s.peeked = append(s.peeked, next)
+		}
+	}
+	if index < len(s.peeked) {
+		return s.peeked[index], nil
+	}
+	return row{}, s.peekErr
+}
+
 func (s *csvSource) readRecord() (record, error) {
 	if len(s.misplaced) > 0 {
 		next := s.misplaced[0]
@@ -128,14 +148,15 @@ func (s *csvSource) readRecord() (record, error) {
 	options := s.layout.options
 	var result record
 	for {
-		next, err := s.rows.readRow()
+		next, err := s.peekRow(0)
 		if err != nil {
 			return result, err
 		}
+		s.peeked = slices.Delete(s.peeked, 0, 1)
 		cells := next.cells
 		isHeader := s.isHeader(cells)
 		switch titleIndex := slices.Index(s.titles, string(bytes.TrimSpace(next.text))); {
-		case areBlank(cells) || string(next.text) == endOfFileMark:
+		case areBlank(cells):
 		case isHeader || titleIndex >= 0:
 			if titleIndex != 0 {
 				result.previousErr = cmp.Or(result.previousErr, s.checkPreviousRow())
@@ -146,6 +167,8 @@ func (s *csvSource) readRecord() (record, error) {
 					return result, newLineError(next.lineNumber, fmt.Errorf("%w (if the line is a document and not a header, import it as NDJSON)", err))
 				}
 			}
+		case s.isHeaderWithOtherDelimiter(next):
+			return result, newLineError(next.lineNumber, errors.New("the line is a header with another delimiter; import the concatenated files separately"))
 		case len(cells) > s.rows.columnCount && options.areMostlyColumnNames(cells[s.rows.columnCount:]):
 			return result, newLineError(next.lineNumber, errors.New("the row ends with a header; add a line break between the concatenated files"))
 		case !options.Unquoted && slices.Contains(cells, `\N`) && !bytes.Contains(next.text, []byte(`"\N"`)):
@@ -163,16 +186,30 @@ func (s *csvSource) isFragment(candidate row) bool {
 		!rowCountLine.Match(candidate.text) && !totalLabel.MatchString(candidate.cells[0])
 }
 
-// isFooter tells a report's footer from a further paragraph of the last field of previous.
-func isFooter(candidate, previous row) bool {
+// isFooter tells a report's footer from a further paragraph of the last field of previous. No row follows a footer.
+func (s *csvSource) isFooter(candidate, previous row) bool {
 	followsBlankLine := candidate.lineNumber > previous.lineNumber+countLines(previous.text)+1
-	return followsBlankLine && footerLine.Match(candidate.text)
+	if !followsBlankLine || !footerLine.Match(candidate.text) {
+		return false
+	}
+	for index := range maxFooterLineCount {
+		next, err := s.peekRow(index)
+		switch {
+		case err != nil:
+			return err == io.EOF
+		case s.isHeader(next.cells) || slices.Contains(s.titles, string(bytes.TrimSpace(next.text))):
+			return true
+		case len(next.cells) >= s.layout.columnCount && !areBlank(next.cells):
+			return false
+		}
+	}
+	return false
 }
 
 func (s *csvSource) convertRow(next row, result *record) {
 	previous, isQuoted := s.previous, s.rows.quoted != nil
 	s.previous, result.lineNumber, result.text = next, next.lineNumber, next.text
-	if s.isFragment(next) && !isFooter(next, previous) && len(previous.cells) == s.layout.columnCount && s.layout.mayHoldLineBreak(s.layout.columnCount-1) &&
+	if s.isFragment(next) && !s.isFooter(next, previous) && len(previous.cells) == s.layout.columnCount && s.layout.mayHoldLineBreak(s.layout.columnCount-1) &&
 		(!isQuoted || !bytes.HasSuffix(previous.text, []byte(`"`))) {
 		result.previousErr = newFragmentError("last", next)
 	}

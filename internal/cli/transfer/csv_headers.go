@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"regexp"
 	"slices"
 	"strings"
@@ -75,4 +76,14 @@ func (s *csvSource) mayBeUnknownHeader(cells []string) bool {
 	}
 	return s.hasRows && !s.hasRowOfNames &&
 		(!s.hasIDWithoutDigit || slices.ContainsFunc(cells, s.layout.options.isIDColumn) || hasCompoundName)
+}
+
+func (s *csvSource) isHeaderWithOtherDelimiter(candidate row) bool {
+	if len(candidate.cells) >= max(2, s.layout.columnCount) {
+		return false
+	}
+	options := *s.layout.options
+	options.Delimiter = 0
+	header, delimiter := parseHeader(bytes.TrimLeft(candidate.text, endOfFileMark+byteOrderMark), &options)
+	return len(header) > 1 && delimiter != s.rows.delimiter && (areNames(header) || options.areMostlyColumnNames(header))
 }

@@ -17,7 +17,8 @@ import (
 var (
 	replacementCharacter = []byte("\ufffd")
 	// nonASCIIWord matches two adjacent non-ASCII characters, or an accented Latin letter within a word.
-	nonASCIIWord = regexp.MustCompile(`[[:^ascii:]]{2}|[a-z][\x{C0}-\x{36F}]|[\x{C0}-\x{23F}][A-Za-z]`)
+	nonASCIIWord  = regexp.MustCompile(`[[:^ascii:]]{2}|[a-z][\x{C0}-\x{36F}]|[\x{C0}-\x{23F}][A-Za-z]`)
+	lowercaseWord = regexp.MustCompile(`^[\p{Ll}\p{Lo}\pM]+$`)
 )
 
 // decodeText converts input to UTF-8. Undecodable bytes stay invalid, so that their record is refused instead of altered.
@@ -77,9 +78,9 @@ func (o *SourceOptions) isLikelyUTF8(original []byte) bool {
 	characterMap, isSingleByte := o.Encoding.(*charmap.Charmap)
 	hasUnmappedCharacter := false
 	for _, character := range string(original) {
-		if byteCount := utf8.RuneLen(character); byteCount > 2 {
+		if byteCount := utf8.RuneLen(character); byteCount > 2 && (!isSingleByte || !isLowercaseWord(characterMap, character)) {
 			return true
-		} else if byteCount == 2 && isSingleByte {
+		} else if byteCount > 1 && isSingleByte {
 			if _, isMapped := characterMap.EncodeRune(character); isMapped {
 				return true
 			}
@@ -87,4 +88,10 @@ func (o *SourceOptions) isLikelyUTF8(original []byte) bool {
 		}
 	}
 	return hasUnmappedCharacter && nonASCIIWord.Match(original)
+}
+
+// isLowercaseWord reports whether the UTF-8 of character is also a word in characterMap, as "чай" is in ibm866.
+func isLowercaseWord(characterMap *charmap.Charmap, character rune) bool {
+	decoded, err := characterMap.NewDecoder().String(string(character))
+	return err == nil && lowercaseWord.MatchString(decoded)
 }

@@ -49,6 +49,7 @@ func TestUnusualMarkupIsStripped(t *testing.T) {
 		`<input matInput placeholder="a">text`, `<a routerLinkActive href="a">text</a>`,
 		`<a pButton pRipple href="a">text</a>`, `<input matInput ngModel name="a">text`, "<input\n matInput\n #field\n [a]='b'\n ngModel\n>text",
 		`<p one two three="a">text`, `<x one two three="a" />text`, `<img lazy fluid src="a" rounded>text`, `<a primary large href="a" block>text</a>`,
+		`<p i18n>text</p>`, `<div><a href=/vpn rel=noopener noreferrer>text</a>`,
 		`<SCRIPT>a</b>c</SCRIPT >text`, `<script src="a"/>text`, `<a href=/kb/17>text</a>`, `<!--[if mso]><p>a</p><![endif]-->text`,
 	} {
 		var visible VisibleText
