@@ -20,7 +20,9 @@ const (
 	classEdit   requestClass = "edit"
 	// classRevokingPut is a refused edit, while the router checks whether it revokes access.
 	classRevokingPut requestClass = "revoking put"
-	classPermission  requestClass = "permission"
+	// classRevokingBulk is the same check for the puts of a bulk request.
+	classRevokingBulk requestClass = "revoking bulk"
+	classPermission   requestClass = "permission"
 	// classPermissionBulk is a large ACL, or a large bulk request whose first line is not a put.
 	classPermissionBulk requestClass = "permission bulk"
 	// classExport is the change feed and /v1/analyze, whose responses are large.
@@ -41,10 +43,15 @@ func newLimiters() map[requestClass]*admission.Limiter {
 		if class == classQuery || class == classEdit {
 			minRequestCount = minRequestsPerCore * int64(runtime.GOMAXPROCS(0))
 		}
+		queueLength := max(requestCount, 256)
+		if class == classRevokingPut || class == classRevokingBulk {
+			// Every refused request with an ACL passes through these.
+			queueLength = 4096
+		}
 		limiters[class] = admission.NewLimiter(admission.Config{
 			MinRequestCount: minRequestCount,
 			Refusal:         fmt.Sprintf("the router has no capacity for further %s requests", class), MaxWait: maxWait, YieldsTo: yieldsTo,
-			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: max(requestCount, 256)},
+			Capacity: admission.Usage{RequestCount: requestCount, ByteCount: byteCount}, QueueCapacity: admission.Usage{RequestCount: queueLength},
 		})
 		return limiters[class]
 	}
@@ -52,7 +59,8 @@ func newLimiters() map[requestClass]*admission.Limiter {
 	edit := add(classEdit, 1024, 96<<20, 500*time.Millisecond, permission)
 	add(classBulk, 64, 192<<20, time.Second, edit, permission)
 	add(classPermissionBulk, 32, 192<<20, time.Second)
-	add(classRevokingPut, 4, 4*maxRevokingPutBytes, 250*time.Millisecond)
+	add(classRevokingPut, 8, 32<<20, 500*time.Millisecond)
+	add(classRevokingBulk, 4, 64<<20, revocationCheckTimeout)
 	add(classQuery, 1024, 256<<20, 100*time.Millisecond)
 	add(classExport, 32, 512<<20, time.Second)
 	add(classAdmin, 512, 64<<20, time.Second)
@@ -90,7 +98,7 @@ func (s *server) admitRequest(x *exchange, endpoint *endpoint) (err error) {
 		x.class = classPermissionBulk
 	}
 	x.ticket, err = s.limiters[x.class].Acquire(ctx, x.org, bodyBytes)
-	if err != nil && x.class == classEdit && bodyBytes <= maxRevokingPutBytes {
+	if err != nil && x.class == classEdit {
 		// The put may revoke access. handlePutDocument finds out, and otherwise returns this refusal.
 		if ticket, secondErr := s.limiters[classRevokingPut].Acquire(ctx, x.org, bodyBytes); secondErr == nil {
 			x.ticket, x.refusal = ticket, err

@@ -38,6 +38,8 @@ type bulkItem struct {
 	partitionID keyspace.PartitionID
 	// isMisrouted means that the last attempt met a split, and mayBeApplied that the outcome of one is unknown.
 	isMisrouted, mayBeApplied bool
+	// isRevokingPut gives a put the priority of a permission change.
+	isRevokingPut bool
 }
 
 func (i *bulkItem) setOutcome(result api.WriteResult, err error) {
@@ -92,10 +94,12 @@ func (s *server) handleBulk(ctx context.Context, x *exchange) (response, error) 
 		if lineCount > maxWindowLines {
 			failures.failLaterItems(current, items)
 		}
+		aclPuts := listACLPuts(items)
 		s.admitPuts(ctx, x, items, bodyBytes)
 		erasures, others := takeErasures(items)
 		startTime := time.Now()
 		s.writeItems(ctx, s.getMap(), others)
+		s.retryRevokingItems(ctx, x, aclPuts)
 		if slices.ContainsFunc(items, func(item bulkItem) bool { return item.Status == http.StatusServiceUnavailable }) {
 			// Unavailable partitions cost the request one timeout in all.
 			erasureTimeout = max(erasureTimeout-time.Since(startTime), minErasureTimeout)
@@ -174,7 +178,9 @@ func parseBlock(x *exchange, block []byte, precedingCount int) []bulkItem {
 }
 
 func (i *bulkItem) parseText(x *exchange, text []byte) {
-	if x.refusal != nil && bytes.Equal(text, refusedLine) {
+	if line, found := x.revokingLines[i.Line]; found {
+		text, i.isRevokingPut = line, true
+	} else if x.refusal != nil && bytes.Equal(text, refusedLine) {
 		i.setOutcome(api.WriteResult{}, x.refusal)
 		return
 	}

@@ -84,7 +84,7 @@ func reserveLineBytes(x *exchange, lineCount int) error {
 // admitPuts moves a request that was admitted for its permission changes to classBulk if it holds
 // puts too. If that class refuses it, only the puts fail, unless a reset depends on their order.
 func (s *server) admitPuts(ctx context.Context, x *exchange, items []bulkItem, bodyBytes int) {
-	isPut := func(item bulkItem) bool { return isEdit(item.operation.GetKind()) }
+	isPut := func(item bulkItem) bool { return isEdit(item.operation.GetKind()) && !item.isRevokingPut }
 	firstPut := slices.IndexFunc(items, isPut)
 	if x.class == classBulk || firstPut < 0 {
 		return

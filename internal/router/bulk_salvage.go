@@ -15,16 +15,18 @@ var refusedLine = []byte("-\n")
 // salvageStallTimeout bounds the wait for each progressBytes of a refused body.
 const salvageStallTimeout = time.Second
 
-// salvagePermissionChanges reads the body of a request that classBulk has refused, and keeps only the lines without text.
+// salvagePermissionChanges reads the body of a request that classBulk has refused, and keeps only the lines without text and the revoking puts.
 // It reports whether x is now an admitted request of classPermissionBulk, whose other lines fail with refusal.
 func (s *server) salvagePermissionChanges(x *exchange, refusal error) bool {
 	if x.hasReadFailed {
 		return false
 	}
-	body := &io.LimitedReader{R: io.MultiReader(bytes.NewReader(x.body), &remainingBody{exchange: x}), N: maxBulkBodyBytes + 1}
+	remaining := &remainingBody{exchange: x}
+	body := &io.LimitedReader{R: io.MultiReader(bytes.NewReader(x.body), remaining), N: maxBulkBodyBytes + 1}
 	x.reportRefusal()
 	x.releaseTicket()
-	filter := permissionFilter{server: s, x: x}
+	filter := permissionFilter{server: s, x: x, puts: revokingLineFilter{server: s, body: remaining}}
+	defer filter.puts.stopChecking()
 	err := filter.readLines(bufio.NewReaderSize(body, streamBufferBytes))
 	if x.ticket != nil {
 		if eviction := x.ticket.EndTransfer(); eviction != nil {
@@ -41,6 +43,9 @@ type remainingBody struct {
 	*exchange
 	bytesUntilDeadline int
 }
+
+// renewDeadline keeps the router's own delay before the next read from counting as a stall.
+func (r *remainingBody) renewDeadline() { r.bytesUntilDeadline = 0 }
 
 func (r *remainingBody) Read(buffer []byte) (int, error) {
 	if r.bodyReader == nil {
@@ -69,6 +74,7 @@ type permissionFilter struct {
 	x      *exchange
 	// droppedLines has a refusedLine or a newline for each line since the last one that was kept.
 	droppedLines []byte
+	puts         revokingLineFilter
 }
 
 var errResetInBody = errors.New("the body has a reset, which no line may pass")
@@ -77,6 +83,7 @@ func (f *permissionFilter) readLines(lines *bufio.Reader) error {
 	for isLineStart, isKept := true, false; ; {
 		text, readErr := lines.ReadSlice('\n')
 		if isLineStart {
+			f.puts.lineNumber++
 			switch isKept = isLineOfKinds(text, permissionKinds); {
 			case len(text) < streamBufferBytes && isLineOfKinds(text, resetKinds):
 				f.x.class = classPermissionBulk
@@ -90,6 +97,7 @@ func (f *permissionFilter) readLines(lines *bufio.Reader) error {
 			}
 		}
 		if !isKept {
+			f.puts.addText(text, !errors.Is(readErr, bufio.ErrBufferFull))
 			text = nil
 		}
 		if isKept || len(f.droppedLines) > streamBufferBytes {
@@ -98,12 +106,27 @@ func (f *permissionFilter) readLines(lines *bufio.Reader) error {
 			}
 		}
 		switch isLineStart = readErr == nil; {
-		case readErr == io.EOF && f.x.ticket != nil:
-			return f.keepText(nil)
+		case readErr == io.EOF:
+			return f.finishBody()
 		case !isLineStart && !errors.Is(readErr, bufio.ErrBufferFull):
 			return readErr
 		}
 	}
+}
+
+// finishBody returns io.EOF if nothing is kept.
+func (f *permissionFilter) finishBody() error {
+	f.puts.checkCandidates()
+	f.puts.stopChecking()
+	if len(f.x.revokingLines) > 0 {
+		f.x.class = classPermissionBulk
+	} else if f.x.ticket == nil {
+		return io.EOF
+	}
+	if err := f.keepText(nil); err != nil {
+		return err
+	}
+	return f.x.ticket.ReserveBytes(bulkExpansion * int64(f.puts.keptBytes))
 }
 
 // keepText appends droppedLines and text to x.body.

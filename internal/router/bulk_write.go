@@ -28,7 +28,7 @@ const (
 // partitionBatch is the lines of one bulk request for one partition. All of urgent is written
 // before any of ordinary, and within each the lines of a key keep their order.
 type partitionBatch struct {
-	// urgent is the lines without text that follow no put of the same document.
+	// urgent is the lines without text, and the revoking puts, that follow no other put of the same document.
 	urgent   []*bulkItem
 	ordinary []*bulkItem
 }
@@ -45,7 +45,7 @@ func groupItems(current *clustermap.Map, items []*bulkItem) map[keyspace.Partiti
 			batch = &partitionBatch{}
 			batches[partition] = batch
 		}
-		if isEdit(item.operation.Kind) {
+		if isEdit(item.operation.Kind) && !item.isRevokingPut {
 			putKeys[key] = true
 		}
 		if putKeys[key] {

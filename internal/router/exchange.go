@@ -41,6 +41,8 @@ type exchange struct {
 	// refusal is the error of classEdit, for a put that was admitted as classRevokingPut, or that of classBulk,
 	// for a request whose permission changes were salvaged.
 	refusal error
+	// revokingLines has the salvaged puts by their line numbers.
+	revokingLines map[int][]byte
 }
 
 func newExchange(writer http.ResponseWriter, request *http.Request) *exchange {

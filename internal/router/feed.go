@@ -294,7 +294,7 @@ func (p *feedPage) moveChange(source *feedSource) error {
 	}
 	line.Position = new(p.next.String())
 	p.changes = append(p.changes, line)
-	p.byteCount += operation.SizeVT() - len(operation.Content.GetText()) + int(operation.Content.GetTextBytes())
+	p.byteCount += measureUncompressedBytes(operation)
 	return nil
 }
 

@@ -19,8 +19,6 @@ import (
 const (
 	// maxInteractiveBytes is the largest write that shares a connection with queries.
 	maxInteractiveBytes = 64 << 10
-	// maxRevokingPutBytes is the largest put that can have the priority of a permission change.
-	maxRevokingPutBytes = 256 << 10
 )
 
 var outcomeNames = map[pb.Outcome]string{
@@ -84,39 +82,6 @@ func (s *server) handlePutDocument(ctx context.Context, x *exchange) (response, 
 		}
 	}
 	return s.writeIfRevoking(ctx, x, operation, refusal)
-}
-
-// writeIfRevoking gives a refused put the priority of a permission change if its ACL takes access
-// away. Most puts repeat their ACL, so promoting them all would flood that class. The ACL cannot go
-// ahead alone either: a conflict of the content must refuse both.
-func (s *server) writeIfRevoking(ctx context.Context, x *exchange, put *pb.Operation, refusal error) (response, error) {
-	if put.Acl == nil || len(x.body) > maxRevokingPutBytes {
-		return response{}, refusal
-	}
-	if x.refusal == nil {
-		ticket, err := s.limiters[classRevokingPut].Acquire(ctx, x.org, 0)
-		if err != nil {
-			return response{}, refusal
-		}
-		defer ticket.Release()
-	}
-	current, err := s.readDocument(ctx, x.org, x.id, "")
-	if err != nil || !isRevocation(current.GetAcl(), put.Acl) {
-		return response{}, refusal
-	}
-	return s.writeOperation(ctx, pb.WriteClass_WRITE_CLASS_PERMISSION, put)
-}
-
-// isRevocation reports whether next supersedes current and drops an allow or adds a deny.
-func isRevocation(current, next *pb.ACL) bool {
-	return current != nil && next.Version > current.Version && (!isSubset(current.Allow, next.Allow) || !isSubset(next.Deny, current.Deny))
-}
-
-func isSubset(subset, sortedSet []string) bool {
-	return !slices.ContainsFunc(subset, func(element string) bool {
-		_, found := slices.BinarySearch(sortedSet, element)
-		return !found
-	})
 }
 
 func (s *server) handleSetACL(ctx context.Context, x *exchange) (response, error) {
@@ -218,15 +183,18 @@ func (s *server) writeRecord(
 	}
 }
 
+func chooseTraffic(requestBytes int) transport.Traffic {
+	if requestBytes > maxInteractiveBytes {
+		return transport.BulkTraffic
+	}
+	return transport.InteractiveTraffic
+}
+
 func (s *server) sendRecord(ctx context.Context, request *pb.WriteRequest) (recordOutcome, error) {
 	partition, operations := keyspace.PartitionID(request.PartitionId), request.Operations
-	traffic := transport.InteractiveTraffic
-	if request.SizeVT() > maxInteractiveBytes {
-		traffic = transport.BulkTraffic
-	}
 	// An attempt that is counted only after CallLeader has returned has a canceled context, and sends nothing.
 	var unrefusedCount atomic.Int32
-	reply, err := dispatch.CallLeader(ctx, s.dispatcher, partition, traffic, func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
+	reply, err := dispatch.CallLeader(ctx, s.dispatcher, partition, chooseTraffic(request.SizeVT()), func(ctx context.Context, client pb.DataClient) (*pb.WriteResponse, error) {
 		unrefusedCount.Add(1)
 		reply, err := client.Write(ctx, request)
 		if err != nil && slices.Contains(refusalCodes, apierror.Convert(err).Code) {

@@ -150,10 +150,7 @@ func TestRefusalAfterUnknownOutcomeIsUnavailable(t *testing.T) {
 }
 
 func TestOnlyRevokingPutsPassAnOverload(t *testing.T) {
-	current := &pb.Operation{Acl: &pb.ACL{Version: 5, Allow: []string{"user:a", "user:b"}}}
-	f := startFixture(t, &fakeNode{onWrite: refuseAllButPermissions, onGetDocument: func(*pb.GetDocumentRequest) (*pb.GetDocumentResponse, error) {
-		return &pb.GetDocumentResponse{Document: current}, nil
-	}})
+	f := startFixture(t, newOverloadedNode())
 	checkPuts := func() {
 		for acl, expected := range map[string]int{
 			``: 429,

@@ -752,6 +752,104 @@ func (x *GetDocumentResponse) GetWriteTimestamp() uint64 {
 	return 0
 }
 
+type FindRevokingPutsRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// Only org, id and acl are set.
+	Puts          []*Operation `protobuf:"bytes,2,rep,name=puts,proto3" json:"puts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRevokingPutsRequest) Reset() {
+	*x = FindRevokingPutsRequest{}
+	mi := &file_data_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRevokingPutsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRevokingPutsRequest) ProtoMessage() {}
+
+func (x *FindRevokingPutsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRevokingPutsRequest.ProtoReflect.Descriptor instead.
+func (*FindRevokingPutsRequest) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *FindRevokingPutsRequest) GetPartitionId() uint32 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *FindRevokingPutsRequest) GetPuts() []*Operation {
+	if x != nil {
+		return x.Puts
+	}
+	return nil
+}
+
+type FindRevokingPutsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The puts whose ACL supersedes that of a live document, and drops an allow or adds a deny.
+	Indexes       []uint32 `protobuf:"varint,1,rep,packed,name=indexes,proto3" json:"indexes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindRevokingPutsResponse) Reset() {
+	*x = FindRevokingPutsResponse{}
+	mi := &file_data_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindRevokingPutsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindRevokingPutsResponse) ProtoMessage() {}
+
+func (x *FindRevokingPutsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_data_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindRevokingPutsResponse.ProtoReflect.Descriptor instead.
+func (*FindRevokingPutsResponse) Descriptor() ([]byte, []int) {
+	return file_data_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FindRevokingPutsResponse) GetIndexes() []uint32 {
+	if x != nil {
+		return x.Indexes
+	}
+	return nil
+}
+
 type ResolveUserRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	PartitionId   uint32                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -763,7 +861,7 @@ type ResolveUserRequest struct {
 
 func (x *ResolveUserRequest) Reset() {
 	*x = ResolveUserRequest{}
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +873,7 @@ func (x *ResolveUserRequest) String() string {
 func (*ResolveUserRequest) ProtoMessage() {}
 
 func (x *ResolveUserRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[8]
+	mi := &file_data_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +886,7 @@ func (x *ResolveUserRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveUserRequest.ProtoReflect.Descriptor instead.
 func (*ResolveUserRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{8}
+	return file_data_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ResolveUserRequest) GetPartitionId() uint32 {
@@ -821,7 +919,7 @@ type ResolveUserResponse struct {
 
 func (x *ResolveUserResponse) Reset() {
 	*x = ResolveUserResponse{}
-	mi := &file_data_proto_msgTypes[9]
+	mi := &file_data_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +931,7 @@ func (x *ResolveUserResponse) String() string {
 func (*ResolveUserResponse) ProtoMessage() {}
 
 func (x *ResolveUserResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[9]
+	mi := &file_data_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +944,7 @@ func (x *ResolveUserResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveUserResponse.ProtoReflect.Descriptor instead.
 func (*ResolveUserResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{9}
+	return file_data_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ResolveUserResponse) GetPrincipals() *Principals {
@@ -880,7 +978,7 @@ type ReadChangesRequest struct {
 
 func (x *ReadChangesRequest) Reset() {
 	*x = ReadChangesRequest{}
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +990,7 @@ func (x *ReadChangesRequest) String() string {
 func (*ReadChangesRequest) ProtoMessage() {}
 
 func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[10]
+	mi := &file_data_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +1003,7 @@ func (x *ReadChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesRequest.ProtoReflect.Descriptor instead.
 func (*ReadChangesRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{10}
+	return file_data_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReadChangesRequest) GetPartitionId() uint32 {
@@ -990,7 +1088,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_data_proto_msgTypes[11]
+	mi := &file_data_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1002,7 +1100,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[11]
+	mi := &file_data_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1015,7 +1113,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{11}
+	return file_data_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Change) GetTimestamp() uint64 {
@@ -1058,7 +1156,7 @@ type ReadChangesResponse struct {
 
 func (x *ReadChangesResponse) Reset() {
 	*x = ReadChangesResponse{}
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1168,7 @@ func (x *ReadChangesResponse) String() string {
 func (*ReadChangesResponse) ProtoMessage() {}
 
 func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[12]
+	mi := &file_data_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1181,7 @@ func (x *ReadChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadChangesResponse.ProtoReflect.Descriptor instead.
 func (*ReadChangesResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{12}
+	return file_data_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadChangesResponse) GetRange() *KeyRange {
@@ -1140,7 +1238,7 @@ type ReadRevocationsRequest struct {
 
 func (x *ReadRevocationsRequest) Reset() {
 	*x = ReadRevocationsRequest{}
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1152,7 +1250,7 @@ func (x *ReadRevocationsRequest) String() string {
 func (*ReadRevocationsRequest) ProtoMessage() {}
 
 func (x *ReadRevocationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[13]
+	mi := &file_data_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1165,7 +1263,7 @@ func (x *ReadRevocationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRevocationsRequest.ProtoReflect.Descriptor instead.
 func (*ReadRevocationsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{13}
+	return file_data_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadRevocationsRequest) GetPartitionId() uint32 {
@@ -1203,7 +1301,7 @@ type ReadRevocationsResponse struct {
 
 func (x *ReadRevocationsResponse) Reset() {
 	*x = ReadRevocationsResponse{}
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1215,7 +1313,7 @@ func (x *ReadRevocationsResponse) String() string {
 func (*ReadRevocationsResponse) ProtoMessage() {}
 
 func (x *ReadRevocationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[14]
+	mi := &file_data_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1228,7 +1326,7 @@ func (x *ReadRevocationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadRevocationsResponse.ProtoReflect.Descriptor instead.
 func (*ReadRevocationsResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{14}
+	return file_data_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadRevocationsResponse) GetRange() *KeyRange {
@@ -1277,7 +1375,7 @@ type SplitPartitionRequest struct {
 
 func (x *SplitPartitionRequest) Reset() {
 	*x = SplitPartitionRequest{}
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1387,7 @@ func (x *SplitPartitionRequest) String() string {
 func (*SplitPartitionRequest) ProtoMessage() {}
 
 func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[15]
+	mi := &file_data_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1400,7 @@ func (x *SplitPartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitPartitionRequest.ProtoReflect.Descriptor instead.
 func (*SplitPartitionRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{15}
+	return file_data_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SplitPartitionRequest) GetPartitionId() uint32 {
@@ -1363,7 +1461,7 @@ type ListSplitsRequest struct {
 
 func (x *ListSplitsRequest) Reset() {
 	*x = ListSplitsRequest{}
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1473,7 @@ func (x *ListSplitsRequest) String() string {
 func (*ListSplitsRequest) ProtoMessage() {}
 
 func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[16]
+	mi := &file_data_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1486,7 @@ func (x *ListSplitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListSplitsRequest.ProtoReflect.Descriptor instead.
 func (*ListSplitsRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{16}
+	return file_data_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListSplitsRequest) GetPartitionId() uint32 {
@@ -1408,7 +1506,7 @@ type SplitList struct {
 
 func (x *SplitList) Reset() {
 	*x = SplitList{}
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1518,7 @@ func (x *SplitList) String() string {
 func (*SplitList) ProtoMessage() {}
 
 func (x *SplitList) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[17]
+	mi := &file_data_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1531,7 @@ func (x *SplitList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitList.ProtoReflect.Descriptor instead.
 func (*SplitList) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{17}
+	return file_data_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitList) GetSplits() []*Split {
@@ -1460,7 +1558,7 @@ type VerifyRequest struct {
 
 func (x *VerifyRequest) Reset() {
 	*x = VerifyRequest{}
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1570,7 @@ func (x *VerifyRequest) String() string {
 func (*VerifyRequest) ProtoMessage() {}
 
 func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[18]
+	mi := &file_data_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1583,7 @@ func (x *VerifyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyRequest.ProtoReflect.Descriptor instead.
 func (*VerifyRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{18}
+	return file_data_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *VerifyRequest) GetPartitionId() uint32 {
@@ -1548,7 +1646,7 @@ type VerifyResponse struct {
 
 func (x *VerifyResponse) Reset() {
 	*x = VerifyResponse{}
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1658,7 @@ func (x *VerifyResponse) String() string {
 func (*VerifyResponse) ProtoMessage() {}
 
 func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[19]
+	mi := &file_data_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1671,7 @@ func (x *VerifyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyResponse.ProtoReflect.Descriptor instead.
 func (*VerifyResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{19}
+	return file_data_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *VerifyResponse) GetRange() *KeyRange {
@@ -1633,7 +1731,7 @@ type GetStatusRequest struct {
 
 func (x *GetStatusRequest) Reset() {
 	*x = GetStatusRequest{}
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1743,7 @@ func (x *GetStatusRequest) String() string {
 func (*GetStatusRequest) ProtoMessage() {}
 
 func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[20]
+	mi := &file_data_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1756,7 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{20}
+	return file_data_proto_rawDescGZIP(), []int{22}
 }
 
 type GenerationStatus struct {
@@ -1681,7 +1779,7 @@ type GenerationStatus struct {
 
 func (x *GenerationStatus) Reset() {
 	*x = GenerationStatus{}
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1791,7 @@ func (x *GenerationStatus) String() string {
 func (*GenerationStatus) ProtoMessage() {}
 
 func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[21]
+	mi := &file_data_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1804,7 @@ func (x *GenerationStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationStatus.ProtoReflect.Descriptor instead.
 func (*GenerationStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{21}
+	return file_data_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *GenerationStatus) GetGenerationId() uint64 {
@@ -1793,7 +1891,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1805,7 +1903,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[22]
+	mi := &file_data_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1818,7 +1916,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{22}
+	return file_data_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaStatus) GetPartitionId() uint32 {
@@ -1902,7 +2000,7 @@ type GetStatusResponse struct {
 
 func (x *GetStatusResponse) Reset() {
 	*x = GetStatusResponse{}
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2012,7 @@ func (x *GetStatusResponse) String() string {
 func (*GetStatusResponse) ProtoMessage() {}
 
 func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[23]
+	mi := &file_data_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1927,7 +2025,7 @@ func (x *GetStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetStatusResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{23}
+	return file_data_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *GetStatusResponse) GetReplicas() []*ReplicaStatus {
@@ -1954,7 +2052,7 @@ type GetErasureRequest struct {
 
 func (x *GetErasureRequest) Reset() {
 	*x = GetErasureRequest{}
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2064,7 @@ func (x *GetErasureRequest) String() string {
 func (*GetErasureRequest) ProtoMessage() {}
 
 func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[24]
+	mi := &file_data_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2077,7 @@ func (x *GetErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureRequest.ProtoReflect.Descriptor instead.
 func (*GetErasureRequest) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{24}
+	return file_data_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetErasureRequest) GetPartitionId() uint32 {
@@ -2005,7 +2103,7 @@ type GetErasureResponse struct {
 
 func (x *GetErasureResponse) Reset() {
 	*x = GetErasureResponse{}
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2017,7 +2115,7 @@ func (x *GetErasureResponse) String() string {
 func (*GetErasureResponse) ProtoMessage() {}
 
 func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_data_proto_msgTypes[25]
+	mi := &file_data_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2030,7 +2128,7 @@ func (x *GetErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetErasureResponse.ProtoReflect.Descriptor instead.
 func (*GetErasureResponse) Descriptor() ([]byte, []int) {
-	return file_data_proto_rawDescGZIP(), []int{25}
+	return file_data_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetErasureResponse) GetIsErased() bool {
@@ -2091,7 +2189,12 @@ const file_data_proto_rawDesc = "" +
 	"principals\"s\n" +
 	"\x13GetDocumentResponse\x123\n" +
 	"\bdocument\x18\x01 \x01(\v2\x17.genswitch.v1.OperationR\bdocument\x12'\n" +
-	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\"]\n" +
+	"\x0fwrite_timestamp\x18\x02 \x01(\x06R\x0ewriteTimestamp\"i\n" +
+	"\x17FindRevokingPutsRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12+\n" +
+	"\x04puts\x18\x02 \x03(\v2\x17.genswitch.v1.OperationR\x04puts\"4\n" +
+	"\x18FindRevokingPutsResponse\x12\x18\n" +
+	"\aindexes\x18\x01 \x03(\rR\aindexes\"]\n" +
 	"\x12ResolveUserRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\rR\vpartitionId\x12\x10\n" +
 	"\x03org\x18\x02 \x01(\tR\x03org\x12\x12\n" +
@@ -2220,11 +2323,12 @@ const file_data_proto_rawDesc = "" +
 	"\x14SNAPSHOT_ACTION_KEEP\x10\x01\x12\x18\n" +
 	"\x14SNAPSHOT_ACTION_READ\x10\x02\x12\x1b\n" +
 	"\x17SNAPSHOT_ACTION_RELEASE\x10\x03\x12\x1b\n" +
-	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\xd2\b\n" +
+	"\x17SNAPSHOT_ACTION_CONFIRM\x10\x042\xb5\t\n" +
 	"\x04Data\x12@\n" +
 	"\x05Write\x12\x1a.genswitch.v1.WriteRequest\x1a\x1b.genswitch.v1.WriteResponse\x12C\n" +
 	"\x06Append\x12\x1b.genswitch.v1.AppendRequest\x1a\x1c.genswitch.v1.AppendResponse\x12R\n" +
-	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12R\n" +
+	"\vGetDocument\x12 .genswitch.v1.GetDocumentRequest\x1a!.genswitch.v1.GetDocumentResponse\x12a\n" +
+	"\x10FindRevokingPuts\x12%.genswitch.v1.FindRevokingPutsRequest\x1a&.genswitch.v1.FindRevokingPutsResponse\x12R\n" +
 	"\vResolveUser\x12 .genswitch.v1.ResolveUserRequest\x1a!.genswitch.v1.ResolveUserResponse\x12R\n" +
 	"\vReadChanges\x12 .genswitch.v1.ReadChangesRequest\x1a!.genswitch.v1.ReadChangesResponse\x12^\n" +
 	"\x0fReadRevocations\x12$.genswitch.v1.ReadRevocationsRequest\x1a%.genswitch.v1.ReadRevocationsResponse\x12N\n" +
@@ -2252,108 +2356,113 @@ func file_data_proto_rawDescGZIP() []byte {
 }
 
 var file_data_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_data_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_data_proto_goTypes = []any{
-	(WriteClass)(0),                 // 0: genswitch.v1.WriteClass
-	(Outcome)(0),                    // 1: genswitch.v1.Outcome
-	(SnapshotAction)(0),             // 2: genswitch.v1.SnapshotAction
-	(*WriteRequest)(nil),            // 3: genswitch.v1.WriteRequest
-	(*WriteResult)(nil),             // 4: genswitch.v1.WriteResult
-	(*WriteResponse)(nil),           // 5: genswitch.v1.WriteResponse
-	(*AppendRequest)(nil),           // 6: genswitch.v1.AppendRequest
-	(*AppendResponse)(nil),          // 7: genswitch.v1.AppendResponse
-	(*Principals)(nil),              // 8: genswitch.v1.Principals
-	(*GetDocumentRequest)(nil),      // 9: genswitch.v1.GetDocumentRequest
-	(*GetDocumentResponse)(nil),     // 10: genswitch.v1.GetDocumentResponse
-	(*ResolveUserRequest)(nil),      // 11: genswitch.v1.ResolveUserRequest
-	(*ResolveUserResponse)(nil),     // 12: genswitch.v1.ResolveUserResponse
-	(*ReadChangesRequest)(nil),      // 13: genswitch.v1.ReadChangesRequest
-	(*Change)(nil),                  // 14: genswitch.v1.Change
-	(*ReadChangesResponse)(nil),     // 15: genswitch.v1.ReadChangesResponse
-	(*ReadRevocationsRequest)(nil),  // 16: genswitch.v1.ReadRevocationsRequest
-	(*ReadRevocationsResponse)(nil), // 17: genswitch.v1.ReadRevocationsResponse
-	(*SplitPartitionRequest)(nil),   // 18: genswitch.v1.SplitPartitionRequest
-	(*ListSplitsRequest)(nil),       // 19: genswitch.v1.ListSplitsRequest
-	(*SplitList)(nil),               // 20: genswitch.v1.SplitList
-	(*VerifyRequest)(nil),           // 21: genswitch.v1.VerifyRequest
-	(*VerifyResponse)(nil),          // 22: genswitch.v1.VerifyResponse
-	(*GetStatusRequest)(nil),        // 23: genswitch.v1.GetStatusRequest
-	(*GenerationStatus)(nil),        // 24: genswitch.v1.GenerationStatus
-	(*ReplicaStatus)(nil),           // 25: genswitch.v1.ReplicaStatus
-	(*GetStatusResponse)(nil),       // 26: genswitch.v1.GetStatusResponse
-	(*GetErasureRequest)(nil),       // 27: genswitch.v1.GetErasureRequest
-	(*GetErasureResponse)(nil),      // 28: genswitch.v1.GetErasureResponse
-	(*Operation)(nil),               // 29: genswitch.v1.Operation
-	(*Configuration)(nil),           // 30: genswitch.v1.Configuration
-	(*KeyRange)(nil),                // 31: genswitch.v1.KeyRange
-	(*Key)(nil),                     // 32: genswitch.v1.Key
-	(*Split)(nil),                   // 33: genswitch.v1.Split
-	(*GetRevisionRequest)(nil),      // 34: genswitch.v1.GetRevisionRequest
-	(*GetACLRequest)(nil),           // 35: genswitch.v1.GetACLRequest
-	(*ListMembersRequest)(nil),      // 36: genswitch.v1.ListMembersRequest
-	(*GetRevisionResponse)(nil),     // 37: genswitch.v1.GetRevisionResponse
-	(*GetACLResponse)(nil),          // 38: genswitch.v1.GetACLResponse
-	(*ListMembersResponse)(nil),     // 39: genswitch.v1.ListMembersResponse
+	(WriteClass)(0),                  // 0: genswitch.v1.WriteClass
+	(Outcome)(0),                     // 1: genswitch.v1.Outcome
+	(SnapshotAction)(0),              // 2: genswitch.v1.SnapshotAction
+	(*WriteRequest)(nil),             // 3: genswitch.v1.WriteRequest
+	(*WriteResult)(nil),              // 4: genswitch.v1.WriteResult
+	(*WriteResponse)(nil),            // 5: genswitch.v1.WriteResponse
+	(*AppendRequest)(nil),            // 6: genswitch.v1.AppendRequest
+	(*AppendResponse)(nil),           // 7: genswitch.v1.AppendResponse
+	(*Principals)(nil),               // 8: genswitch.v1.Principals
+	(*GetDocumentRequest)(nil),       // 9: genswitch.v1.GetDocumentRequest
+	(*GetDocumentResponse)(nil),      // 10: genswitch.v1.GetDocumentResponse
+	(*FindRevokingPutsRequest)(nil),  // 11: genswitch.v1.FindRevokingPutsRequest
+	(*FindRevokingPutsResponse)(nil), // 12: genswitch.v1.FindRevokingPutsResponse
+	(*ResolveUserRequest)(nil),       // 13: genswitch.v1.ResolveUserRequest
+	(*ResolveUserResponse)(nil),      // 14: genswitch.v1.ResolveUserResponse
+	(*ReadChangesRequest)(nil),       // 15: genswitch.v1.ReadChangesRequest
+	(*Change)(nil),                   // 16: genswitch.v1.Change
+	(*ReadChangesResponse)(nil),      // 17: genswitch.v1.ReadChangesResponse
+	(*ReadRevocationsRequest)(nil),   // 18: genswitch.v1.ReadRevocationsRequest
+	(*ReadRevocationsResponse)(nil),  // 19: genswitch.v1.ReadRevocationsResponse
+	(*SplitPartitionRequest)(nil),    // 20: genswitch.v1.SplitPartitionRequest
+	(*ListSplitsRequest)(nil),        // 21: genswitch.v1.ListSplitsRequest
+	(*SplitList)(nil),                // 22: genswitch.v1.SplitList
+	(*VerifyRequest)(nil),            // 23: genswitch.v1.VerifyRequest
+	(*VerifyResponse)(nil),           // 24: genswitch.v1.VerifyResponse
+	(*GetStatusRequest)(nil),         // 25: genswitch.v1.GetStatusRequest
+	(*GenerationStatus)(nil),         // 26: genswitch.v1.GenerationStatus
+	(*ReplicaStatus)(nil),            // 27: genswitch.v1.ReplicaStatus
+	(*GetStatusResponse)(nil),        // 28: genswitch.v1.GetStatusResponse
+	(*GetErasureRequest)(nil),        // 29: genswitch.v1.GetErasureRequest
+	(*GetErasureResponse)(nil),       // 30: genswitch.v1.GetErasureResponse
+	(*Operation)(nil),                // 31: genswitch.v1.Operation
+	(*Configuration)(nil),            // 32: genswitch.v1.Configuration
+	(*KeyRange)(nil),                 // 33: genswitch.v1.KeyRange
+	(*Key)(nil),                      // 34: genswitch.v1.Key
+	(*Split)(nil),                    // 35: genswitch.v1.Split
+	(*GetRevisionRequest)(nil),       // 36: genswitch.v1.GetRevisionRequest
+	(*GetACLRequest)(nil),            // 37: genswitch.v1.GetACLRequest
+	(*ListMembersRequest)(nil),       // 38: genswitch.v1.ListMembersRequest
+	(*GetRevisionResponse)(nil),      // 39: genswitch.v1.GetRevisionResponse
+	(*GetACLResponse)(nil),           // 40: genswitch.v1.GetACLResponse
+	(*ListMembersResponse)(nil),      // 41: genswitch.v1.ListMembersResponse
 }
 var file_data_proto_depIdxs = []int32{
 	0,  // 0: genswitch.v1.WriteRequest.class:type_name -> genswitch.v1.WriteClass
-	29, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
+	31, // 1: genswitch.v1.WriteRequest.operations:type_name -> genswitch.v1.Operation
 	1,  // 2: genswitch.v1.WriteResult.outcome:type_name -> genswitch.v1.Outcome
 	1,  // 3: genswitch.v1.WriteResult.acl_outcome:type_name -> genswitch.v1.Outcome
 	4,  // 4: genswitch.v1.WriteResponse.results:type_name -> genswitch.v1.WriteResult
-	30, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
-	31, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
-	31, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
+	32, // 5: genswitch.v1.AppendRequest.configuration:type_name -> genswitch.v1.Configuration
+	33, // 6: genswitch.v1.AppendRequest.initial_range:type_name -> genswitch.v1.KeyRange
+	33, // 7: genswitch.v1.AppendResponse.range:type_name -> genswitch.v1.KeyRange
 	8,  // 8: genswitch.v1.GetDocumentRequest.principals:type_name -> genswitch.v1.Principals
-	29, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
-	8,  // 10: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
-	2,  // 11: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
-	14, // 12: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
-	29, // 13: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
-	31, // 14: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
-	14, // 15: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
-	31, // 16: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
-	14, // 17: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
-	31, // 18: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
-	32, // 19: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
-	33, // 20: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
-	31, // 21: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
-	31, // 22: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
-	24, // 23: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
-	25, // 24: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
-	3,  // 25: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
-	6,  // 26: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
-	9,  // 27: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
-	11, // 28: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
-	13, // 29: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
-	16, // 30: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
-	18, // 31: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
-	19, // 32: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
-	34, // 33: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
-	27, // 34: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
-	35, // 35: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
-	36, // 36: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
-	21, // 37: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
-	23, // 38: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
-	5,  // 39: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
-	7,  // 40: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
-	10, // 41: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
-	12, // 42: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
-	15, // 43: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
-	17, // 44: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
-	20, // 45: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
-	20, // 46: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
-	37, // 47: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
-	28, // 48: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
-	38, // 49: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
-	39, // 50: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
-	22, // 51: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
-	26, // 52: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
-	39, // [39:53] is the sub-list for method output_type
-	25, // [25:39] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	31, // 9: genswitch.v1.GetDocumentResponse.document:type_name -> genswitch.v1.Operation
+	31, // 10: genswitch.v1.FindRevokingPutsRequest.puts:type_name -> genswitch.v1.Operation
+	8,  // 11: genswitch.v1.ResolveUserResponse.principals:type_name -> genswitch.v1.Principals
+	2,  // 12: genswitch.v1.ReadChangesRequest.snapshot_action:type_name -> genswitch.v1.SnapshotAction
+	16, // 13: genswitch.v1.ReadChangesRequest.revocations:type_name -> genswitch.v1.Change
+	31, // 14: genswitch.v1.Change.operation:type_name -> genswitch.v1.Operation
+	33, // 15: genswitch.v1.ReadChangesResponse.range:type_name -> genswitch.v1.KeyRange
+	16, // 16: genswitch.v1.ReadChangesResponse.changes:type_name -> genswitch.v1.Change
+	33, // 17: genswitch.v1.ReadRevocationsResponse.range:type_name -> genswitch.v1.KeyRange
+	16, // 18: genswitch.v1.ReadRevocationsResponse.revocations:type_name -> genswitch.v1.Change
+	33, // 19: genswitch.v1.SplitPartitionRequest.expected_range:type_name -> genswitch.v1.KeyRange
+	34, // 20: genswitch.v1.SplitPartitionRequest.first_key:type_name -> genswitch.v1.Key
+	35, // 21: genswitch.v1.SplitList.splits:type_name -> genswitch.v1.Split
+	33, // 22: genswitch.v1.VerifyResponse.range:type_name -> genswitch.v1.KeyRange
+	33, // 23: genswitch.v1.ReplicaStatus.range:type_name -> genswitch.v1.KeyRange
+	26, // 24: genswitch.v1.ReplicaStatus.generations:type_name -> genswitch.v1.GenerationStatus
+	27, // 25: genswitch.v1.GetStatusResponse.replicas:type_name -> genswitch.v1.ReplicaStatus
+	3,  // 26: genswitch.v1.Data.Write:input_type -> genswitch.v1.WriteRequest
+	6,  // 27: genswitch.v1.Data.Append:input_type -> genswitch.v1.AppendRequest
+	9,  // 28: genswitch.v1.Data.GetDocument:input_type -> genswitch.v1.GetDocumentRequest
+	11, // 29: genswitch.v1.Data.FindRevokingPuts:input_type -> genswitch.v1.FindRevokingPutsRequest
+	13, // 30: genswitch.v1.Data.ResolveUser:input_type -> genswitch.v1.ResolveUserRequest
+	15, // 31: genswitch.v1.Data.ReadChanges:input_type -> genswitch.v1.ReadChangesRequest
+	18, // 32: genswitch.v1.Data.ReadRevocations:input_type -> genswitch.v1.ReadRevocationsRequest
+	20, // 33: genswitch.v1.Data.SplitPartition:input_type -> genswitch.v1.SplitPartitionRequest
+	21, // 34: genswitch.v1.Data.ListSplits:input_type -> genswitch.v1.ListSplitsRequest
+	36, // 35: genswitch.v1.Data.GetRevision:input_type -> genswitch.v1.GetRevisionRequest
+	29, // 36: genswitch.v1.Data.GetErasure:input_type -> genswitch.v1.GetErasureRequest
+	37, // 37: genswitch.v1.Data.GetACL:input_type -> genswitch.v1.GetACLRequest
+	38, // 38: genswitch.v1.Data.ListMembers:input_type -> genswitch.v1.ListMembersRequest
+	23, // 39: genswitch.v1.Data.Verify:input_type -> genswitch.v1.VerifyRequest
+	25, // 40: genswitch.v1.Data.GetStatus:input_type -> genswitch.v1.GetStatusRequest
+	5,  // 41: genswitch.v1.Data.Write:output_type -> genswitch.v1.WriteResponse
+	7,  // 42: genswitch.v1.Data.Append:output_type -> genswitch.v1.AppendResponse
+	10, // 43: genswitch.v1.Data.GetDocument:output_type -> genswitch.v1.GetDocumentResponse
+	12, // 44: genswitch.v1.Data.FindRevokingPuts:output_type -> genswitch.v1.FindRevokingPutsResponse
+	14, // 45: genswitch.v1.Data.ResolveUser:output_type -> genswitch.v1.ResolveUserResponse
+	17, // 46: genswitch.v1.Data.ReadChanges:output_type -> genswitch.v1.ReadChangesResponse
+	19, // 47: genswitch.v1.Data.ReadRevocations:output_type -> genswitch.v1.ReadRevocationsResponse
+	22, // 48: genswitch.v1.Data.SplitPartition:output_type -> genswitch.v1.SplitList
+	22, // 49: genswitch.v1.Data.ListSplits:output_type -> genswitch.v1.SplitList
+	39, // 50: genswitch.v1.Data.GetRevision:output_type -> genswitch.v1.GetRevisionResponse
+	30, // 51: genswitch.v1.Data.GetErasure:output_type -> genswitch.v1.GetErasureResponse
+	40, // 52: genswitch.v1.Data.GetACL:output_type -> genswitch.v1.GetACLResponse
+	41, // 53: genswitch.v1.Data.ListMembers:output_type -> genswitch.v1.ListMembersResponse
+	24, // 54: genswitch.v1.Data.Verify:output_type -> genswitch.v1.VerifyResponse
+	28, // 55: genswitch.v1.Data.GetStatus:output_type -> genswitch.v1.GetStatusResponse
+	41, // [41:56] is the sub-list for method output_type
+	26, // [26:41] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_data_proto_init() }
@@ -2370,7 +2479,7 @@ func file_data_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_data_proto_rawDesc), len(file_data_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,20 +19,21 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Data_Write_FullMethodName           = "/genswitch.v1.Data/Write"
-	Data_Append_FullMethodName          = "/genswitch.v1.Data/Append"
-	Data_GetDocument_FullMethodName     = "/genswitch.v1.Data/GetDocument"
-	Data_ResolveUser_FullMethodName     = "/genswitch.v1.Data/ResolveUser"
-	Data_ReadChanges_FullMethodName     = "/genswitch.v1.Data/ReadChanges"
-	Data_ReadRevocations_FullMethodName = "/genswitch.v1.Data/ReadRevocations"
-	Data_SplitPartition_FullMethodName  = "/genswitch.v1.Data/SplitPartition"
-	Data_ListSplits_FullMethodName      = "/genswitch.v1.Data/ListSplits"
-	Data_GetRevision_FullMethodName     = "/genswitch.v1.Data/GetRevision"
-	Data_GetErasure_FullMethodName      = "/genswitch.v1.Data/GetErasure"
-	Data_GetACL_FullMethodName          = "/genswitch.v1.Data/GetACL"
-	Data_ListMembers_FullMethodName     = "/genswitch.v1.Data/ListMembers"
-	Data_Verify_FullMethodName          = "/genswitch.v1.Data/Verify"
-	Data_GetStatus_FullMethodName       = "/genswitch.v1.Data/GetStatus"
+	Data_Write_FullMethodName            = "/genswitch.v1.Data/Write"
+	Data_Append_FullMethodName           = "/genswitch.v1.Data/Append"
+	Data_GetDocument_FullMethodName      = "/genswitch.v1.Data/GetDocument"
+	Data_FindRevokingPuts_FullMethodName = "/genswitch.v1.Data/FindRevokingPuts"
+	Data_ResolveUser_FullMethodName      = "/genswitch.v1.Data/ResolveUser"
+	Data_ReadChanges_FullMethodName      = "/genswitch.v1.Data/ReadChanges"
+	Data_ReadRevocations_FullMethodName  = "/genswitch.v1.Data/ReadRevocations"
+	Data_SplitPartition_FullMethodName   = "/genswitch.v1.Data/SplitPartition"
+	Data_ListSplits_FullMethodName       = "/genswitch.v1.Data/ListSplits"
+	Data_GetRevision_FullMethodName      = "/genswitch.v1.Data/GetRevision"
+	Data_GetErasure_FullMethodName       = "/genswitch.v1.Data/GetErasure"
+	Data_GetACL_FullMethodName           = "/genswitch.v1.Data/GetACL"
+	Data_ListMembers_FullMethodName      = "/genswitch.v1.Data/ListMembers"
+	Data_Verify_FullMethodName           = "/genswitch.v1.Data/Verify"
+	Data_GetStatus_FullMethodName        = "/genswitch.v1.Data/GetStatus"
 )
 
 // DataClient is the client API for Data service.
@@ -48,6 +49,8 @@ type DataClient interface {
 	Append(ctx context.Context, in *AppendRequest, opts ...grpc.CallOption) (*AppendResponse, error)
 	// Any replica, behind the read barrier.
 	GetDocument(ctx context.Context, in *GetDocumentRequest, opts ...grpc.CallOption) (*GetDocumentResponse, error)
+	// Best asked of the leader. It passes no read barrier: the answer decides only the priority of puts.
+	FindRevokingPuts(ctx context.Context, in *FindRevokingPutsRequest, opts ...grpc.CallOption) (*FindRevokingPutsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(ctx context.Context, in *ResolveUserRequest, opts ...grpc.CallOption) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -105,6 +108,16 @@ func (c *dataClient) GetDocument(ctx context.Context, in *GetDocumentRequest, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(GetDocumentResponse)
 	err := c.cc.Invoke(ctx, Data_GetDocument_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *dataClient) FindRevokingPuts(ctx context.Context, in *FindRevokingPutsRequest, opts ...grpc.CallOption) (*FindRevokingPutsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindRevokingPutsResponse)
+	err := c.cc.Invoke(ctx, Data_FindRevokingPuts_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -234,6 +247,8 @@ type DataServer interface {
 	Append(context.Context, *AppendRequest) (*AppendResponse, error)
 	// Any replica, behind the read barrier.
 	GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error)
+	// Best asked of the leader. It passes no read barrier: the answer decides only the priority of puts.
+	FindRevokingPuts(context.Context, *FindRevokingPutsRequest) (*FindRevokingPutsResponse, error)
 	// Any replica of the home partition, behind the read barrier.
 	ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error)
 	// Any replica, behind the read barrier.
@@ -275,6 +290,9 @@ func (UnimplementedDataServer) Append(context.Context, *AppendRequest) (*AppendR
 }
 func (UnimplementedDataServer) GetDocument(context.Context, *GetDocumentRequest) (*GetDocumentResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetDocument not implemented")
+}
+func (UnimplementedDataServer) FindRevokingPuts(context.Context, *FindRevokingPutsRequest) (*FindRevokingPutsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindRevokingPuts not implemented")
 }
 func (UnimplementedDataServer) ResolveUser(context.Context, *ResolveUserRequest) (*ResolveUserResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ResolveUser not implemented")
@@ -380,6 +398,24 @@ func _Data_GetDocument_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(DataServer).GetDocument(ctx, req.(*GetDocumentRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Data_FindRevokingPuts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindRevokingPutsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(DataServer).FindRevokingPuts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Data_FindRevokingPuts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(DataServer).FindRevokingPuts(ctx, req.(*FindRevokingPutsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -600,6 +636,10 @@ var Data_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetDocument",
 			Handler:    _Data_GetDocument_Handler,
+		},
+		{
+			MethodName: "FindRevokingPuts",
+			Handler:    _Data_FindRevokingPuts_Handler,
 		},
 		{
 			MethodName: "ResolveUser",

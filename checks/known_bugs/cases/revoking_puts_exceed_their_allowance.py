@@ -1,6 +1,6 @@
-"""Under a flood of bulk puts, a bulk put whose ACL revokes access is refused like any other put.
+"""Under a flood of bulk puts, a put whose ACL revokes access is refused if 1 MiB of such puts precede it in its request.
 
-With --control, the request has the put and then the same revocation as a set_acl line, which must apply.
+With --control, the preceding put is short.
 """
 import asyncio
 import collections
@@ -21,14 +21,15 @@ def encode_lines(lines: list[dict[str, object]]) -> bytes:
 def run_scenario(is_control: bool) -> int:
     flood_body = encode_lines([{"op": "put", "id": f"d{index}", "version": 1, "body": os.urandom(2000).hex(" ", 3)} for index in range(200)])
     with start_confined_cluster() as cluster, concurrent.futures.ThreadPoolExecutor() as executor:
-        cluster.put_document("t1", 1, "ticket")
+        for document_id in "t1", "t2":
+            cluster.put_document(document_id, 1, "ticket")
         flood = executor.submit(asyncio.run, run_clients(cluster, 600, 10, lambda version: (
             "POST", "/v1/bulk", flood_body.replace(b'"version": 1', b'"version": %d' % version))))
         statuses: collections.Counter[int] = collections.Counter()
         while not flood.done():
             version = statuses.total() + 2
-            acl, put = {"version": version, "allow": [f"user:u{version}"]}, {"op": "put", "id": "t1", "version": version, "body": "ticket"}
-            lines = [put, {"op": "set_acl", "id": "t1", **acl}] if is_control else [{**put, "acl": acl}]
+            put = {"op": "put", "version": version, "acl": {"version": version, "allow": [f"user:u{version}"]}}
+            lines = [{**put, "id": "t2", "body": "ticket " * (1 if is_control else 160_000)}, {**put, "id": "t1"}]
             status, response = cluster.send_request("POST", "/v1/bulk", encode_lines(lines))
             statuses[response["items"][-1]["status"] if status == 200 else status] += 1
             time.sleep(0.1)

@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/genswitch/genswitch/internal/base/pb"
+)
+
+func TestOnlyAHigherNarrowerACLIsRevoking(t *testing.T) {
+	n := openSplitNode(t, t.TempDir())
+	n.applyRecord(n.loadParent(1), &pb.Record{Operations: []*pb.Operation{newACLWrite("0", 5, "user:a", "user:b")}})
+	denial := newACLWrite("0", 6, "user:a", "user:b")
+	denial.Acl.Deny = []string{"user:a"}
+	indexes, err := n.findRevokingPuts([]*pb.Operation{
+		newACLWrite("0", 6, "user:a", "user:b", "user:c"), newACLWrite("0", 5, "user:a"), newACLWrite("absent", 6), newACLWrite("0", 6, "user:a"), denial,
+	})
+	require.NoError(t, err)
+	require.Equal(t, []uint32{3, 4}, indexes)
+}
