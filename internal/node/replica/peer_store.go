@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	"github.com/genswitch/genswitch/internal/base/apierror"
@@ -20,23 +22,33 @@ const peerCallTimeout = 2 * time.Second
 // ErrTextUnreadable means that a text is damaged, and that no other replica has supplied it.
 var ErrTextUnreadable = store.ErrTextUnreadable
 
-// callPeers calls the other voters of partition in turn, until call returns nil.
+// callPeers calls the other voters of partition concurrently, so that a silent one delays nothing, until a call returns nil.
 func (c *Config) callPeers(ctx context.Context, partition *clustermap.Partition, call func(context.Context, pb.PeerStoreClient) error) error {
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, cancel := context.WithTimeout(ctx, peerCallTimeout)
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(partition.Replicas), func(node clustermap.Node) bool { return changelog.NodeID(node.ID) == c.NodeID })
+	results := make(chan error, len(peers))
+	for _, node := range peers {
+		calls.Go(func() {
+			connection, err := c.DialNode(changelog.NodeID(node.ID), transport.BulkTraffic)
+			if err == nil {
+				err = call(ctx, pb.NewPeerStoreClient(connection))
+			}
+			if err != nil {
+				err = fmt.Errorf("node %s: %w", node.Address, err)
+			}
+			results <- err
+		})
+	}
 	failures := fmt.Errorf("no other voter of partition %d has answered", partition.ID)
-	for _, node := range partition.Replicas {
-		if changelog.NodeID(node.ID) == c.NodeID {
-			continue
-		}
-		connection, err := c.DialNode(changelog.NodeID(node.ID), transport.BulkTraffic)
-		if err == nil {
-			callContext, cancel := context.WithTimeout(ctx, peerCallTimeout)
-			err = call(callContext, pb.NewPeerStoreClient(connection))
-			cancel()
-		}
+	for range peers {
+		err := <-results
 		if err == nil {
 			return nil
 		}
-		failures = errors.Join(failures, fmt.Errorf("node %s: %w", node.Address, err))
+		failures = errors.Join(failures, err)
 	}
 	return failures
 }
@@ -50,9 +62,12 @@ func (c *Config) fetchText(key store.TextKey, encodedKey []byte) (record []byte,
 	if current.Encoded.ReplicaCount == 1 {
 		return nil, store.ErrNoOtherReplica
 	}
+	var setRecord sync.Once
 	err := c.callPeers(context.Background(), current.FindPartition(key.Key), func(ctx context.Context, peer pb.PeerStoreClient) error {
 		response, err := peer.ReadStoredText(ctx, &pb.ReadStoredTextRequest{Key: encodedKey})
-		record = response.GetRecord()
+		if err == nil {
+			setRecord.Do(func() { record = response.Record })
+		}
 		return err
 	})
 	return record, err
