@@ -136,6 +136,11 @@ func (r *recovery) runRound(ctx context.Context) error {
 	if err := r.forceMemberships(ctx); err != nil {
 		return err
 	}
+	if control := r.plan.groups[0]; control.isRecreated {
+		address := r.plan.nodes[clustermap.NodeID(control.Voters[0])].Address
+		request := &pb.RecoverNodeRequest{RecoveryNumber: r.number, ControlMap: r.plan.clusterMap.Encoded}
+		return cmp.Or(r.sendNodeRequests(ctx, map[string]*pb.RecoverNodeRequest{address: request}), control.checkLeader())
+	}
 	for _, group := range r.plan.groups {
 		if group.isRecreated || group.ID == clustermap.ControlGroupID {
 			if err := group.checkLeader(); err != nil {

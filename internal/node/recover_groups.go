@@ -86,6 +86,17 @@ func (s *recoverySurvey) planDetachment(partition *clustermap.Partition, plans m
 	return plan
 }
 
+// planControlRecreation chooses the node that starts the control group again from the map. It returns nil if none of that
+// group's nodes is lost, since the survey has then only missed a move.
+func (s *recoverySurvey) planControlRecreation() *changelog.RecoveryPlan {
+	isSurvivor := func(node clustermap.Node) bool { return s.nodes[node.ID] != nil }
+	index := slices.IndexFunc(s.clusterMap.Nodes, isSurvivor)
+	if index < 0 || len(slices.DeleteFunc(slices.Clone(s.clusterMap.Control.Replicas), isSurvivor)) == 0 {
+		return nil
+	}
+	return &changelog.RecoveryPlan{Membership: &pb.RaftMembership{}, Source: &pb.RaftReplicaReport{}, Voters: getNodeIDs(s.clusterMap.Nodes[index:][:1])}
+}
+
 // collectReports returns the reports of the replicas that are not detached, by group ID. The child of every split has an entry, which can be empty.
 func (s *recoverySurvey) collectReports() map[uint32][]*pb.RaftReplicaReport {
 	reports := map[uint32][]*pb.RaftReplicaReport{}

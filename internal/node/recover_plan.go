@@ -20,7 +20,8 @@ type recoveryPlan struct {
 type groupPlan struct {
 	*clustermap.Partition
 	*changelog.RecoveryPlan
-	// isRecreated means that no replica survives, and that RecoveryPlan is that of an ancestor from before the split.
+	// isRecreated means that no replica survives, and that RecoveryPlan is that of an ancestor from before the split,
+	// or the result of planControlRecreation.
 	isRecreated bool
 	// hasDetachedSource means that the ancestor has split too, and that RecoveryPlan is that of one replica which has not.
 	hasDetachedSource bool
@@ -44,11 +45,12 @@ func planRecovery(survey *recoverySurvey, number uint64) (*recoveryPlan, error) 
 	p := &recoveryPlan{recoverySurvey: survey}
 	for _, partition := range expected.GetGroups() {
 		group := &groupPlan{Partition: partition, RecoveryPlan: plans[partition.ID]}
-		if group.RecoveryPlan == nil {
-			group.RecoveryPlan, group.isRecreated = p.findCoveringAncestor(partition.Range), true
-		}
-		if group.RecoveryPlan == nil {
-			group.RecoveryPlan, group.hasDetachedSource = p.planDetachment(partition, plans), true
+		if group.isRecreated = group.RecoveryPlan == nil; group.isRecreated {
+			if partition.ID == clustermap.ControlGroupID {
+				group.RecoveryPlan = p.planControlRecreation()
+			} else if group.RecoveryPlan = p.findCoveringAncestor(partition.Range); group.RecoveryPlan == nil {
+				group.RecoveryPlan, group.hasDetachedSource = p.planDetachment(partition, plans), true
+			}
 		}
 		if group.RecoveryPlan == nil {
 			return nil, newRefusalError("no replica of group %d survives with its data: restore the data directory of one of its nodes", partition.ID)

@@ -28,7 +28,7 @@ type GroupAtRisk struct {
 	// MayHaveOldDisks means that the group has a proven majority, but so has a control group whose disks are known to be old.
 	MayHaveOldDisks bool
 	// IsRecreated means that no replica survived, and that the keys return to a state from before the partition was
-	// split off. In both cases, the next three fields are 0.
+	// split off, or the control group to the newest map. In both cases, the next three fields are 0.
 	IsRecreated             bool
 	ProvenCount, VoterCount int
 	// CommitIndex is the last log index that a survivor knew to be committed.
@@ -50,6 +50,7 @@ func (r *RecoveryReport) addGroupsAtRisk(ctx context.Context, pool *transport.Po
 		risk := GroupAtRisk{ID: group.ID, Range: group.Range, MayHaveOldDisks: !plan.isAtRisk(group), IsRecreated: group.isRecreated || plan.hasNewID(group)}
 		if loss := group.Membership.Recovery; !risk.IsRecreated && !risk.MayHaveOldDisks {
 			risk.ProvenCount, risk.VoterCount, risk.CommitIndex = int(loss.ProvenCount), int(loss.VoterCount), loss.CommitIndex
+			risk.IsRecreated = loss.VoterCount == 0
 		}
 		if group.ID != clustermap.ControlGroupID {
 			risk.Orgs = plan.fetchOrgNames(ctx, pool, group)
@@ -71,17 +72,19 @@ func (p *recoveryPlan) fetchOrgNames(ctx context.Context, pool *transport.Pool, 
 
 func (g GroupAtRisk) String() string {
 	subject := fmt.Sprintf("Partition %d (keys %s)", g.ID, g.Range)
+	survivingCopy := "a copy from before its split"
 	changes := "edits, deletes, revocations, repairs and erasures"
 	scope := "Organizations: " + strings.Join(append(slices.Clone(g.Orgs), "any in these keys that no survivor can list"), ", ")
 	if g.ID == clustermap.ControlGroupID {
 		subject, scope = "The control group", "This concerns all organizations"
+		survivingCopy = "a copy of the cluster map"
 		changes = "token revocations, new tokens, generations, cutovers and rollbacks"
 	}
 	if g.MayHaveOldDisks {
 		return fmt.Sprintf("%s: disks in this cluster were restored from old copies.\n  Acknowledged %s after those copies may be undone.\n  %s.", subject, changes, scope)
 	}
 	if g.IsRecreated {
-		return fmt.Sprintf("%s: only a copy from before its split survived.\n  Acknowledged %s after that copy may be undone.\n  %s.", subject, changes, scope)
+		return fmt.Sprintf("%s: only %s survived.\n  Acknowledged %s after that copy may be undone.\n  %s.", subject, survivingCopy, changes, scope)
 	}
 	return fmt.Sprintf("%s: %d of %d voters survived with a proven disk.\n  Acknowledged %s after log index %d may be undone.\n  %s.",
 		subject, g.ProvenCount, g.VoterCount, changes, g.CommitIndex, scope)

@@ -68,6 +68,15 @@ func (m *member) InspectNode(ctx context.Context, _ *pb.InspectNodeRequest) (*pb
 // RecoverNode implements pb.NodeServer.
 func (m *member) RecoverNode(ctx context.Context, request *pb.RecoverNodeRequest) (*pb.RecoverNodeResponse, error) {
 	m.Logger.Warn("continuing without lost nodes, by the operator's command", "group_count", len(request.Memberships))
+	if request.ControlMap != nil {
+		command, err := (&pb.ControlCommand{Map: request.ControlMap}).MarshalVT()
+		if err == nil {
+			err = m.host.Load().RecreateGroup(changelog.ControlGroupID, request.RecoveryNumber, command)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	return &pb.RecoverNodeResponse{}, m.host.Load().RecoverGroups(ctx, request)
 }
 

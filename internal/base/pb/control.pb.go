@@ -1832,8 +1832,10 @@ type RecoverNodeRequest struct {
 	// The replicas to detach, and the detached ones to delete.
 	DetachedGroupIds []uint32 `protobuf:"varint,4,rep,packed,name=detached_group_ids,json=detachedGroupIds,proto3" json:"detached_group_ids,omitempty"`
 	DeletedGroupIds  []uint32 `protobuf:"varint,5,rep,packed,name=deleted_group_ids,json=deletedGroupIds,proto3" json:"deleted_group_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the control group has no survivor, and this node starts it again with this state.
+	ControlMap    *ClusterMap `protobuf:"bytes,6,opt,name=control_map,json=controlMap,proto3" json:"control_map,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverNodeRequest) Reset() {
@@ -1890,6 +1892,13 @@ func (x *RecoverNodeRequest) GetDetachedGroupIds() []uint32 {
 func (x *RecoverNodeRequest) GetDeletedGroupIds() []uint32 {
 	if x != nil {
 		return x.DeletedGroupIds
+	}
+	return nil
+}
+
+func (x *RecoverNodeRequest) GetControlMap() *ClusterMap {
+	if x != nil {
+		return x.ControlMap
 	}
 	return nil
 }
@@ -3891,12 +3900,14 @@ const file_control_proto_rawDesc = "" +
 	"\x12InspectedPartition\x12,\n" +
 	"\x05range\x18\x01 \x01(\v2\x16.genswitch.v1.KeyRangeR\x05range\x12+\n" +
 	"\x06splits\x18\x02 \x03(\v2\x13.genswitch.v1.SplitR\x06splits\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xd0\x02\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\x8b\x03\n" +
 	"\x12RecoverNodeRequest\x12'\n" +
 	"\x0frecovery_number\x18\x02 \x01(\x04R\x0erecoveryNumber\x12S\n" +
 	"\vmemberships\x18\x03 \x03(\v21.genswitch.v1.RecoverNodeRequest.MembershipsEntryR\vmemberships\x12,\n" +
 	"\x12detached_group_ids\x18\x04 \x03(\rR\x10detachedGroupIds\x12*\n" +
-	"\x11deleted_group_ids\x18\x05 \x03(\rR\x0fdeletedGroupIds\x1a\\\n" +
+	"\x11deleted_group_ids\x18\x05 \x03(\rR\x0fdeletedGroupIds\x129\n" +
+	"\vcontrol_map\x18\x06 \x01(\v2\x18.genswitch.v1.ClusterMapR\n" +
+	"controlMap\x1a\\\n" +
 	"\x10MembershipsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
 	"\x05value\x18\x02 \x01(\v2\x1c.genswitch.v1.RaftMembershipR\x05value:\x028\x01J\x04\b\x01\x10\x02\"\x15\n" +
@@ -4198,90 +4209,91 @@ var file_control_proto_depIdxs = []int32{
 	59, // 31: genswitch.v1.InspectedPartition.range:type_name -> genswitch.v1.KeyRange
 	65, // 32: genswitch.v1.InspectedPartition.splits:type_name -> genswitch.v1.Split
 	57, // 33: genswitch.v1.RecoverNodeRequest.memberships:type_name -> genswitch.v1.RecoverNodeRequest.MembershipsEntry
-	26, // 34: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
-	66, // 35: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	27, // 36: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
-	27, // 37: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
-	66, // 38: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	66, // 39: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	38, // 40: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
-	66, // 41: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	44, // 42: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
-	67, // 43: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
-	66, // 44: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	68, // 45: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
-	69, // 46: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
-	4,  // 47: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
-	58, // 48: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
-	70, // 49: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
-	71, // 50: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
-	48, // 51: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
-	66, // 52: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
-	0,  // 53: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
-	0,  // 54: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
-	6,  // 55: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
-	0,  // 56: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
-	54, // 57: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
-	23, // 58: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
-	72, // 59: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
-	73, // 60: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
-	12, // 61: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
-	14, // 62: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
-	17, // 63: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
-	19, // 64: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
-	21, // 65: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
-	24, // 66: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
-	45, // 67: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
-	47, // 68: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
-	74, // 69: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
-	28, // 70: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
-	30, // 71: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
-	32, // 72: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
-	33, // 73: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
-	34, // 74: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
-	36, // 75: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
-	37, // 76: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
-	40, // 77: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
-	41, // 78: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
-	42, // 79: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
-	52, // 80: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
-	50, // 81: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
-	53, // 82: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
-	55, // 83: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
-	62, // 84: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
-	75, // 85: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
-	76, // 86: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
-	13, // 87: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
-	16, // 88: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
-	18, // 89: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
-	20, // 90: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
-	22, // 91: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
-	25, // 92: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
-	46, // 93: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
-	49, // 94: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
-	77, // 95: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
-	29, // 96: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
-	31, // 97: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
-	27, // 98: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
-	27, // 99: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
-	35, // 100: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
-	67, // 101: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
-	39, // 102: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
-	44, // 103: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
-	44, // 104: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
-	43, // 105: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
-	6,  // 106: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
-	51, // 107: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
-	6,  // 108: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
-	6,  // 109: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
-	62, // 110: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
-	78, // 111: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
-	79, // 112: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
-	87, // [87:113] is the sub-list for method output_type
-	61, // [61:87] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	6,  // 34: genswitch.v1.RecoverNodeRequest.control_map:type_name -> genswitch.v1.ClusterMap
+	26, // 35: genswitch.v1.GenerationInfo.progress:type_name -> genswitch.v1.GenerationProgress
+	66, // 36: genswitch.v1.CreateGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	27, // 37: genswitch.v1.CreateGenerationResponse.generation:type_name -> genswitch.v1.GenerationInfo
+	27, // 38: genswitch.v1.ListGenerationsResponse.generations:type_name -> genswitch.v1.GenerationInfo
+	66, // 39: genswitch.v1.SetGenerationPausedRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	66, // 40: genswitch.v1.DropGenerationRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	38, // 41: genswitch.v1.CutoverRequest.stage:type_name -> genswitch.v1.Stage
+	66, // 42: genswitch.v1.CutoverRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	44, // 43: genswitch.v1.CutoverResponse.route:type_name -> genswitch.v1.RouteInfo
+	67, // 44: genswitch.v1.CutoverResponse.failed_gate:type_name -> genswitch.v1.GateResult
+	66, // 45: genswitch.v1.RollbackRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	68, // 46: genswitch.v1.RouteInfo.rollout:type_name -> genswitch.v1.Rollout
+	69, // 47: genswitch.v1.AppendBatchRequest.record:type_name -> genswitch.v1.AppendRequest
+	4,  // 48: genswitch.v1.AppendBatchRequest.partitions:type_name -> genswitch.v1.PartitionInfo
+	58, // 49: genswitch.v1.AppendBatchResponse.responses:type_name -> genswitch.v1.AppendBatchResponse.ResponsesEntry
+	70, // 50: genswitch.v1.VerifyBatchRequest.requests:type_name -> genswitch.v1.VerifyRequest
+	71, // 51: genswitch.v1.VerifyResult.response:type_name -> genswitch.v1.VerifyResponse
+	48, // 52: genswitch.v1.VerifyBatchResponse.results:type_name -> genswitch.v1.VerifyResult
+	66, // 53: genswitch.v1.DrainNodeRequest.identity:type_name -> genswitch.v1.CommandIdentity
+	0,  // 54: genswitch.v1.DrainStatus.node:type_name -> genswitch.v1.NodeInfo
+	0,  // 55: genswitch.v1.RegisterNodeRequest.node:type_name -> genswitch.v1.NodeInfo
+	6,  // 56: genswitch.v1.RemoveNodesRequest.newest_map:type_name -> genswitch.v1.ClusterMap
+	0,  // 57: genswitch.v1.RemoveNodesRequest.survivors:type_name -> genswitch.v1.NodeInfo
+	54, // 58: genswitch.v1.RemoveNodesRequest.groups:type_name -> genswitch.v1.RecoveredGroup
+	23, // 59: genswitch.v1.InspectNodeResponse.PartitionsEntry.value:type_name -> genswitch.v1.InspectedPartition
+	72, // 60: genswitch.v1.RecoverNodeRequest.MembershipsEntry.value:type_name -> genswitch.v1.RaftMembership
+	73, // 61: genswitch.v1.AppendBatchResponse.ResponsesEntry.value:type_name -> genswitch.v1.AppendResponse
+	12, // 62: genswitch.v1.Node.WatchMap:input_type -> genswitch.v1.WatchMapRequest
+	14, // 63: genswitch.v1.Node.DescribeNode:input_type -> genswitch.v1.DescribeNodeRequest
+	17, // 64: genswitch.v1.Node.CheckNode:input_type -> genswitch.v1.CheckNodeRequest
+	19, // 65: genswitch.v1.Node.Bootstrap:input_type -> genswitch.v1.BootstrapRequest
+	21, // 66: genswitch.v1.Node.InspectNode:input_type -> genswitch.v1.InspectNodeRequest
+	24, // 67: genswitch.v1.Node.RecoverNode:input_type -> genswitch.v1.RecoverNodeRequest
+	45, // 68: genswitch.v1.Batch.AppendBatch:input_type -> genswitch.v1.AppendBatchRequest
+	47, // 69: genswitch.v1.Batch.VerifyBatch:input_type -> genswitch.v1.VerifyBatchRequest
+	74, // 70: genswitch.v1.Control.GetSequence:input_type -> genswitch.v1.GetSequenceRequest
+	28, // 71: genswitch.v1.Control.CreateGeneration:input_type -> genswitch.v1.CreateGenerationRequest
+	30, // 72: genswitch.v1.Control.ListGenerations:input_type -> genswitch.v1.ListGenerationsRequest
+	32, // 73: genswitch.v1.Control.GetGeneration:input_type -> genswitch.v1.GetGenerationRequest
+	33, // 74: genswitch.v1.Control.SetGenerationPaused:input_type -> genswitch.v1.SetGenerationPausedRequest
+	34, // 75: genswitch.v1.Control.DropGeneration:input_type -> genswitch.v1.DropGenerationRequest
+	36, // 76: genswitch.v1.Control.VerifyGeneration:input_type -> genswitch.v1.VerifyGenerationRequest
+	37, // 77: genswitch.v1.Control.Cutover:input_type -> genswitch.v1.CutoverRequest
+	40, // 78: genswitch.v1.Control.Rollback:input_type -> genswitch.v1.RollbackRequest
+	41, // 79: genswitch.v1.Control.GetRoute:input_type -> genswitch.v1.GetRouteRequest
+	42, // 80: genswitch.v1.Control.SplitOrg:input_type -> genswitch.v1.SplitOrgRequest
+	52, // 81: genswitch.v1.Control.RegisterNode:input_type -> genswitch.v1.RegisterNodeRequest
+	50, // 82: genswitch.v1.Control.DrainNode:input_type -> genswitch.v1.DrainNodeRequest
+	53, // 83: genswitch.v1.Control.RemoveNodes:input_type -> genswitch.v1.RemoveNodesRequest
+	55, // 84: genswitch.v1.Control.FinishRecovery:input_type -> genswitch.v1.FinishRecoveryRequest
+	62, // 85: genswitch.v1.Control.CreateToken:input_type -> genswitch.v1.TokenRecord
+	75, // 86: genswitch.v1.Control.ListTokens:input_type -> genswitch.v1.ListTokensRequest
+	76, // 87: genswitch.v1.Control.RevokeToken:input_type -> genswitch.v1.RevokeTokenRequest
+	13, // 88: genswitch.v1.Node.WatchMap:output_type -> genswitch.v1.WatchMapResponse
+	16, // 89: genswitch.v1.Node.DescribeNode:output_type -> genswitch.v1.DescribeNodeResponse
+	18, // 90: genswitch.v1.Node.CheckNode:output_type -> genswitch.v1.CheckNodeResponse
+	20, // 91: genswitch.v1.Node.Bootstrap:output_type -> genswitch.v1.BootstrapResponse
+	22, // 92: genswitch.v1.Node.InspectNode:output_type -> genswitch.v1.InspectNodeResponse
+	25, // 93: genswitch.v1.Node.RecoverNode:output_type -> genswitch.v1.RecoverNodeResponse
+	46, // 94: genswitch.v1.Batch.AppendBatch:output_type -> genswitch.v1.AppendBatchResponse
+	49, // 95: genswitch.v1.Batch.VerifyBatch:output_type -> genswitch.v1.VerifyBatchResponse
+	77, // 96: genswitch.v1.Control.GetSequence:output_type -> genswitch.v1.GetSequenceResponse
+	29, // 97: genswitch.v1.Control.CreateGeneration:output_type -> genswitch.v1.CreateGenerationResponse
+	31, // 98: genswitch.v1.Control.ListGenerations:output_type -> genswitch.v1.ListGenerationsResponse
+	27, // 99: genswitch.v1.Control.GetGeneration:output_type -> genswitch.v1.GenerationInfo
+	27, // 100: genswitch.v1.Control.SetGenerationPaused:output_type -> genswitch.v1.GenerationInfo
+	35, // 101: genswitch.v1.Control.DropGeneration:output_type -> genswitch.v1.DropGenerationResponse
+	67, // 102: genswitch.v1.Control.VerifyGeneration:output_type -> genswitch.v1.GateResult
+	39, // 103: genswitch.v1.Control.Cutover:output_type -> genswitch.v1.CutoverResponse
+	44, // 104: genswitch.v1.Control.Rollback:output_type -> genswitch.v1.RouteInfo
+	44, // 105: genswitch.v1.Control.GetRoute:output_type -> genswitch.v1.RouteInfo
+	43, // 106: genswitch.v1.Control.SplitOrg:output_type -> genswitch.v1.SplitOrgResponse
+	6,  // 107: genswitch.v1.Control.RegisterNode:output_type -> genswitch.v1.ClusterMap
+	51, // 108: genswitch.v1.Control.DrainNode:output_type -> genswitch.v1.DrainStatus
+	6,  // 109: genswitch.v1.Control.RemoveNodes:output_type -> genswitch.v1.ClusterMap
+	6,  // 110: genswitch.v1.Control.FinishRecovery:output_type -> genswitch.v1.ClusterMap
+	62, // 111: genswitch.v1.Control.CreateToken:output_type -> genswitch.v1.TokenRecord
+	78, // 112: genswitch.v1.Control.ListTokens:output_type -> genswitch.v1.ListTokensResponse
+	79, // 113: genswitch.v1.Control.RevokeToken:output_type -> genswitch.v1.RevokeTokenResponse
+	88, // [88:114] is the sub-list for method output_type
+	62, // [62:88] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

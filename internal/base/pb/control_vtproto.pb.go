@@ -679,6 +679,7 @@ func (m *RecoverNodeRequest) CloneVT() *RecoverNodeRequest {
 	}
 	r := new(RecoverNodeRequest)
 	r.RecoveryNumber = m.RecoveryNumber
+	r.ControlMap = m.ControlMap.CloneVT()
 	if rhs := m.Memberships; rhs != nil {
 		tmpContainer := make(map[uint32]*RaftMembership, len(rhs))
 		for k, v := range rhs {
@@ -2427,6 +2428,9 @@ func (this *RecoverNodeRequest) EqualVT(that *RecoverNodeRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if !this.ControlMap.EqualVT(that.ControlMap) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5167,6 +5171,16 @@ func (m *RecoverNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ControlMap != nil {
+		size, err := m.ControlMap.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.DeletedGroupIds) > 0 {
 		var pksize2 int
 		for _, num := range m.DeletedGroupIds {
@@ -7700,6 +7714,10 @@ func (m *RecoverNodeRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.ControlMap != nil {
+		l = m.ControlMap.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13317,6 +13335,42 @@ func (m *RecoverNodeRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field DeletedGroupIds", wireType)
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlMap", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ControlMap == nil {
+				m.ControlMap = &ClusterMap{}
+			}
+			if err := m.ControlMap.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

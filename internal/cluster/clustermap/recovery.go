@@ -28,7 +28,7 @@ func (m *Map) suggestRecovery(descriptions Descriptions) string {
 	return command
 }
 
-// needsRecovery is false if no replica answers, since there is nothing to recover from.
+// needsRecovery is false if no replica of a partition answers, since there is nothing to recover from. Any node has the control group's map.
 func (m *Map) needsRecovery(group *Partition, descriptions Descriptions) bool {
 	// A replica that was removed while its node was down still counts itself as a voter.
 	var newest *pb.GroupInfo
@@ -42,6 +42,9 @@ func (m *Map) needsRecovery(group *Partition, descriptions Descriptions) bool {
 		}
 	}
 	isSilent := func(id uint64) bool { return descriptions[NodeID(id)] == nil }
+	if group == m.Control && newest == nil && len(descriptions) > 0 {
+		return !slices.ContainsFunc(group.Replicas, func(node Node) bool { return !isSilent(uint64(node.ID)) })
+	}
 	lacksMajority := func(voters []uint64) bool {
 		usable := slices.DeleteFunc(slices.Compact(slices.Sorted(slices.Values(voters))), func(id uint64) bool {
 			info := descriptions[NodeID(id)][group.ID]

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"github.com/genswitch/genswitch/internal/base/apierror"
 	"github.com/genswitch/genswitch/internal/base/pb"
 )
 
@@ -78,6 +79,32 @@ func (h *Host) RecoverGroups(ctx context.Context, request *pb.RecoverNodeRequest
 	case <-ctx.Done():
 		return ctx.Err()
 	}
+}
+
+// RecreateGroup makes this node the only voter of a group that has no survivor, with the state after firstEntry alone.
+// That entry's index is recoveryNumber, so the membership is later than any that the lost group left in a tombstone.
+func (h *Host) RecreateGroup(groupID GroupID, recoveryNumber uint64, firstEntry []byte) error {
+	h.lifecycleMutex.Lock()
+	defer h.lifecycleMutex.Unlock()
+	// An uninitialized replica deletes itself.
+	if group, tombstone := h.findReplica(groupID); group != nil || tombstone.GetLifecycle() == pb.RaftReplicaState_LIFECYCLE_REMOVED {
+		return apierror.New(apierror.ReplicaNotReady, "node %d still has a replica of group %d", h.config.NodeID, groupID)
+	}
+	stateMachine, err := h.config.OpenStateMachine(groupID)
+	if err != nil {
+		return err
+	}
+	if _, err := stateMachine.Apply([]Entry{{Index: recoveryNumber, Data: firstEntry}}); err != nil {
+		return err
+	}
+	if err := stateMachine.Sync(); err != nil {
+		return err
+	}
+	member := uint64(newMemberID(h.config.NodeID, drawNonzeroBits(memberSuffixBits)))
+	return h.createGroup(groupID, &pb.RaftReplicaState{
+		MemberId: member, Membership: &pb.RaftMembership{Index: recoveryNumber, Voters: []uint64{member}, Recovery: &pb.RaftRecovery{Number: recoveryNumber}},
+		Term: 1, TruncatedTerm: 1, TruncatedIndex: recoveryNumber, LastIndex: recoveryNumber, CommitIndex: recoveryNumber,
+	})
 }
 
 func (g *Group) recoverReplica(number uint64, membership *pb.RaftMembership) {
