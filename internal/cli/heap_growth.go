@@ -32,7 +32,7 @@ func limitHeapGrowth(ctx context.Context) {
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	for current := defaultGCPercent; ctxtime.TrySleep(ctx, gcPercentInterval); {
 		metrics.Read(liveHeap)
-		if percent := computeGCPercent(liveHeap[0].Value.Uint64(), pressure.GetCoreCount()); percent != current {
+		if percent := computeGCPercent(liveHeap[0].Value.Uint64(), pressure.GetBudgetCoreCount()); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}

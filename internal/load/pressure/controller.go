@@ -77,7 +77,7 @@ var GetCoreCount = sync.OnceValue(func() int { return runtime.GOMAXPROCS(0) })
 
 // New returns the controller of the node whose data is in directory. Its state is constant until Run is called.
 func New(filesystem vfs.FS, directory string) *Controller {
-	return newController(filesystem, directory, GetCoreCount(), newSystemReader())
+	return newController(filesystem, directory, GetBudgetCoreCount(), newSystemReader())
 }
 
 func newController(filesystem vfs.FS, directory string, coreCount int, readSystem func() systemCounters) *Controller {

@@ -30,7 +30,7 @@ const (
 type systemCounters struct{ majorFaultCount, throttleCount int64 }
 
 func newSystemReader() func() systemCounters {
-	paths := findCPUStatisticsFiles()
+	paths := findCgroupFiles("/", "cpu", "cpu.stat")
 	return func() systemCounters {
 		var usage unix.Rusage
 		_ = unix.Getrusage(unix.RUSAGE_SELF, &usage)                     // It fails only for invalid arguments.
@@ -46,17 +46,17 @@ func newSystemReader() func() systemCounters {
 	}
 }
 
-// findCPUStatisticsFiles covers the process's CPU cgroup and its ancestors, any of which can hold a quota.
-func findCPUStatisticsFiles() (paths []string) {
-	memberships, _ := os.ReadFile("/proc/self/cgroup")
+// findCgroupFiles returns the path of name in the process's cgroup of controller and in its ancestors, any of which can hold a limit.
+func findCgroupFiles(root, controller, name string) (paths []string) {
+	memberships, _ := os.ReadFile(filepath.Join(root, "proc/self/cgroup"))
 	for line := range strings.Lines(string(memberships)) {
 		// A line is "ID:controllers:path". Version 2 has no controllers and is mounted at the root.
 		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
-		if len(fields) < 3 || fields[1] != "" && !strings.Contains(","+fields[1]+",", ",cpu,") {
+		if len(fields) < 3 || fields[1] != "" && !strings.Contains(","+fields[1]+",", ","+controller+",") {
 			continue
 		}
 		for group := filepath.Join("/", fields[2]); ; group = filepath.Dir(group) {
-			if paths = append(paths, filepath.Join("/sys/fs/cgroup", fields[1], group, "cpu.stat")); group == "/" {
+			if paths = append(paths, filepath.Join(root, "sys/fs/cgroup", fields[1], group, name)); group == "/" {
 				break
 			}
 		}

@@ -95,7 +95,7 @@ func StartIndexer(config IndexerConfig) (*Indexer, error) {
 	if err := config.FS.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err
 	}
-	coreCount := pressure.GetCoreCount()
+	coreCount := pressure.GetBudgetCoreCount()
 	x := &Indexer{
 		IndexerConfig: config, scheduler: startScheduler(coreCount, config.Pressure.GetWorkerLimit),
 		unitSlots: semaphore.NewWeighted(int64(unitsPerCore * (coreCount + 1))), sendSlots: map[NodeID]*semaphore.Weighted{},

@@ -2,9 +2,9 @@ package store
 
 import (
 	"hash/maphash"
-	"runtime"
 	"sync"
 
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
@@ -36,7 +36,7 @@ type locationEntry struct {
 }
 
 func newLocationCache() locationCache {
-	return locationCache{maphash.MakeSeed(), make([]locationSet, min(runtime.GOMAXPROCS(0)*locationSetsPerCore, maxLocationSetCount))}
+	return locationCache{maphash.MakeSeed(), make([]locationSet, min(pressure.GetBudgetCoreCount()*locationSetsPerCore, maxLocationSetCount))}
 }
 
 // exchangeLocation returns the location of key, or the zero value. It stores location unless that is the zero value.

@@ -28,6 +28,7 @@ import (
 
 	"github.com/genswitch/genswitch/internal/base/pb"
 	"github.com/genswitch/genswitch/internal/load/diskspace"
+	"github.com/genswitch/genswitch/internal/load/pressure"
 	"github.com/genswitch/genswitch/internal/node/replica/store/textfile"
 )
 
@@ -144,7 +145,7 @@ func Open(config Config) (*Store, error) {
 // getCacheBytes grows with the cores, since memory does on most machines, and so that the nodes
 // that share a machine do not each take a whole node's share. Two memtables are charged to the cache.
 func getCacheBytes() int64 {
-	return 2*memTableBytes + min(int64(runtime.GOMAXPROCS(0))*cacheBytesPerCore, maxCacheBytes)
+	return 2*memTableBytes + min(int64(pressure.GetBudgetCoreCount())*cacheBytesPerCore, maxCacheBytes)
 }
 
 func buildOptions(config Config, texts *textfile.Set, failure failure) *pebble.Options {
