@@ -2,7 +2,9 @@ package generation
 
 import (
 	"context"
+	"errors"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -23,6 +25,8 @@ const (
 	unitRetention = time.Minute
 	// passCost is the scheduling cost of a pass of any size, so that all partitions of a node end together.
 	passCost = 1 << 20
+	// buildMarkerName is an empty file in the directory of a generation while a build has units left.
+	buildMarkerName = "building"
 )
 
 // unit is the work of one segment file.
@@ -50,8 +54,8 @@ func newUnit(id unitID) *unit {
 // those found on disk, and the first round of each organization indexes whatever is still missing.
 type bulkScan struct {
 	generation *Generation
-	// isBuild means that the scan started before the generation was ready. Its units then wait for disk space, also
-	// once other replicas have made the generation ready. Other scans leave such units to rounds, which index in memory.
+	// isBuild means that the scan started before the generation was ready, or continues one that did. Its units then wait for disk
+	// space, also once other replicas have made the generation ready. Other scans leave such units to rounds, which index in memory.
 	isBuild atomic.Bool
 
 	mutex sync.Mutex
@@ -78,13 +82,15 @@ func (g *Generation) startScan() {
 	if wasStarted {
 		return
 	}
-	g.bulk.isBuild.Store(!g.GetSettings().Ready)
+	g.bulk.isBuild.Store(!g.GetSettings().Ready || g.bulk.isBuild.Load() || g.bulk.hasBuildMarker())
 	views := map[*orgIndex]*catalog.View{}
 	for _, o := range scanned {
 		views[o] = o.org.GetView()
 	}
 	g.running.Go(func() {
-		g.bulk.runPasses(g.context, views)
+		if g.bulk.runPasses(g.context, views); g.context.Err() == nil {
+			g.bulk.setBuildMarker(false)
+		}
 		for _, o := range scanned {
 			g.submitJob(job{class: backgroundClass, flow: g.files.directory, run: o.startRound})
 		}
@@ -110,7 +116,7 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 	if len(units) == 0 {
 		return
 	}
-	if isServing {
+	if s.setBuildMarker(true); isServing {
 		s.copyOrgs(ctx, units)
 	}
 	_, _, voters := g.peers.GetNodes()
@@ -127,6 +133,32 @@ func (s *bulkScan) runPasses(ctx context.Context, views map[*orgIndex]*catalog.V
 		g.indexer.Logger.Info("finished a scan", "partition", g.partition, "generation", g.GetSettings().Name,
 			"bytes", scannedBytes, "duration", catchUpStart.Sub(start).Round(time.Millisecond),
 			"catch_up_bytes", catchUpBytes, "catch_up_duration", time.Since(catchUpStart).Round(time.Millisecond))
+	}
+}
+
+func (s *bulkScan) getBuildMarkerPath() string {
+	return s.generation.indexer.FS.PathJoin(s.generation.files.directory, buildMarkerName)
+}
+
+func (s *bulkScan) hasBuildMarker() bool {
+	_, err := s.generation.indexer.FS.Stat(s.getBuildMarkerPath())
+	return err == nil
+}
+
+// setBuildMarker does not sync. Without the marker, a restart only indexes at a higher priority.
+func (s *bulkScan) setBuildMarker(isPresent bool) {
+	if !s.isBuild.Load() {
+		return
+	}
+	x, path := s.generation.indexer, s.getBuildMarkerPath()
+	var err error
+	if isPresent {
+		err = errors.Join(x.FS.MkdirAll(x.FS.PathDir(path), 0o700), os.WriteFile(path, nil, 0o600))
+	} else {
+		err = x.FS.RemoveAll(path)
+	}
+	if err != nil {
+		x.Logger.Warn("cannot record the state of a build", "path", path, "error", err)
 	}
 }
 

@@ -106,6 +106,9 @@ func TestBuildStaysPausedOnLowDiskOnceItsGenerationIsReady(t *testing.T) {
 	f.waitUntil("a unit is parked", hasParkedUnit)
 	g.SetSettings(newSettings(false))
 	require.True(t, hasParkedUnit())
+	f.reopenGeneration(false)
+	g = f.generation
+	f.waitUntil("a unit is parked after a restart", hasParkedUnit)
 
 	// The lag of an organization outside the scan would refuse its puts.
 	f.applyOperation(storetest.NewPut("added", "d", 1, "text", nil))
@@ -118,6 +121,7 @@ func TestBuildStaysPausedOnLowDiskOnceItsGenerationIsReady(t *testing.T) {
 	f.indexer.isDiskFull.Store(false)
 	g.resumeJobs()
 	f.requireIndexEqualsStore()
+	require.False(t, g.bulk.hasBuildMarker())
 }
 
 func TestUnitOfBuildWaitsUntilItFitsOutsideTheReserve(t *testing.T) {

@@ -24,6 +24,7 @@ func (g *Generation) Fork(partition keyspace.PartitionID, peers Peers, documents
 	if err != nil {
 		return nil, nil, err
 	}
+	child.bulk.isBuild.Store(g.bulk.hasBuildMarker())
 	heapSegments, err := g.linkFiles(child)
 	for attempt := 1; errors.Is(err, fs.ErrNotExist) && attempt < maxLinkAttempts; attempt++ {
 		heapSegments, err = g.linkFiles(child)
