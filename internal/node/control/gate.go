@@ -33,6 +33,8 @@ const (
 	maxProbeFailures  = 2
 	probeInterval     = 200 * time.Millisecond
 	maxListedFailures = 5
+	// A gate that ended over maxLateSeriesGap ago does not show that a node has been late since.
+	maxLateSeriesGap = time.Minute
 )
 
 type checkName string
@@ -146,6 +148,9 @@ func (g *gate) runChecks(ctx context.Context) error {
 		}
 	})
 	g.monitors = map[clustermap.NodeID]*nodeMonitor{}
+	if time.Since(g.lastGateTime) > maxLateSeriesGap {
+		g.lateSince = nil
+	}
 	g.skipped, g.nextLateSince = map[replicaKey]*pb.VerifyResult{}, map[clustermap.NodeID]time.Time{}
 	for _, node := range clusterMap.Nodes {
 		nodeContext, cancelNode := context.WithCancel(ctx)
@@ -169,7 +174,7 @@ func (g *gate) runChecks(ctx context.Context) error {
 		g.runRound(ctx, clusterMap, 0, watermarkTimeout)
 	}
 	if ctx.Err() == nil {
-		g.lateSince = g.nextLateSince
+		g.lateSince, g.lastGateTime = g.nextLateSince, time.Now()
 	}
 	// An earlier controller may have split a partition, and ended before it changed the map.
 	if len(g.failures) > 0 && g.recordMissingSplits(ctx, g.surveyNodes(ctx)) {

@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -70,6 +71,14 @@ func (s *survey) checkCaughtUp(generationID, revision uint64) (hasMajority, hasA
 
 // majorityTimes holds, by ID, when each unready generation was first caught up on a majority of each partition.
 type majorityTimes map[uint64]time.Time
+
+// deleteStoppedBuilds makes the timeout start again after a pause.
+func (m majorityTimes) deleteStoppedBuilds(configuration *pb.Configuration) {
+	maps.DeleteFunc(m, func(id uint64, _ time.Time) bool {
+		generation := findGenerationByID(configuration, id)
+		return generation == nil || !isIndexingUnready(generation)
+	})
+}
 
 // listReadyGenerations records s, and returns the generations of configuration that may become ready. Routers prefer
 // other replicas to a late one, and after a cutover it refuses queries until it has passed the gate's record.
@@ -158,6 +167,7 @@ func (c *controller) runReadiness(ctx context.Context) {
 	times := majorityTimes{}
 	for interval := readinessInterval; ctxtime.TrySleep(ctx, scaleInterval(interval, c.Watcher.GetMap())); {
 		current, err := c.waitForMap(ctx, func(m *pb.ClusterMap) bool {
+			times.deleteStoppedBuilds(m.Configuration)
 			return slices.ContainsFunc(m.Configuration.Generations, isIndexingUnready)
 		})
 		if err != nil {
@@ -174,23 +184,20 @@ func (c *controller) runReadiness(ctx context.Context) {
 			}
 		}
 		for _, generation := range times.listReadyGenerations(s, current.Configuration, time.Now()) {
-			if c.markReady(ctx, generation, current.Configuration.Revision) {
-				delete(times, generation.Id)
-			}
+			c.markReady(ctx, generation, current.Configuration.Revision)
 		}
 	}
 }
 
 // markReady does nothing if the configuration has left revision. runReadiness retries.
-func (c *controller) markReady(ctx context.Context, generation *pb.Generation, revision uint64) (isReady bool) {
+func (c *controller) markReady(ctx context.Context, generation *pb.Generation, revision uint64) {
 	updated, err := c.updateMap(ctx, func(next *pb.ClusterMap) error {
 		if next.Configuration.Revision == revision {
 			findGenerationByID(next.Configuration, generation.Id).Ready = true
 		}
 		return nil
 	})
-	if isReady = err == nil && findGenerationByID(updated.Configuration, generation.Id).GetReady(); isReady {
+	if err == nil && findGenerationByID(updated.Configuration, generation.Id).GetReady() {
 		c.Logger.Info("generation is ready", "generation", generation.Name)
 	}
-	return isReady
 }

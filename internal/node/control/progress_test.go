@@ -60,3 +60,34 @@ func TestGateWaitsForALateMinorityOnlyUntilItsTimeout(t *testing.T) {
 		f.expectRoute("g2", "g1", 2)(f.cutOver("g2", nil))
 	})
 }
+
+func TestPauseRestartsTheTimeoutOfALateMinority(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.changeWorld(func(world *fakeWorld) { world.unbuiltNodes = map[uint64]bool{3: true} })
+		f.expectCode("")(f.createGeneration("g2", false))
+		time.Sleep(minorityTimeout / 2)
+		f.expectCode("")(f.setPaused("g2", true))
+		time.Sleep(minorityTimeout)
+		f.expectCode("")(f.setPaused("g2", false))
+		time.Sleep(minorityTimeout / 2)
+		require.NotEqual(t, stateReady, f.getState("g2"))
+		time.Sleep(minorityTimeout)
+		f.waitForState("g2", stateReady)
+	})
+}
+
+func TestLatenessInAnOldGateDoesNotExcuseAMinority(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createReadyGeneration("g2")
+		f.changeWorld(func(world *fakeWorld) {
+			world.onVerify = func(_ context.Context, nodeID uint64, _ *pb.VerifyRequest, response *pb.VerifyResponse) {
+				if nodeID == 3 {
+					response.LagFailure = "late"
+				}
+			}
+		})
+		f.expectFailedChecks("g2", checkLag)
+		time.Sleep(maxLateSeriesGap + time.Second)
+		f.expectFailedChecks("g2", checkLag)
+	})
+}
